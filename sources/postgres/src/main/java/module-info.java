@@ -16,6 +16,6 @@ module tailblame.source.postgres {
   provides io.tailblame.plugin.SourcePlugin with
       io.tailblame.sources.postgres.PostgresPlugin;
   provides io.tailblame.plugin.FeedPlugin with
-      io.tailblame.sources.postgres.ChangeTablePlugin,
+      io.tailblame.sources.postgres.PostgresChangeTablePlugin,
       io.tailblame.sources.postgres.PostgresFeedPlugin;
 }

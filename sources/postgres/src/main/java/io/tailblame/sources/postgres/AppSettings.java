@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -36,7 +37,7 @@ final class AppSettings {
 
   /** Reads the defaults, and notes whether any has gone. */
   void update(Connection connection) throws SQLException {
-    List<String> row = Database.rows(connection, READ).get(0);
+    List<String> row = Jdbc.rows(connection, READ).get(0);
     Set<String> now = row.get(1).isEmpty() ? Set.of() : Set.copyOf(List.of(row.get(1).split(" ")));
     double nowSeconds = Double.parseDouble(row.get(0));
     synchronized (this) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.PrimaryWatch;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -55,7 +56,7 @@ record CancelKnock(Connection connection) implements PrimaryWatch.Knock {
       }
       return woken;
     } finally {
-      Database.execute(connection, "ROLLBACK");
+      Jdbc.execute(connection, "ROLLBACK");
     }
   }
 

@@ -4,6 +4,7 @@ import static io.tailblame.sources.postgres.Database.numbers;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -193,7 +194,7 @@ final class Catalog {
   }
 
   private List<String> row(String sql, long oid) throws SQLException, Refusal {
-    return Database.rows(connection, sql, oid).stream()
+    return Jdbc.rows(connection, sql, oid).stream()
         .findFirst()
         .orElseThrow(() -> new Refusal("something that the query uses has just been dropped"));
   }

@@ -112,7 +112,7 @@ final class CatalogSum {
         .flatMap(words -> words)
         .distinct()
         .sorted()
-        .map(word -> "E'" + word.replace("\\", "\\\\").replace("'", "''") + "'")
+        .map(SqlText::literal)
         .collect(joining(",", "ARRAY[", "]::name[]"));
   }
 

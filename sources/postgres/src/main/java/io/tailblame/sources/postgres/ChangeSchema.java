@@ -2,6 +2,9 @@ package io.tailblame.sources.postgres;
 
 import io.tailblame.data.Key;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.ChangeTable;
+import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.KeyTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,7 +18,7 @@ import java.util.stream.Stream;
  * @param watched how each table that has a trigger spells its keys
  */
 record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
-  static final String FIX = "run the SQL that `tailblame sql FILE`, or sql() in Java, gives";
+  static final String FIX = ChangeTable.RUN_THE_SQL;
 
   /** Each row gets the id of its transaction, by which a snapshot tells whether it sees the row. */
   private static final String TABLES =
@@ -149,6 +152,13 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
   /** How often the start of what is kept moves on. */
   static final int MARK_SECONDS = 30;
 
+  /** Is {@link Database#refusal}, with the fix for a missing table or right. */
+  static Refusal refusal(SQLException error) throws SQLException {
+    return String.valueOf(error.getSQLState()).matches("42.*|3F000")
+        ? new Refusal(Database.reasonFor(error) + "; " + FIX)
+        : Database.refusal(error);
+  }
+
   String table() {
     return "tailblame." + name;
   }
@@ -162,15 +172,13 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
     }
     sql.append(
         TABLES.formatted(
-            name,
-            MARK_SECONDS,
-            "\"" + reader.replace("\"", "\"\"") + "\"",
-            1 << Stamps.BITS,
-            Stamps.KEPT));
+            name, MARK_SECONDS, SqlText.quoted(reader), 1 << Stamps.BITS, Stamps.KEPT));
     watched.forEach(
         (table, key) -> {
-          String function = "%s_%016x".formatted(name, Key.of(key.sql("row")).hash());
-          sql.append(TRIGGER.formatted(table, function, body(key), key.sql("watched"), trigger()));
+          String function = "%s_%016x".formatted(name, Key.of(SqlText.key(key, "row")).hash());
+          sql.append(
+              TRIGGER.formatted(
+                  table, function, body(key), SqlText.key(key, "watched"), trigger()));
         });
     if (!watched.isEmpty()) {
       sql.append(PartitionLog.sql(trigger()));
@@ -183,7 +191,12 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
   }
 
   private String body(KeyTemplate key) {
-    return BODY.formatted(name, key.sql("OLD"), key.sql("NEW"), key.sql("($1)"), key.sql("($2)"));
+    return BODY.formatted(
+        name,
+        SqlText.key(key, "OLD"),
+        SqlText.key(key, "NEW"),
+        SqlText.key(key, "($1)"),
+        SqlText.key(key, "($2)"));
   }
 
   /**
@@ -195,7 +208,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         Stream.concat(Stream.of(table()), watched.keySet().stream()).toArray(String[]::new);
     StringBuilder versions = new StringBuilder();
     List<String> parents = new ArrayList<>();
-    for (List<String> row : Database.rows(connection, CATALOG, tables, table(), trigger())) {
+    for (List<String> row : Jdbc.rows(connection, CATALOG, tables, table(), trigger())) {
       KeyTemplate key = watched.get(row.get(0));
       String found = row.get(4);
       if (found.isEmpty()) {

@@ -9,6 +9,7 @@ import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.ServerRun;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -154,10 +155,7 @@ final class ChangeTableReader implements Follower.Session {
             "the feed is new, PostgreSQL restarted or failed over, or a table's definition changed");
       }
     } catch (SQLException e) {
-      boolean unprepared = String.valueOf(e.getSQLState()).startsWith("42");
-      throw unprepared
-          ? new Refusal(Database.reasonFor(e) + "; " + ChangeSchema.FIX)
-          : Database.refusal(e);
+      throw ChangeSchema.refusal(e);
     }
   }
 
@@ -199,7 +197,7 @@ final class ChangeTableReader implements Follower.Session {
       }
       publish(found);
       if (found.needsPruning()) {
-        Database.execute(open, TRANSACTION.formatted("SELECT " + schema.table() + "_prune()"));
+        Jdbc.execute(open, TRANSACTION.formatted("SELECT " + schema.table() + "_prune()"));
       }
       primary.checkRound(open, reached, beganNanos);
     } catch (SQLException e) {
@@ -274,6 +272,6 @@ final class ChangeTableReader implements Follower.Session {
 
   @Override
   public void close() {
-    Database.closeQuietly(connection);
+    Jdbc.closeQuietly(connection);
   }
 }

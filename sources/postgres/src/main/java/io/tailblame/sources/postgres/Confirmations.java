@@ -2,6 +2,7 @@ package io.tailblame.sources.postgres;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -56,7 +57,7 @@ final class Confirmations {
     nextLookNanos = nowNanos + REPORT_EVERY_NANOS;
     Optional<Move> move = Optional.empty();
     if (target != null) {
-      boolean reportable = Database.ask(control, COULD_BE_A_STANDBY, applicationName).equals("f");
+      boolean reportable = Jdbc.ask(control, COULD_BE_A_STANDBY, applicationName).equals("f");
       if ((!reportable && nowNanos - target.takenNanos() < NEW_STREAM_EVERY_NANOS)
           || !Snapshot.take(control).hasEndedAllUpTo(target.newerXid())) {
         return move;

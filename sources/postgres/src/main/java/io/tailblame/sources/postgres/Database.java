@@ -10,19 +10,15 @@ import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
+import io.tailblame.sources.support.sql.Jdbc;
 import java.net.InetAddress;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +150,7 @@ final class Database {
   /** A pooler makes up the process ID that it gives a client. */
   static boolean isDirect(Connection connection) throws SQLException {
     int given = connection.unwrap(PGConnection.class).getBackendPID();
-    return ask(connection, "SELECT pg_backend_pid()").equals(Integer.toString(given));
+    return Jdbc.ask(connection, "SELECT pg_backend_pid()").equals(Integer.toString(given));
   }
 
   Connection connectForReplication() throws SQLException {
@@ -174,7 +170,7 @@ final class Database {
     String fixed = (url.contains("?") ? "&" : "?") + FIXED_OPTIONS + queryMode;
     PGProperty.SSL_HOSTNAME_VERIFIER.set(options, NameVerifier.class.getName());
     options.setProperty(NameVerifier.HOST, ClientTls.certified(host.getHost()));
-    String dialled = urlOf(reachable(host)) + fixed;
+    String dialled = urlOf(new HostSpec(names.reachable(host.getHost()), host.getPort())) + fixed;
     return password.use(
         text -> {
           PGProperty.PASSWORD.set(options, text);
@@ -188,61 +184,17 @@ final class Database {
     return String.valueOf(error.getSQLState()).matches("28.*|08P01");
   }
 
-  /** Returns the host by its name or, while DNS fails, by one of its last addresses. */
-  private HostSpec reachable(HostSpec host) {
-    NameWatch.Found found = names.find(host.getHost());
-    if (found.resolves() || found.addresses().isEmpty()) {
-      return host;
-    }
-    int any = ThreadLocalRandom.current().nextInt(found.addresses().size());
-    String address = found.addresses().get(any).getHostAddress();
-    return new HostSpec(address.contains(":") ? "[" + address + "]" : address, host.getPort());
-  }
-
-  static void execute(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
-  }
-
-  /** Returns the first column of the one row. */
-  static String ask(Connection connection, String sql, Object... parameters) throws SQLException {
-    return rows(connection, sql, parameters).get(0).get(0);
-  }
-
   /** Runs a query outside any transaction, and returns false if the server finds fault with it. */
   static boolean accepts(Connection connection, String sql, Object... parameters)
       throws SQLException {
     try {
-      rows(connection, sql, parameters);
+      Jdbc.rows(connection, sql, parameters);
       return true;
     } catch (SQLException e) {
       if (isPassing(e)) {
         throw e;
       }
       return false;
-    }
-  }
-
-  /** Returns each row's columns as text, with an empty string for null. */
-  static List<List<String>> rows(Connection connection, String sql, @Nullable Object... parameters)
-      throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int i = 0; i < parameters.length; i++) {
-        statement.setObject(i + 1, parameters[i]);
-      }
-      List<List<String>> rows = new ArrayList<>();
-      try (ResultSet result = statement.executeQuery()) {
-        while (result.next()) {
-          List<String> row = new ArrayList<>();
-          for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-            String text = result.getString(column);
-            row.add(text == null ? "" : text);
-          }
-          rows.add(row);
-        }
-      }
-      return rows;
     }
   }
 
@@ -297,16 +249,6 @@ final class Database {
 
   private static @Nullable ServerErrorMessage said(SQLException error) {
     return error instanceof PSQLException e ? e.getServerErrorMessage() : null;
-  }
-
-  static void closeQuietly(@Nullable Connection connection) {
-    try {
-      if (connection != null) {
-        connection.abort(Runnable::run);
-      }
-    } catch (SQLException e) {
-      // The socket is gone either way.
-    }
   }
 
   /** Leaves out the URL's options, which may hold a password. */

@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.postgres.Transactions.Server;
 import io.tailblame.sources.postgres.Transactions.Transaction;
+import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Heartbeat;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -39,17 +42,17 @@ final class FetchConnection {
 
   private static final String DEFAULTS = "SELECT " + Session.ROLE_DEFAULTS + ", %s;";
 
+  static final String ACTIVE_SLOTS =
+      "(SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active)";
+
+  /** A replica's heartbeat follows this. It is read before the values, so they are no older. */
   private static final String SERVER =
-      """
-      SELECT %s, %s, pg_is_in_recovery(),
-        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active),
-        pg_conf_load_time()
-      """
-          .formatted(Session.ROLE_DEFAULTS, WHOLE_STATE);
+      "SELECT %s, %s, pg_is_in_recovery(), %s, pg_conf_load_time()"
+          .formatted(Session.ROLE_DEFAULTS, WHOLE_STATE, ACTIVE_SLOTS);
 
   /**
    * These take the settings, the sum or nothing, the caller's statements, and the sum. A pooled one
-   * also takes the test of its {@link AppSettings}.
+   * also takes the test of its {@link AppSettings}, and the query about the server.
    */
   private static final String DIRECT = BEGIN + "%s; EXECUTE tailblame_server; %s %s\n; %s COMMIT";
 
@@ -59,9 +62,8 @@ final class FetchConnection {
    */
   private static final String POOLED =
       RESET
-          + "SELECT %5$s; %1$s;"
-          + SERVER
-          + "; %2$s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
+          + "SELECT %5$s; %1$s; %6$s;"
+          + " %2$s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
           + " %3$s\n; SELECT set_config('search_path', left(current_setting('search_path'), -9), true);"
           + " %4$s ROLLBACK";
 
@@ -87,6 +89,10 @@ final class FetchConnection {
   private final String state;
   private final String wholeState;
   private final String sumStatement;
+  private final String serverQuery;
+
+  /** What dates its values, if it is to a replica. */
+  private final @Nullable Heartbeat heartbeat;
 
   /** The {@link CatalogSum} that the last transaction ended with, if it held throughout. */
   private CatalogSum.@Nullable Taken lastSum;
@@ -95,15 +101,21 @@ final class FetchConnection {
   private String loadTime;
   private boolean sawReload;
 
-  FetchConnection(Connection connection, Session session, AppSettings appSettings)
+  FetchConnection(
+      Connection connection,
+      Session session,
+      AppSettings appSettings,
+      @Nullable Heartbeat heartbeat)
       throws SQLException, Outdated {
+    this.heartbeat = heartbeat;
+    serverQuery = heartbeat == null ? SERVER : SERVER + ", (" + HeartbeatRow.query(heartbeat) + ")";
     this.connection = connection;
     this.appSettings = appSettings;
     pooled = !Database.isDirect(connection);
     String sum = CatalogSum.statement(session.catalogSum());
     sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
     List<String> first =
-        Database.rows(connection, "SELECT pg_conf_load_time(), version(), " + Session.ROLE_DEFAULTS)
+        Jdbc.rows(connection, "SELECT pg_conf_load_time(), version(), " + Session.ROLE_DEFAULTS)
             .get(0);
     loadTime = first.get(0);
     defaults = first.get(2);
@@ -120,9 +132,9 @@ final class FetchConnection {
     wholeState = states.get(1);
     if (!pooled) {
       settings.pin(connection);
-      Database.execute(
+      Jdbc.execute(
           connection,
-          "PREPARE tailblame_server AS " + SERVER + "; PREPARE tailblame_sum AS " + sum);
+          "PREPARE tailblame_server AS " + serverQuery + "; PREPARE tailblame_sum AS " + sum);
     }
   }
 
@@ -169,7 +181,8 @@ final class FetchConnection {
                       before == null ? sumStatement : "",
                       statements,
                       sumStatement,
-                      keptAppSetting()),
+                      keptAppSetting(),
+                      serverQuery),
               all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
@@ -182,7 +195,8 @@ final class FetchConnection {
       throw new Outdated();
     }
     results.next();
-    List<Slot> slots = activeSlots(results.nextRow());
+    ResultSet serverRow = results.nextRow();
+    List<Slot> slots = activeSlots(serverRow);
     before = before == null ? CatalogSum.Taken.from(results.nextRow()) : before;
     if (pooled) {
       results.next();
@@ -191,12 +205,12 @@ final class FetchConnection {
     boolean steady = after.holdsSince(before);
     lastSum = steady ? after : null;
     summedNanos = nowNanos;
-    var server = new Server(state + " " + after.sum(), steady, slots);
+    var server = new Server(state + " " + after.sum(), steady, slots, asOfNanos(serverRow));
     return new Transaction(server, results);
   }
 
   private List<Slot> activeSlots(ResultSet row) throws SQLException, Refusal, Outdated {
-    if (row.getBoolean(3)) {
+    if (heartbeat == null && row.getBoolean(3)) {
       close(); // The next may find the primary.
       throw new Refusal(Database.STANDBY);
     }
@@ -205,8 +219,17 @@ final class FetchConnection {
     }
     sawReload = !pooled && !loadTime.equals(row.getString(5));
     loadTime = row.getString(5);
-    Stream<String> slots = Stream.of(String.valueOf(row.getString(4)).split(" "));
-    return slots.flatMap(name -> Slot.parse(name).stream()).toList();
+    String slots = heartbeat == null ? String.valueOf(row.getString(4)) : heartbeat.note();
+    return Stream.of(slots.split(" ")).flatMap(name -> Slot.parse(name).stream()).toList();
+  }
+
+  /** A replica that was promoted may hold writes that the primary never had. */
+  private long asOfNanos(ResultSet row) throws SQLException {
+    if (heartbeat == null) {
+      return Job.CURRENT;
+    }
+    Long beatNanos = row.getObject(6, Long.class);
+    return beatNanos != null && row.getBoolean(3) ? beatNanos : Heartbeat.NEVER;
   }
 
   /** The error may have come of old defaults, as when a schema is dropped after a switch. */
@@ -249,7 +272,7 @@ final class FetchConnection {
 
   private void endSession() throws SQLException {
     try {
-      Database.execute(connection, END_OUTDATED_SESSION.formatted(keptDefault()));
+      Jdbc.execute(connection, END_OUTDATED_SESSION.formatted(keptDefault()));
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         throw e;
@@ -279,6 +302,6 @@ final class FetchConnection {
   }
 
   void close() {
-    Database.closeQuietly(connection);
+    Jdbc.closeQuietly(connection);
   }
 }

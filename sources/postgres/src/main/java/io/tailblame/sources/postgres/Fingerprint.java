@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -111,7 +112,7 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
     String sql = connection.getMetaData().getDatabaseMajorVersion() < 15 ? BEFORE_15 : SINCE_15;
     Object[] parameters = Stream.concat(objects.stream(), Stream.of(publication)).toArray();
     Map<String, String> sums = new TreeMap<>();
-    Database.rows(connection, sql, parameters).forEach(row -> sums.put(row.get(0), row.get(1)));
+    Jdbc.rows(connection, sql, parameters).forEach(row -> sums.put(row.get(0), row.get(1)));
     return new Fingerprint(objects, publication, sums);
   }
 

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -91,7 +92,7 @@ final class Hosts {
         silent = false;
         return new Reached(connection, standing);
       } catch (SQLException e) {
-        Database.closeQuietly(connection);
+        Jdbc.closeQuietly(connection);
         probes.saw(standingAfter(e), beganNanos);
         if (Clock.SYSTEM.nanos() - beganNanos > SLOW_NANOS) {
           silent = true; // Only a login clears it, since a dead host can also fail at once.
@@ -174,7 +175,7 @@ final class Hosts {
       refusing = other.equals(Standing.REFUSING) ? host.address : refusing;
       running += other.rank() == NO_PRIMARY && !other.equals(Standing.UNREACHED) ? 1 : 0;
     }
-    if (refusing != null && Integer.parseInt(Database.ask(connection, STANDBYS)) < running) {
+    if (refusing != null && Integer.parseInt(Jdbc.ask(connection, STANDBYS)) < running) {
       throw new Refusal(
           Fault.UNREACHED,
           refusing
@@ -203,7 +204,7 @@ final class Hosts {
       throw requireNonNull(failure);
     }
     if (best.rank() == NO_PRIMARY && failure != null && Database.isFromServer(failure)) {
-      Database.closeQuietly(best.connection());
+      Jdbc.closeQuietly(best.connection());
       throw failure;
     }
     return best.connection();
@@ -214,7 +215,7 @@ final class Hosts {
       return second;
     }
     boolean better = second.rank() < first.rank();
-    Database.closeQuietly((better ? first : second).connection());
+    Jdbc.closeQuietly((better ? first : second).connection());
     return better ? second : first;
   }
 

@@ -1,6 +1,7 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -60,10 +61,10 @@ final class PartitionLog {
 
   /** Returns text that changes whenever one of these tables, by OID, gains a partition. */
   static String version(Connection connection, List<String> parents) throws SQLException, Refusal {
-    List<List<String>> trigger = Database.rows(connection, TRIGGER);
+    List<List<String>> trigger = Jdbc.rows(connection, TRIGGER);
     if (trigger.isEmpty()) {
       throw new Refusal(NEEDS_SUPERUSER + "; as a superuser, " + ChangeSchema.FIX);
     }
-    return trigger + Database.ask(connection, COUNT, (Object) parents.toArray(String[]::new));
+    return trigger + Jdbc.ask(connection, COUNT, (Object) parents.toArray(String[]::new));
   }
 }

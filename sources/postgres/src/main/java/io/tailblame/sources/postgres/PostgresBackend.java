@@ -8,11 +8,18 @@ import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
-import io.tailblame.sources.support.Secret;
+import io.tailblame.sources.support.sql.Heartbeat;
+import io.tailblame.sources.support.sql.ReadReplica;
+import io.tailblame.sources.support.sql.ReplicaSource;
+import io.tailblame.sources.support.sql.SqlBackend;
+import io.tailblame.sources.support.sql.TableColumns;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +42,7 @@ import org.postgresql.PGProperty;
  *
  * <p>Each open feed takes a replication slot, so a fleet should read it through relays.
  */
-public final class PostgresBackend {
+public final class PostgresBackend implements SqlBackend {
   /**
    * Changes whenever a slot's epochs do. A relay whose epochs this source cannot read then refuses
    * it, and the server turns to another.
@@ -47,6 +54,8 @@ public final class PostgresBackend {
 
   private final String url;
   private final Map<String, String> keyColumns = new LinkedHashMap<>();
+  private final List<String> replicaUrls = new ArrayList<>();
+  private @Nullable TableColumns table;
   private @Nullable String feedUrl;
   private @Nullable String user;
   private @Nullable String role;
@@ -73,16 +82,18 @@ public final class PostgresBackend {
     return this;
   }
 
+  @Override
   public PostgresBackend user(String user) {
     this.user = user;
     return this;
   }
 
+  @Override
   public PostgresBackend password(String password) {
     return password(() -> password);
   }
 
-  /** Sets a password or token that is asked for at each login, such as {@link Secret#inFile}. */
+  @Override
   public PostgresBackend password(Supplier<String> password) {
     this.password = password;
     return this;
@@ -112,7 +123,40 @@ public final class PostgresBackend {
     String statement = sql.replaceFirst("[;\\s]+\\z", "");
     QueryShape.replaceParameter(statement, "NULL");
     query = statement;
+    table = null;
     return this;
+  }
+
+  /** Has the query written for this table. */
+  @Override
+  public PostgresBackend table(TableColumns table) {
+    query(SqlText.query(table));
+    this.table = table;
+    return this;
+  }
+
+  @Override
+  public PostgresChangeTable changeTable(String name) {
+    if (table == null) {
+      throw new IllegalArgumentException(
+          "name the backend's table, or give its query a separate feed");
+    }
+    return new PostgresChangeTable(url, name, login(), password).watch(table.table(), table.key());
+  }
+
+  @Override
+  public PostgresBackend replica(String replicaUrl) {
+    Database.checkUrl(replicaUrl);
+    if (new Database(replicaUrl, user, null).hosts().size() > 1) {
+      throw new IllegalArgumentException("give each replica a URL of its own");
+    }
+    replicaUrls.add(replicaUrl);
+    return this;
+  }
+
+  @Override
+  public String replicaSql() {
+    return HeartbeatRow.script(Set.copyOf(List.of(login(), requireNonNullElse(role, login()))));
   }
 
   /**
@@ -133,16 +177,36 @@ public final class PostgresBackend {
     return this;
   }
 
-  /** Sets the most connections that the source opens. The default is 4. */
+  @Override
   public PostgresBackend connections(int connections) {
     this.connections = connections;
     return this;
   }
 
-  /** Returns a source, which at once tries its first connection in the background. */
+  @Override
   public OpenSource openSource() {
     Database database = new Database(url, user, password);
-    var links = new QueryLink.Opener(database, session(), requiredQuery(), new Allowance());
+    OpenSource primary = fetchesFrom(database, null);
+    if (replicaUrls.isEmpty()) {
+      return primary;
+    }
+    Heartbeat heartbeat = Heartbeat.of(database.loginHash(), database.toString());
+    List<ReadReplica> replicas = new ArrayList<>();
+    for (String replicaUrl : replicaUrls) {
+      Database copy = new Database(replicaUrl, user, password);
+      replicas.add(
+          new ReadReplica(
+              copy.toString(),
+              fetchesFrom(copy, heartbeat),
+              copy::connectForFetches,
+              HeartbeatRow.query(heartbeat)));
+    }
+    return new ReplicaSource(primary, heartbeat, () -> HeartbeatRow.open(database), replicas);
+  }
+
+  private OpenSource fetchesFrom(Database database, @Nullable Heartbeat heartbeat) {
+    var links =
+        new QueryLink.Opener(database, session(), requiredQuery(), new Allowance(), heartbeat);
     var source =
         new FetchThreads(
             "tailblame-postgres",
@@ -157,13 +221,12 @@ public final class PostgresBackend {
   /**
    * Returns every setting that decides the values or their feed. Under row security a user does.
    */
+  @Override
   public String dataset() {
-    String login =
-        urlOption(PGProperty.USER, requireNonNullElse(user, System.getProperty("user.name")));
     return Arrays.asList(
             DATASET_FORM,
             url,
-            requireNonNullElse(role, login),
+            requireNonNullElse(role, login()),
             timeZone,
             query,
             publication,
@@ -181,6 +244,10 @@ public final class PostgresBackend {
     Progress progress = new Progress();
     return Follower.start(
         database.toString(), log -> new Replication(database, watch, log, progress));
+  }
+
+  private String login() {
+    return urlOption(PGProperty.USER, requireNonNullElse(user, System.getProperty("user.name")));
   }
 
   private Session session() {

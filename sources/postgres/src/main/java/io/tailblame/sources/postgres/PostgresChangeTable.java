@@ -5,6 +5,8 @@ import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.ChangeTable;
+import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.KeyTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -32,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * <p>It needs no right to replicate, and any number of processes may read it.
  */
 public final class PostgresChangeTable implements ChangeTable {
-  /** A source leaves an old primary within this time. */
-  private static final Duration SETTLING = Duration.ofSeconds(2);
-
   private static final String TAKE_TURN =
       """
       BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '10s';
@@ -47,23 +46,18 @@ public final class PostgresChangeTable implements ChangeTable {
   private @Nullable String user;
   private @Nullable Supplier<String> password;
 
-  private PostgresChangeTable(String url, String name) {
+  PostgresChangeTable(
+      String url, String name, @Nullable String user, @Nullable Supplier<String> password) {
+    this.user = user;
+    this.password = password;
     this.url = url;
-    this.name = name;
+    this.name = ChangeTable.checkName(name);
   }
 
   /** Takes the primary's JDBC URL, and the change table's name in the schema {@code tailblame}. */
   public static PostgresChangeTable at(String url, String table) {
     Database.checkUrl(url);
-    return new PostgresChangeTable(url, checkName(table));
-  }
-
-  static String checkName(String table) {
-    if (!table.matches("[a-z][a-z0-9_]{0,39}")) {
-      throw new IllegalArgumentException(
-          "write up to 40 small letters, digits or _, with a letter first and no schema");
-    }
-    return table;
+    return new PostgresChangeTable(url, table, null, null);
   }
 
   @Override
@@ -85,10 +79,10 @@ public final class PostgresChangeTable implements ChangeTable {
 
   @Override
   public PostgresChangeTable watch(String table, String key) {
-    if (!table.matches("(%1$s\\.)?%1$s".formatted(KeyTemplate.NAME))) {
+    if (!table.matches("(%1$s\\.)?%1$s".formatted(SqlText.NAME))) {
       throw new IllegalArgumentException("spell the table as in SQL, such as shop.\"Products\"");
     }
-    watched.put(table, KeyTemplate.parse(key));
+    watched.put(table, KeyTemplate.parse(key, SqlText.NAME));
     return this;
   }
 
@@ -104,12 +98,12 @@ public final class PostgresChangeTable implements ChangeTable {
   public void install() throws SQLException {
     String script = sql();
     try (Connection connection = new Database(url, user, password).connect()) {
-      Database.execute(connection, TAKE_TURN);
+      Jdbc.execute(connection, TAKE_TURN);
       try {
         var unused = schema().check(connection);
-        Database.execute(connection, "COMMIT");
+        Jdbc.execute(connection, "COMMIT");
       } catch (Refusal lacking) {
-        Database.execute(connection, script);
+        Jdbc.execute(connection, script);
       }
     }
   }

@@ -13,11 +13,11 @@ public final class PostgresFeedPlugin implements FeedPlugin {
 
   @Override
   public ConfiguredFeed configure(Setting feed) {
-    PostgresBackend backend = PostgresPlugin.read(feed);
-    if (!PostgresPlugin.watches(feed)) {
+    ConfiguredFeed changes = new PostgresPlugin().configure(feed).ownFeed();
+    if (changes == null) {
       throw feed.get("watch")
           .error("name each table to follow and its key column, as in {products: id}");
     }
-    return PostgresPlugin.feedOf(backend);
+    return changes;
   }
 }

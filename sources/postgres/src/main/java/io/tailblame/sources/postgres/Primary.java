@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -42,7 +43,7 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
 
   /** Names one unbroken history of the connection's database. */
   static String history(Connection connection) throws SQLException {
-    return Database.ask(connection, HISTORY);
+    return Jdbc.ask(connection, HISTORY);
   }
 
   /** Identifies the server behind a connection that began to open then, if it is the primary. */

@@ -2,6 +2,7 @@ package io.tailblame.sources.postgres;
 
 import io.tailblame.sources.postgres.WatchedTables.KeyColumn;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -61,7 +62,7 @@ record Proof(Fingerprint fingerprint, Map<Long, String> keyColumns, @Nullable St
 
   /** Has the server parse the query, but neither plan nor run it. */
   static Node tree(Connection connection, String query) throws SQLException, Refusal {
-    Database.execute(connection, PRINT_TREES);
+    Jdbc.execute(connection, PRINT_TREES);
     try (PreparedStatement statement = connection.prepareStatement(unused(query))) {
       statement.setNull(1, Types.OTHER);
       statement.execute();
@@ -73,7 +74,7 @@ record Proof(Fingerprint fingerprint, Map<Long, String> keyColumns, @Nullable St
       }
       throw new Refusal("this server does not show how it reads the query");
     } finally {
-      Database.execute(connection, "RESET debug_print_rewritten; RESET client_min_messages");
+      Jdbc.execute(connection, "RESET debug_print_rewritten; RESET client_min_messages");
     }
   }
 
@@ -91,7 +92,7 @@ record Proof(Fingerprint fingerprint, Map<Long, String> keyColumns, @Nullable St
         "SELECT r::regclass, (SELECT min(quote_ident(attname)) FROM pg_attribute"
             + " WHERE attrelid = r AND attnum = ANY(?)) FROM CAST(? AS oid) r";
     long[] tied = scan.tiedColumns().stream().mapToLong(Long::longValue).toArray();
-    List<String> names = Database.rows(connection, sql, tied, scan.table()).get(0);
+    List<String> names = Jdbc.rows(connection, sql, tied, scan.table()).get(0);
     String table = names.get(0);
     String fix = "watch it as " + table + ": " + (names.get(1).isEmpty() ? "\"*\"" : names.get(1));
     throw new Refusal(

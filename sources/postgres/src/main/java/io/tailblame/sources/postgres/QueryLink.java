@@ -12,11 +12,12 @@ import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.FetchParts;
+import io.tailblame.sources.support.sql.FetchParts.Wanted;
+import io.tailblame.sources.support.sql.Heartbeat;
 import io.tailblame.time.Clock;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,10 +32,6 @@ import org.slf4j.LoggerFactory;
 /**
  * A connection that fetches. For one thread at a time.
  *
- * <p>The driver holds a whole result, so room for it is taken from the allowance beforehand, and
- * the server withholds any value over an equal part of that room. Those come back as sizes, and go
- * in further statements with room enough.
- *
  * <p>The feed may renew a value only if the server that it was read from had a reader of that feed
  * at the time, whose proof was made in the same session state.
  */
@@ -44,20 +41,10 @@ final class QueryLink implements FetchThreads.Link {
   /** A feed that has just lost its slot may still move on a little. */
   private static final long WARN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  // The room for a statement whose values are of unknown size.
-  private static final long GUESS_BYTES_A_KEY = 256 << 10;
-  private static final long LEAST_GUESS_BYTES = 1 << 20;
-  private static final long MOST_GUESS_BYTES = 4 << 20;
-
-  private static final long MAX_ROOM_BYTES = 2L * Value.MAX_BYTES;
-
   // A migration may change the query's shape with no error. A key that does not fit is one sign.
   private static final long SHAPE_LASTS_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long DOUBTED_SHAPE_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int WARM_UP_MILLIS = 2000;
-
-  /** A key, and its value's size if an earlier statement has told that, or else -1. */
-  private record Wanted(Item item, int sizeBytes) {}
 
   /** Opens one backend's links. Any thread may call it. */
   static final class Opener implements Callable<FetchThreads.Link> {
@@ -66,9 +53,21 @@ final class QueryLink implements FetchThreads.Link {
     private final String query;
     private final AppSettings appSettings = new AppSettings();
     private final Allowance allowance;
+    private final @Nullable Heartbeat heartbeat;
     private volatile boolean warned;
 
     Opener(Database database, Session session, String query, Allowance allowance) {
+      this(database, session, query, allowance, null);
+    }
+
+    /** Takes the heartbeat that dates the values, if the database is a replica. */
+    Opener(
+        Database database,
+        Session session,
+        String query,
+        Allowance allowance,
+        @Nullable Heartbeat heartbeat) {
+      this.heartbeat = heartbeat;
       this.database = database;
       this.session = session;
       this.query = query;
@@ -78,7 +77,7 @@ final class QueryLink implements FetchThreads.Link {
     @Override
     public QueryLink call() throws SQLException, Refusal {
       try {
-        return new QueryLink(this, new Transactions(database, session, appSettings));
+        return new QueryLink(this, new Transactions(database, session, appSettings, heartbeat));
       } catch (SQLException e) {
         throw Database.refusal(e);
       }
@@ -86,7 +85,6 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   private final Opener opener;
-  private final Allowance allowance;
   private final Transactions transactions;
 
   private @Nullable FetchStatement statement;
@@ -98,7 +96,6 @@ final class QueryLink implements FetchThreads.Link {
 
   private QueryLink(Opener opener, Transactions transactions) throws SQLException, Refusal {
     this.opener = opener;
-    this.allowance = opener.allowance;
     this.transactions = transactions;
     try {
       statement = new FetchStatement(transactions, opener.query, () -> WARM_UP_MILLIS);
@@ -142,24 +139,28 @@ final class QueryLink implements FetchThreads.Link {
     if (!job.items().stream().allMatch(item -> keyType.spells(item.key()))) {
       statementSince(beganNanos - DOUBTED_SHAPE_LASTS_NANOS, job);
     }
-    Deque<List<Wanted>> parts = new ArrayDeque<>();
-    parts.add(job.items().stream().map(item -> new Wanted(item, -1)).toList());
-    for (List<Wanted> part = parts.poll(); part != null; part = parts.poll()) {
-      FetchStatement current = requireNonNull(statement);
-      long roomBytes = takeRoom(part, current.wireBytesPerByte());
-      try {
-        parts.addAll(
-            roomBytes == 0
-                ? isolate(part, Allowance.NO_ROOM)
-                : fetch(current, part, roomBytes, job));
-      } catch (Unanswered e) {
-        // This throws if the query itself is broken. If it is not, some row is at fault.
-        boolean reshaped = !statementSince(beganNanos, job).shape().equals(current.shape());
-        parts.addAll(reshaped ? List.of(part) : isolate(part, e.reason));
-      } finally {
-        allowance.giveBack(roomBytes);
-      }
-    }
+    FetchParts.fetch(
+        job,
+        opener.allowance,
+        new FetchParts.Reader() {
+          @Override
+          public int heapBytesPerByte() {
+            return requireNonNull(statement).wireBytesPerByte();
+          }
+
+          @Override
+          public List<List<Wanted>> read(List<Wanted> part, int maxValueBytes)
+              throws SQLException, Refusal {
+            FetchStatement current = requireNonNull(statement);
+            try {
+              return fetch(current, part, maxValueBytes, job);
+            } catch (Unanswered e) {
+              // This throws if the query itself is broken. If it is not, some row is at fault.
+              boolean reshaped = !statementSince(beganNanos, job).shape().equals(current.shape());
+              return reshaped ? List.of(part) : FetchParts.isolate(part, e.reason);
+            }
+          }
+        });
   }
 
   /** Returns a statement for the shape that the query had at this time, or later. */
@@ -171,35 +172,18 @@ final class QueryLink implements FetchThreads.Link {
     return statement;
   }
 
-  /** Returns the bytes taken, or 0 if there is no room for these values together. */
-  private long takeRoom(List<Wanted> wanted, int wireBytesPerByte) {
-    if (wanted.get(0).sizeBytes() < 0) {
-      long guessBytes =
-          Math.max(
-              LEAST_GUESS_BYTES, Math.min(MOST_GUESS_BYTES, wanted.size() * GUESS_BYTES_A_KEY));
-      return allowance.tryTakeSpare(guessBytes) ? guessBytes : Allowance.SMALL_BYTES;
-    }
-    long largestBytes = wanted.stream().mapToLong(Wanted::sizeBytes).max().orElseThrow();
-    // The extra eighth lets a value that keeps growing fit.
-    long valueBytes = Math.min(Value.MAX_BYTES, largestBytes + largestBytes / 8);
-    long roomBytes = wanted.size() * valueBytes * wireBytesPerByte;
-    return roomBytes <= MAX_ROOM_BYTES && allowance.tryTake(roomBytes) ? roomBytes : 0;
-  }
-
   /** Runs one statement, and returns the keys for each further one that is needed. */
   private List<List<Wanted>> fetch(
-      FetchStatement current, List<Wanted> part, long roomBytes, Job job)
+      FetchStatement current, List<Wanted> part, int maxValueBytes, Job job)
       throws SQLException, Refusal, Unanswered {
     Map<Wanted, String> keys = spell(part, current.shape().keyType());
     if (keys.isEmpty()) {
       return List.of();
     }
     Set<String> distinct = new HashSet<>(keys.values());
-    long valueBytes =
-        Math.min(Value.MAX_BYTES, roomBytes / distinct.size() / current.wireBytesPerByte());
     List<Wanted> left;
     try {
-      left = answer(keys, current.run(distinct, (int) valueBytes, job::remainingMillis));
+      left = answer(keys, current.run(distinct, maxValueBytes, job::remainingMillis));
     } catch (Unanswered e) {
       if (e.badKeys.isEmpty()) {
         throw e;
@@ -244,9 +228,9 @@ final class QueryLink implements FetchThreads.Link {
       Row row = result.rows().get(keys.get(each));
       boolean renewable = renewable(each.item().batch().notBefore(), result.server());
       if (row == null) {
-        each.item().answer(Value.NOT_FOUND, renewable);
+        each.item().answer(Value.NOT_FOUND, renewable, result.server().asOfNanos());
       } else if (row.value() != null) {
-        each.item().answer(row.value(), renewable);
+        each.item().answer(row.value(), renewable, result.server().asOfNanos());
       } else if (row.sizeBytes() > Value.MAX_BYTES) {
         each.item().fail(Job.TOO_LARGE);
       } else {
@@ -254,16 +238,6 @@ final class QueryLink implements FetchThreads.Link {
       }
     }
     return withheld;
-  }
-
-  /** Halves a batch that has definitely failed, until only the keys at fault do. */
-  private static List<List<Wanted>> isolate(List<Wanted> wanted, String reason) {
-    if (wanted.size() == 1) {
-      wanted.get(0).item().fail(reason);
-      return List.of();
-    }
-    int half = wanted.size() / 2;
-    return List.of(wanted.subList(0, half), wanted.subList(half, wanted.size()));
   }
 
   private boolean renewable(@Nullable Position feed, Transactions.Server server) {

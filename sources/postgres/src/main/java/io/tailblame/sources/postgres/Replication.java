@@ -8,6 +8,7 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -88,7 +89,7 @@ final class Replication implements Follower.Session {
             "a feed cannot go through a pooler; set feed_url to PostgreSQL's own URL");
       }
       reached = primary.identify(control, beganNanos);
-      Database.execute(control, CONTROL_SETTINGS);
+      Jdbc.execute(control, CONTROL_SETTINGS);
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
       String run = reached.run();
@@ -97,13 +98,12 @@ final class Replication implements Follower.Session {
       control.unwrap(PGConnection.class).setPrepareThreshold(1);
 
       replication = connectForReplication();
-      confirmations =
-          new Confirmations(control, Database.ask(replication, "SHOW application_name"));
-      temporary = Database.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
-      view = Database.ask(control, "SELECT " + watch.session().view());
+      confirmations = new Confirmations(control, Jdbc.ask(replication, "SHOW application_name"));
+      temporary = Jdbc.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
+      view = Jdbc.ask(control, "SELECT " + watch.session().view());
       Slot wanted =
           Slot.of(
-              watch + Database.ask(control, "SELECT current_user"),
+              watch + Jdbc.ask(control, "SELECT current_user"),
               view,
               run,
               history + proof.fingerprint().sums() + new TreeMap<>(proof.keyColumns()),
@@ -129,24 +129,24 @@ final class Replication implements Follower.Session {
   private Connection connectForReplication() throws SQLException, Refusal {
     Connection connection = database.connectForReplication();
     try {
-      Database.execute(connection, REPLICATION_SETTINGS);
+      Jdbc.execute(connection, REPLICATION_SETTINGS);
       if (!Standing.of(connection).run().equals(requireNonNull(reached).run())) {
         throw new Refusal("two connections to this URL reached different servers");
       }
       return connection;
     } catch (SQLException | Refusal e) {
-      Database.closeQuietly(connection);
+      Jdbc.closeQuietly(connection);
       throw e;
     }
   }
 
   private Proof prove(Connection connection, Slots slots, String history)
       throws SQLException, Refusal, InterruptedException {
-    if (!Database.ask(connection, "SHOW wal_level").equals("logical")
+    if (!Jdbc.ask(connection, "SHOW wal_level").equals("logical")
         || connection.getMetaData().getDatabaseMajorVersion() < 14) {
       throw new Refusal("a feed needs PostgreSQL 14 or later, with wal_level = logical");
     }
-    if (!Database.ask(connection, "SHOW track_counts").equals("on")) {
+    if (!Jdbc.ask(connection, "SHOW track_counts").equals("on")) {
       throw new Refusal("a feed needs track_counts = on, which is PostgreSQL's default");
     }
     Optional<Slots.State> last = awaitRelease(slots);
@@ -189,7 +189,7 @@ final class Replication implements Follower.Session {
    */
   private void requireNoRewind(Connection connection, Slot wanted) throws SQLException, Refusal {
     Position head = log.head();
-    String end = Database.ask(connection, "SELECT pg_current_wal_lsn()");
+    String end = Jdbc.ask(connection, "SELECT pg_current_wal_lsn()");
     if (head != null && head.isAfter(wanted.position(LogSequenceNumber.valueOf(end).asLong()))) {
       throw progress.lose("the log has gone back, as to a machine's snapshot; restart PostgreSQL");
     }
@@ -306,7 +306,7 @@ final class Replication implements Follower.Session {
   }
 
   private void requireSameCatalog(Connection connection) throws SQLException, Refusal {
-    boolean sameView = Database.ask(connection, "SELECT " + watch.session().view()).equals(view);
+    boolean sameView = Jdbc.ask(connection, "SELECT " + watch.session().view()).equals(view);
     Optional<String> change = requireNonNull(progress.proof).fingerprint().change(connection);
     if (change.isPresent() || !sameView) {
       throw progress.lose(change.orElse("DDL or a grant changed something that the query may use"));
@@ -328,7 +328,7 @@ final class Replication implements Follower.Session {
         Slots.copy(slot, next, successor);
       }
     } catch (SQLException e) {
-      Database.closeQuietly(successor);
+      Jdbc.closeQuietly(successor);
       if (++movesPutOff > MAX_MOVES_PUT_OFF) {
         throw e;
       }
@@ -336,7 +336,7 @@ final class Replication implements Follower.Session {
     }
     movesPutOff = 0;
     old.close();
-    Database.closeQuietly(replication);
+    Jdbc.closeQuietly(replication);
     replication = successor;
     awaitRelease(new Slots(database, requireNonNull(control)));
     progress.slot = next;
@@ -353,7 +353,7 @@ final class Replication implements Follower.Session {
     if (sweeper != null) {
       sweeper.close();
     }
-    Database.closeQuietly(replication);
-    Database.closeQuietly(control);
+    Jdbc.closeQuietly(replication);
+    Jdbc.closeQuietly(control);
   }
 }

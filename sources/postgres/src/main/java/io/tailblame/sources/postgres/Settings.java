@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ final class Settings {
     // The server cannot say whether the URL's options gave an order, or only the driver a style.
     boolean urlOrdersDates =
         connection.getMetaData().getURL().toLowerCase(Locale.ROOT).contains("datestyle");
-    for (List<String> row : Database.rows(connection, READ)) {
+    for (List<String> row : Jdbc.rows(connection, READ)) {
       String name = row.get(0);
       String context = row.get(2);
       boolean fromUrl = name.equals("datestyle") ? urlOrdersDates : row.get(3).equals("client");
@@ -137,6 +138,6 @@ final class Settings {
 
   /** Assigns them for good, so the connection must not be a pooler's. */
   void pin(Connection connection) throws SQLException {
-    Database.rows(connection, statement(false), parameters().toArray());
+    Jdbc.rows(connection, statement(false), parameters().toArray());
   }
 }

@@ -6,6 +6,7 @@ import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -88,7 +89,7 @@ final class SlotReader implements AutoCloseable {
 
   /** Does one round, and returns false if it ran out of time. */
   boolean catchUp() throws SQLException, IOException, Refusal, InterruptedException {
-    Database.ask(control, "SELECT pg_logical_emit_message(true, ?, '')", marker);
+    Jdbc.ask(control, "SELECT pg_logical_emit_message(true, ?, '')", marker);
     long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
     List<Commit> held = new ArrayList<>();
     long heldBytes = 0;

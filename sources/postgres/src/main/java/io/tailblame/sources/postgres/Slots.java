@@ -1,6 +1,7 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class Slots {
 
   private List<State> list() throws SQLException {
     List<State> states = new ArrayList<>();
-    for (List<String> row : Database.rows(control, LIST)) {
+    for (List<String> row : Jdbc.rows(control, LIST)) {
       Slot.parse(row.get(0))
           .map(
               slot ->
@@ -65,7 +66,7 @@ final class Slots {
         "CREATE_REPLICATION_SLOT %s %s LOGICAL pgoutput NOEXPORT_SNAPSHOT"
             .formatted(slot.name(), temporary ? "TEMPORARY" : "");
     try {
-      return LogSequenceNumber.valueOf(Database.rows(replication, command).get(0).get(1)).asLong();
+      return LogSequenceNumber.valueOf(Jdbc.rows(replication, command).get(0).get(1)).asLong();
     } catch (SQLException e) {
       if ("55P03".equals(e.getSQLState())) {
         throw new Refusal("the feed cannot start until a long write transaction ends");
@@ -79,14 +80,14 @@ final class Slots {
 
   /** Makes a temporary copy of a slot, which goes with the replication connection. */
   static void copy(Slot from, Slot to, Connection replication) throws SQLException {
-    Database.rows(
+    Jdbc.rows(
         replication, "SELECT pg_copy_logical_replication_slot(?, ?, true)", from.name(), to.name());
   }
 
   /** Moves up a slot that is not being read. */
   static void advance(Slot slot, long lsn, Connection replication) throws SQLException {
     String position = LogSequenceNumber.valueOf(lsn).asString();
-    Database.rows(
+    Jdbc.rows(
         replication, "SELECT pg_replication_slot_advance(?, ?::pg_lsn)", slot.name(), position);
   }
 
@@ -100,10 +101,10 @@ final class Slots {
       return;
     }
     try (Connection replication = database.connectForReplication()) {
-      Database.execute(replication, "SET ROLE NONE"); // A default role may lack the right.
+      Jdbc.execute(replication, "SET ROLE NONE"); // A default role may lack the right.
       for (State state : unused) {
         try {
-          Database.execute(replication, "DROP_REPLICATION_SLOT " + state.slot().name());
+          Jdbc.execute(replication, "DROP_REPLICATION_SLOT " + state.slot().name());
         } catch (SQLException e) {
           if (!isTaken(e) && !"42704".equals(e.getSQLState())) { // Or it is gone already.
             throw e;

@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -9,12 +10,12 @@ import java.util.stream.Collectors;
 /** Which transactions had ended, as queries see it, at one moment. */
 record Snapshot(String text, long xmin, long xmax, Set<Integer> running) {
   static Snapshot take(Connection connection) throws SQLException {
-    return parse(Database.ask(connection, "SELECT pg_current_snapshot()"));
+    return parse(Jdbc.ask(connection, "SELECT pg_current_snapshot()"));
   }
 
   /** Returns the id of a transaction that is newer than every one that has written so far. */
   static long newXid(Connection connection) throws SQLException {
-    return Long.parseLong(Database.ask(connection, "SELECT pg_current_xact_id()"));
+    return Long.parseLong(Jdbc.ask(connection, "SELECT pg_current_xact_id()"));
   }
 
   /** Parses {@code pg_current_snapshot()}, which prints as {@code xmin:xmax:running,...}. */

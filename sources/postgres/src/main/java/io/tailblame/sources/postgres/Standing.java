@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -53,7 +54,7 @@ record Standing(int rank, String run, String dateStyle, String cluster, long tim
 
   private static Standing read(Connection connection, String history) throws SQLException {
     int process = connection.unwrap(PGConnection.class).getBackendPID();
-    List<String> row = Database.rows(connection, SQL + history, process).get(0);
+    List<String> row = Jdbc.rows(connection, SQL + history, process).get(0);
     return new Standing(
         Integer.parseInt(row.get(0)),
         row.get(1),

@@ -1,11 +1,11 @@
 package io.tailblame.sources.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchConnection.Outdated;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Heartbeat;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -35,8 +35,9 @@ final class Transactions implements AutoCloseable {
    * Where a transaction ran: its {@link Session#view}, and our slots that were being read.
    *
    * @param steady whether all its statements are known to have had that view
+   * @param asOfNanos it saw every write that the primary showed by then
    */
-  record Server(String view, boolean steady, List<Slot> activeSlots) {
+  record Server(String view, boolean steady, List<Slot> activeSlots, long asOfNanos) {
     boolean isFollowedAt(Position feed) {
       return steady && activeSlots.stream().anyMatch(slot -> slot.vouchesFor(feed, view));
     }
@@ -54,7 +55,10 @@ final class Transactions implements AutoCloseable {
   private final Session session;
   private final Database database;
   private final Primary primary;
+  private final @Nullable Heartbeat heartbeat;
   private FetchConnection connection;
+
+  /** Is null at a replica, whose heartbeat shows all that matters about which server it is. */
   private Primary.@Nullable Sighting reached;
 
   /** The last epoch for whose sake it looked for a new primary. */
@@ -62,8 +66,10 @@ final class Transactions implements AutoCloseable {
 
   private long freshNanos = Job.NO_FRESH_READ;
 
-  Transactions(Database database, Session session, AppSettings appSettings)
+  Transactions(
+      Database database, Session session, AppSettings appSettings, @Nullable Heartbeat heartbeat)
       throws SQLException, Refusal {
+    this.heartbeat = heartbeat;
     this.appSettings = appSettings;
     this.session = session;
     this.database = database;
@@ -76,14 +82,14 @@ final class Transactions implements AutoCloseable {
       long beganNanos = Clock.SYSTEM.nanos();
       Connection opened = database.connectForFetches();
       try {
-        reached = primary.identify(opened, beganNanos);
-        FetchConnection ready = new FetchConnection(opened, session, appSettings);
+        reached = heartbeat == null ? primary.identify(opened, beganNanos) : null;
+        FetchConnection ready = new FetchConnection(opened, session, appSettings, heartbeat);
         opened = null;
         return ready;
       } catch (Outdated e) {
         // The next may be given a newer session.
       } finally {
-        Database.closeQuietly(opened);
+        Jdbc.closeQuietly(opened);
       }
     }
     throw new Refusal(UNSETTLED);
@@ -109,12 +115,14 @@ final class Transactions implements AutoCloseable {
   }
 
   private boolean hasMoved(boolean byANewLook) throws Refusal {
+    if (reached == null) {
+      return false;
+    }
     try {
       if (byANewLook) {
         primary.watch.lookNow();
       }
-      return primary.watch.checkMovedFrom(
-          requireNonNull(reached), freshNanos, connection::hearsKnock);
+      return primary.watch.checkMovedFrom(reached, freshNanos, connection::hearsKnock);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Refusal("the fetch was interrupted");
@@ -128,7 +136,9 @@ final class Transactions implements AutoCloseable {
 
   /** Looks at once, for each epoch, if the feed has moved to another server than this. */
   void follow(Position feed) throws Refusal {
-    if (feed.epoch() != soughtEpoch && !Slot.isOfRun(feed.epoch(), requireNonNull(reached).run())) {
+    if (reached != null
+        && feed.epoch() != soughtEpoch
+        && !Slot.isOfRun(feed.epoch(), reached.run())) {
       soughtEpoch = feed.epoch();
       if (hasMoved(true)) {
         reconnect();
@@ -137,7 +147,7 @@ final class Transactions implements AutoCloseable {
   }
 
   boolean isLeftBehind() {
-    return primary.watch.hasMovedFrom(requireNonNull(reached));
+    return reached != null && primary.watch.hasMovedFrom(reached);
   }
 
   /** Nothing is at work by now, so a failure is a definite one. */

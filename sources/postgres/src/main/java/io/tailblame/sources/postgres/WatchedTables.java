@@ -1,6 +1,7 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -146,7 +147,7 @@ final class WatchedTables {
       throws SQLException, Refusal {
     Map<Long, String> columns = new TreeMap<>();
     for (Map.Entry<String, String> table : watch.keyColumns().entrySet()) {
-      for (List<String> member : Database.rows(connection, FAMILY, table.getKey())) {
+      for (List<String> member : Jdbc.rows(connection, FAMILY, table.getKey())) {
         if (columns.put(Long.valueOf(member.get(0)), table.getValue()) != null) {
           throw new Refusal(table.getKey() + " is watched twice, perhaps as a partition");
         }
@@ -166,7 +167,7 @@ final class WatchedTables {
     String[] oids = watched.keySet().stream().map(String::valueOf).toArray(String[]::new);
     String[] columns = watched.values().toArray(String[]::new);
     Map<Long, Table> tables = new TreeMap<>();
-    Database.rows(connection, TABLES, publication, oids, columns, Database.SUBSCRIBED).stream()
+    Jdbc.rows(connection, TABLES, publication, oids, columns, Database.SUBSCRIBED).stream()
         .map(Table::of)
         .forEach(table -> tables.put(table.oid(), table));
     for (Table table : tables.values()) {
@@ -243,7 +244,7 @@ final class WatchedTables {
     String sql =
         "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot"
             + " FROM pg_publication WHERE pubname = ?";
-    List<List<String>> found = Database.rows(connection, sql, name);
+    List<List<String>> found = Jdbc.rows(connection, sql, name);
     if (!found.isEmpty() && !found.get(0).get(0).equals("t")) {
       throw new Refusal(
           "the publication would hide changes; it must publish insert, update, delete and"

@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPgBouncer;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -35,7 +36,7 @@ class BystanderTest extends EachVersion {
     try (OpenSource source = open(QUERY);
         Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
       for (int round = 0; round < 3; round++) {
-        Database.execute(app, "BEGIN; SET LOCAL app.tenant = acme; COMMIT");
+        Jdbc.execute(app, "BEGIN; SET LOCAL app.tenant = acme; COMMIT");
 
         assertThat(Outcomes.of("1").from(source)).containsExactly("old");
       }
@@ -58,7 +59,7 @@ class BystanderTest extends EachVersion {
   @Test
   void aLockOnATableThatIsNamedLikeAWordOfTheQuery() throws SQLException {
     try (Connection migration = db.connect()) {
-      Database.execute(migration, "BEGIN; LOCK cats");
+      Jdbc.execute(migration, "BEGIN; LOCK cats");
       try (OpenSource source = open(QUERY)) {
         assertThat(Outcomes.of("1").from(source)).containsExactly("old");
       }

@@ -11,6 +11,7 @@ import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -66,10 +67,10 @@ class ChangeTableTest extends EachVersion {
       int choice = random.nextInt(40);
       String insert = "SAVEPOINT s; INSERT INTO p VALUES (" + key + ");";
       if (choice < 18) {
-        Database.execute(writers.get(w), insert);
+        Jdbc.execute(writers.get(w), insert);
         pending.get(w).add("" + key);
       } else if (choice < 20) {
-        Database.execute(writers.get(w), insert + "ROLLBACK TO s");
+        Jdbc.execute(writers.get(w), insert + "ROLLBACK TO s");
       } else if (choice < 27) {
         writers.get(w).commit();
         committed.addAll(pending.set(w, new HashSet<>()));
@@ -89,7 +90,7 @@ class ChangeTableTest extends EachVersion {
         assertThat(named).isEqualTo(committed);
       }
     }
-    writers.forEach(Database::closeQuietly);
+    writers.forEach(Jdbc::closeQuietly);
     readers.forEach(SteppedReader::close);
     assertThat(named).hasSizeGreaterThan(100);
   }
@@ -185,7 +186,7 @@ class ChangeTableTest extends EachVersion {
   void aPartitionThatComesAndGoesBetweenTwoRoundsResetsAtOnce() throws Exception {
     try (SteppedReader reader = readerOfPartitions();
         Connection migration = db.connect()) {
-      Database.execute(migration, ATTACH_AND_DETACH + "BEGIN");
+      Jdbc.execute(migration, ATTACH_AND_DETACH + "BEGIN");
 
       assertThatThrownBy(reader::round).hasMessageContaining("altered");
     }
@@ -220,10 +221,10 @@ class ChangeTableTest extends EachVersion {
   @Test
   void aWriterThatStaysConnectedWhileTheKeysTypeChangesGoesOnWriting() throws Exception {
     try (Connection writer = db.connect()) {
-      Database.execute(writer, "UPDATE p SET v = 'new'");
+      Jdbc.execute(writer, "UPDATE p SET v = 'new'");
       db.sql("ALTER TABLE p ALTER id TYPE bigint");
       try (SteppedReader reader = new SteppedReader(changes)) {
-        Database.execute(writer, "INSERT INTO p VALUES (5000000000); DELETE FROM p WHERE id = 1");
+        Jdbc.execute(writer, "INSERT INTO p VALUES (5000000000); DELETE FROM p WHERE id = 1");
 
         assertThat(reader.round().keys()).map(Key::toString).containsOnly("5000000000", "1");
       }
@@ -297,7 +298,7 @@ class ChangeTableTest extends EachVersion {
         Connection slow = db.connect()) {
       db.sql("INSERT INTO tailblame.changes SELECT generate_series(1, 45000)");
       assertThat(awake.round().keys()).hasSize(45_000);
-      Database.execute(slow, "BEGIN; INSERT INTO tailblame.changes VALUES ('slow')");
+      Jdbc.execute(slow, "BEGIN; INSERT INTO tailblame.changes VALUES ('slow')");
       eventually()
           .until(
               () -> {
@@ -305,7 +306,7 @@ class ChangeTableTest extends EachVersion {
                 assertThat(awake.round().from()).isNotNull();
                 return db.sql("SELECT count(*) FROM tailblame.changes").equals("0");
               });
-      Database.execute(slow, "COMMIT");
+      Jdbc.execute(slow, "COMMIT");
 
       assertThat(awake.round().keys()).containsExactly(Key.of("slow"));
       assertThat(paused.round().reason()).contains("deleted meanwhile");
@@ -323,10 +324,10 @@ class ChangeTableTest extends EachVersion {
             named.addAll(reader.round().keys());
             return db.sql("SELECT count(*) FROM tailblame.changes").equals("0");
           };
-      Database.execute(slow, "BEGIN; INSERT INTO tailblame.changes VALUES ('slow')");
+      Jdbc.execute(slow, "BEGIN; INSERT INTO tailblame.changes VALUES ('slow')");
       db.sql("INSERT INTO tailblame.changes VALUES ('quick')");
       eventually().until(isEmpty);
-      Database.execute(slow, "COMMIT");
+      Jdbc.execute(slow, "COMMIT");
       eventually().until(isEmpty);
 
       assertThat(named).map(Key::toString).containsExactly("quick", "slow");

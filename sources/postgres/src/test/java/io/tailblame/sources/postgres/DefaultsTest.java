@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPgBouncer;
@@ -162,9 +163,9 @@ class DefaultsTest extends EachVersion {
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
         Connection direct = new Database(db.url(), ScratchPostgres.USER, null).connect()) {
       Database pooled = new Database(pooler.url(), ScratchPostgres.USER, null);
-      try (Transactions idle = new Transactions(pooled, Shop.SESSION, shared)) {
+      try (Transactions idle = new Transactions(pooled, Shop.SESSION, shared, null)) {
         db.sql("ALTER ROLE postgres SET shop.sale = yes");
-        new Transactions(pooled, Shop.SESSION, shared).close();
+        new Transactions(pooled, Shop.SESSION, shared, null).close();
         db.sql("ALTER ROLE postgres RESET ALL");
         shared.update(direct); // As a connection would that was given a newer session.
 
@@ -182,14 +183,14 @@ class DefaultsTest extends EachVersion {
     AppSettings shared = new AppSettings();
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
         Connection ahead = db.connect()) {
-      Database.execute(ahead, "SET search_path = live, pg_catalog");
+      Jdbc.execute(ahead, "SET search_path = live, pg_catalog");
       db.sql("ALTER ROLE postgres SET shop.sale = yes");
       shared.update(ahead);
       db.sql("ALTER ROLE postgres RESET ALL");
       shared.update(ahead);
 
       Database behind = new Database(pooler.url(), ScratchPostgres.USER, null);
-      try (Transactions after = new Transactions(behind, Shop.SESSION, shared)) {
+      try (Transactions after = new Transactions(behind, Shop.SESSION, shared, null)) {
         assertThat(after.alive()).isTrue();
       }
     }
@@ -213,7 +214,7 @@ class DefaultsTest extends EachVersion {
     String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
         Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
-      Database.execute(app, "BEGIN; SET LOCAL shop.sale = yes; COMMIT");
+      Jdbc.execute(app, "BEGIN; SET LOCAL shop.sale = yes; COMMIT");
       assertThat(fetch(at(pooler.url(), query))).isEqualTo(Outcomes.NOT_FOUND);
     }
   }
@@ -229,7 +230,7 @@ class DefaultsTest extends EachVersion {
         "SELECT id, current_setting('shop.region') || pg_backend_pid() FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
         Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
-      String session = Database.ask(app, "SELECT pg_backend_pid()");
+      String session = Jdbc.ask(app, "SELECT pg_backend_pid()");
       try (OpenSource pooled = at(pooler.url(), query).openSource()) {
         fetch(pooled);
         db.sql("ALTER ROLE postgres SET work_mem = '8MB'");

@@ -11,6 +11,7 @@ import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.Outcomes;
@@ -241,7 +242,7 @@ class FailoverTest {
   @Test
   void aStreamingStandbyThatRefusesLoginsFailsNothing() throws IOException {
     var unused = asAnOrdinaryUser();
-    try (ScratchPostgres standby = startAStandby()) {
+    try (ScratchPostgres standby = Shop.standbyOf(old)) {
       Files.writeString(
           standby.directory().resolve("data/pg_hba.conf"), "host all postgres 127.0.0.1/32 trust");
       standby.sql("SELECT pg_reload_conf(), pg_sleep(0.3)");
@@ -387,7 +388,7 @@ class FailoverTest {
         .until(() -> catchThrowable(() -> crowd.add(old.connect())) != null);
 
     assertThat(Outcomes.of("1").from(source)).containsExactly("old");
-    crowd.forEach(Database::closeQuietly);
+    crowd.forEach(Jdbc::closeQuietly);
   }
 
   @Test
@@ -437,23 +438,8 @@ class FailoverTest {
     }
   }
 
-  private ScratchPostgres startAStandby() {
-    ScratchPostgres standby = new ScratchPostgres();
-    standby.shutDown();
-    old.shutDown();
-    standby.copy(old.directory().resolve("data").toString(), "data");
-    standby.copy("data", "backup");
-    old.restart();
-    standby.restartAsStandby();
-    String primary = "host=127.0.0.1 port=%d user=%s".formatted(old.port(), ScratchPostgres.USER);
-    Shop.set(standby, "primary_conninfo", primary);
-    old.sql("INSERT INTO p VALUES (4, 'streamed')");
-    eventually().until(() -> standby.sql("SELECT v FROM p WHERE id = 4"), "streamed"::equals);
-    return standby;
-  }
-
   private ScratchPostgres promoteAStandbyAndWriteToIt() {
-    ScratchPostgres standby = startAStandby();
+    ScratchPostgres standby = Shop.standbyOf(old);
     eventually().until(() -> Outcomes.of("1").from(source), List.of("old")::equals);
     standby.sql("SELECT pg_promote()");
     standby.sql("UPDATE p SET v = 'new'");

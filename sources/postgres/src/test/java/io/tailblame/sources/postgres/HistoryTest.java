@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import org.junit.jupiter.api.AutoClose;
@@ -154,7 +155,7 @@ class HistoryTest {
 
   private void administer(String statements) throws Exception {
     try (Connection connection = template().connect()) {
-      Database.execute(connection, statements);
+      Jdbc.execute(connection, statements);
     }
   }
 }

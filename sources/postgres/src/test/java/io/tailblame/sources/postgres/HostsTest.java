@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -93,13 +94,13 @@ class HostsTest {
 
   private static int portReached(Database database) throws SQLException {
     try (Connection connection = database.connect()) {
-      return Integer.parseInt(Database.ask(connection, "SHOW port"));
+      return Integer.parseInt(Jdbc.ask(connection, "SHOW port"));
     }
   }
 
   private static boolean reachesTheStandby(Database database) throws SQLException {
     try (Connection connection = database.connect()) {
-      return Database.ask(connection, "SELECT pg_is_in_recovery()").equals("t");
+      return Jdbc.ask(connection, "SELECT pg_is_in_recovery()").equals("t");
     }
   }
 }

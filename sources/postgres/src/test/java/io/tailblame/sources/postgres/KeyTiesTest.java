@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -38,8 +39,8 @@ class KeyTiesTest extends EachVersion {
         if (KeyTies.scans(tree, Catalog.usedBy(tree, connection)).stream()
             .allMatch(scan -> scan.tiedColumns().contains(1L))) {
           accepted++;
-          List<List<String>> withOthers = Database.rows(connection, query, new int[] {2});
-          assertThat(Database.rows(connection, query.replace(" t)", " alone.t)"), new int[] {2}))
+          List<List<String>> withOthers = Jdbc.rows(connection, query, new int[] {2});
+          assertThat(Jdbc.rows(connection, query.replace(" t)", " alone.t)"), new int[] {2}))
               .as(query)
               .isEqualTo(withOthers);
         }

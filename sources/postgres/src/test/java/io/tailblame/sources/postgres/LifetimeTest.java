@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPgBouncer;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -32,11 +33,11 @@ class LifetimeTest extends EachVersion {
         OpenSource source = open(pooler.url(), "pg_sleep(k)::text");
         Connection other = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
       Outcomes.of("0").from(source);
-      Database.execute(other, "BEGIN");
+      Jdbc.execute(other, "BEGIN");
       Outcomes late = Outcomes.of("600").lasting(Duration.ofSeconds(6));
       source.fetch(late);
       Thread.sleep(4500); // The server's own timeout then comes 4 s after the lifetime's end.
-      Database.execute(other, "COMMIT");
+      Jdbc.execute(other, "COMMIT");
       late.await();
 
       eventually().atMost(Duration.ofSeconds(2)).until(() -> db.sql(AT_WORK).equals("0"));

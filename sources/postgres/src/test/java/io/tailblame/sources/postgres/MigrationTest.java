@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
@@ -242,7 +243,7 @@ class MigrationTest extends EachVersion {
     assertThatThrownBy(
             () -> {
               try (Transactions transactions =
-                  new Transactions(database, Shop.SESSION, new AppSettings())) {
+                  new Transactions(database, Shop.SESSION, new AppSettings(), null)) {
                 QueryShape.of(transactions, Shop.QUERY, () -> 10_000);
               }
             })
@@ -254,7 +255,7 @@ class MigrationTest extends EachVersion {
     db.sql("CREATE DATABASE japan ENCODING EUC_JP TEMPLATE template0");
     String url = db.url().replaceFirst("postgres$", "japan");
     try (Connection japan = new Database(url, ScratchPostgres.USER, null).connect()) {
-      Database.execute(japan, "CREATE TABLE p AS VALUES ('a¦b', 'here'), ('c', 'too')");
+      Jdbc.execute(japan, "CREATE TABLE p AS VALUES ('a¦b', 'here'), ('c', 'too')");
     }
     open(url, "SELECT * FROM p WHERE column1 = ANY(?)");
     assertThat(fetch("a¦b", "c", "d"))

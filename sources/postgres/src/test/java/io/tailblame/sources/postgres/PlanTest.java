@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
@@ -245,7 +246,7 @@ class PlanTest extends EachVersion {
           AS 'SELECT * FROM orders WHERE id = ANY($1)'
         """);
     try (Connection other = db.connect()) {
-      Database.execute(other, "BEGIN; LOCK o0, o1, o9");
+      Jdbc.execute(other, "BEGIN; LOCK o0, o1, o9");
       try (OpenSource source = open(query)) {
         assertThat(Outcomes.of("2", "17", "50").lasting(Duration.ofSeconds(10)).from(source))
             .containsExactly("2", "17", Outcomes.NOT_FOUND);
@@ -267,7 +268,8 @@ class PlanTest extends EachVersion {
           AND p.id = o.id AND cats.id = o.id AND coded.id = o.id AND pid = o.id AND ref = p.v
         """;
     Database database = new Database(db.url(), ScratchPostgres.USER, null);
-    try (Transactions transactions = new Transactions(database, Shop.SESSION, new AppSettings())) {
+    try (Transactions transactions =
+        new Transactions(database, Shop.SESSION, new AppSettings(), null)) {
       QueryShape shape = QueryShape.of(transactions, query, () -> 10_000);
       assertThat(shape.plan(transactions, query, "1", () -> 10_000).mostKeysApart()).isEqualTo(1);
     }

@@ -12,6 +12,7 @@ import io.tailblame.data.Key;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import java.sql.Connection;
@@ -224,11 +225,11 @@ class RestartTest extends EachVersion {
         Connection loader = db.connect()) {
       FeedReader reader = FeedReader.caughtUp(feed);
       String load = "INSERT INTO other SELECT generate_series(1, 20000);";
-      Database.execute(loader, "CREATE TABLE other (n int)");
-      Database.execute(loader, "BEGIN; DELETE FROM p WHERE id = 1;" + load + "SAVEPOINT s;" + load);
+      Jdbc.execute(loader, "CREATE TABLE other (n int)");
+      Jdbc.execute(loader, "BEGIN; DELETE FROM p WHERE id = 1;" + load + "SAVEPOINT s;" + load);
       db.sql("BEGIN; DELETE FROM p WHERE id = 3;" + load + "ROLLBACK");
       assertThat(reader.catchUp()).isEmpty();
-      Database.execute(loader, "ROLLBACK TO s; DELETE FROM p WHERE id = 2; COMMIT");
+      Jdbc.execute(loader, "ROLLBACK TO s; DELETE FROM p WHERE id = 2; COMMIT");
       assertThat(reader.catchUp()).containsExactly("1", "2");
       eventually()
           .until(() -> db.sql("SELECT stream_txns > 0 FROM pg_stat_replication_slots").equals("t"));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPgBouncer;
@@ -41,14 +42,14 @@ class SessionTest extends EachVersion {
             at(pooler.url(), "SELECT id, 6 / id FROM p WHERE id = ANY(?)").openSource()) {
       String settings =
           "SELECT string_agg(setting, ',') || (SELECT count(*) FROM pg_prepared_statements) FROM pg_settings";
-      String before = Database.rows(app, settings).toString();
+      String before = Jdbc.rows(app, settings).toString();
       for (int round = 0; round < 8; round++) {
         assertThat(Outcomes.of("2").from(values)).containsExactly("old");
         assertThat(Outcomes.of("2", "0").from(numbers).get(0)).isEqualTo("3");
-        Database.execute(
+        Jdbc.execute(
             app, "UPDATE p SET cat = cat + 1; INSERT INTO p VALUES (0) ON CONFLICT DO NOTHING");
       }
-      assertThat(Database.rows(app, settings)).hasToString(before);
+      assertThat(Jdbc.rows(app, settings)).hasToString(before);
     }
   }
 
@@ -57,14 +58,14 @@ class SessionTest extends EachVersion {
     String query = "SELECT id, concat(v, at::date, at - at, current_user) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
         Connection app = connect(pooler)) {
-      Database.execute(
+      Jdbc.execute(
           app,
           "CREATE TEMP TABLE p (id text); SET search_path = live; SET IntervalStyle = iso_8601;"
               + " SET TimeZone = 'Asia/Tokyo'; SET ROLE gold");
       try (OpenSource source = at(pooler.url(), query).openSource()) {
         assertThat(Outcomes.of("1").from(source)).containsExactly("old2020-01-0100:00:00postgres");
       }
-      assertThat(Database.rows(app, "SELECT current_user").get(0)).containsExactly("gold");
+      assertThat(Jdbc.rows(app, "SELECT current_user").get(0)).containsExactly("gold");
     }
   }
 

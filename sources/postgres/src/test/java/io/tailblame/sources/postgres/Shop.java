@@ -43,6 +43,22 @@ final class Shop {
     return PostgresChangeTable.at(url, "changes").user("follower").watch("p", "id");
   }
 
+  /** Starts a standby, which keeps a copy of its first data as {@code backup}. */
+  static ScratchPostgres standbyOf(ScratchPostgres db) {
+    ScratchPostgres standby = new ScratchPostgres();
+    standby.shutDown();
+    db.shutDown();
+    standby.copy(db.directory().resolve("data").toString(), "data");
+    standby.copy("data", "backup");
+    db.restart();
+    standby.restartAsStandby();
+    String primary = "host=127.0.0.1 port=%d user=%s".formatted(db.port(), ScratchPostgres.USER);
+    Shop.set(standby, "primary_conninfo", primary);
+    db.sql("INSERT INTO p VALUES (4, 'streamed')");
+    eventually().until(() -> standby.sql("SELECT v FROM p WHERE id = 4"), "streamed"::equals);
+    return standby;
+  }
+
   /** Changes one of the server's settings, and waits until it has been read. */
   static void set(ScratchPostgres db, String setting, String value) {
     db.sql("ALTER SYSTEM SET " + setting + " = '" + value + "'");

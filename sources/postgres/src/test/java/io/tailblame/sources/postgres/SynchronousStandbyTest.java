@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.nio.file.Path;
@@ -52,10 +53,10 @@ class SynchronousStandbyTest {
       try (OpenFeed feed = backend.user("cache").openFeed()) {
         FeedReader reader = FeedReader.caughtUp(feed);
         FeedReader.caughtUp(feed);
-        Database.execute(open, "SET synchronous_commit = local");
-        Database.execute(open, "BEGIN; INSERT INTO p SELECT generate_series(4, 5003)");
+        Jdbc.execute(open, "SET synchronous_commit = local");
+        Jdbc.execute(open, "BEGIN; INSERT INTO p SELECT generate_series(4, 5003)");
         awaitSlotMoving(db);
-        Database.execute(open, "COMMIT");
+        Jdbc.execute(open, "COMMIT");
 
         assertThat(reader.catchUp()).hasSize(5000).doesNotContain(FeedReader.EVERYTHING);
         assertThat(db.sql(Shop.SLOTS)).isEqualTo("1");

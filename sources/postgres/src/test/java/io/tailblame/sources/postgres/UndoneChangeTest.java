@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Outcomes;
 import java.sql.Connection;
 import java.util.List;
@@ -78,12 +79,12 @@ class UndoneChangeTest extends EachVersion {
         OpenSource source = source(QUERY);
         Connection migration = db.connect()) {
       fetch(source, relay);
-      Database.execute(migration, "BEGIN; CREATE POLICY brief ON p USING (true)");
+      Jdbc.execute(migration, "BEGIN; CREATE POLICY brief ON p USING (true)");
       Outcomes waiting = Outcomes.of("1").after(relay.log.head());
       source.fetch(waiting);
       eventually()
           .until(() -> db.sql("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
-      Database.execute(migration, "COMMIT");
+      Jdbc.execute(migration, "COMMIT");
 
       assertThat(waiting.await()).containsExactly("expiring: SECRET2");
     }
@@ -109,14 +110,14 @@ class UndoneChangeTest extends EachVersion {
         Connection first = db.connect();
         Connection second = db.connect()) {
       fetch(source, relay);
-      Database.execute(first, "BEGIN; " + change + "; LOCK " + locked);
-      Database.execute(second, "BEGIN; LOCK first");
+      Jdbc.execute(first, "BEGIN; " + change + "; LOCK " + locked);
+      Jdbc.execute(second, "BEGIN; LOCK first");
       Outcomes waiting = Outcomes.of("1").after(relay.log.head());
       source.fetch(waiting);
       eventually().until(() -> db.sql(waitsFor).matches("p|gate"));
-      Database.execute(first, "COMMIT");
+      Jdbc.execute(first, "COMMIT");
       eventually().until(() -> db.sql(waitsFor).equals("first"));
-      Database.execute(second, undoing + "; COMMIT");
+      Jdbc.execute(second, undoing + "; COMMIT");
 
       assertThat(waiting.await())
           .singleElement()

@@ -3,6 +3,7 @@ package io.tailblame.sources.support;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Dating;
 import io.tailblame.source.Fault;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
@@ -17,8 +18,16 @@ public final class Job {
   /** The {@link #freshNanos} of a job that has no fresh read. */
   public static final long NO_FRESH_READ = Long.MIN_VALUE;
 
-  /** One key, and where its answer goes. */
-  public record Item(Batch batch, int index) {
+  /** When a value that is read from a primary is good as of. */
+  public static final long CURRENT = Long.MAX_VALUE;
+
+  /** One key, where its answer goes, and when its fetch began. */
+  public record Item(Batch batch, int index, long beganNanos) {
+    /** Makes one whose fetch begins now. */
+    public Item(Batch batch, int index) {
+      this(batch, index, Clock.SYSTEM.nanos());
+    }
+
     public Key key() {
       return batch.keys().get(index);
     }
@@ -33,6 +42,16 @@ public final class Job {
         answer(value);
       } else {
         batch.answerExpiring(index, value, 0);
+      }
+    }
+
+    /** Does the same for a value that is as fresh as if its fetch had begun at that instant. */
+    public void answer(Value value, boolean renewable, long asOfNanos) {
+      if (asOfNanos >= beganNanos) {
+        answer(value, renewable);
+      } else {
+        Dating dating = Dating.behind(beganNanos - asOfNanos, null);
+        batch.answer(index, value, renewable ? dating : dating.validFor(0));
       }
     }
 
@@ -72,11 +91,11 @@ public final class Job {
   /** Returns a job for a batch whose lifetime starts now. */
   public static Job of(Batch batch) {
     Job job = new Job();
+    long nowNanos = Clock.SYSTEM.nanos();
     job.batches.add(batch);
     for (int index = 0; index < batch.keys().size(); index++) {
-      job.items.add(new Item(batch, index));
+      job.items.add(new Item(batch, index, nowNanos));
     }
-    long nowNanos = Clock.SYSTEM.nanos();
     job.halfSpentNanos = nowNanos + batch.lifetimeNanos() / 2;
     job.endsNanos = nowNanos + batch.lifetimeNanos();
     job.freshNanos = batch.hasFreshRead() ? nowNanos : NO_FRESH_READ;

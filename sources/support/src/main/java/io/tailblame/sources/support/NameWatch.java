@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,17 @@ public final class NameWatch {
       return new Found(List.of(), false);
     }
     return new Found(byHost.getOrDefault(host, List.of()), answered && !failing.contains(host));
+  }
+
+  /** Returns a host for a URL: by its name or, while DNS fails, by one of its last addresses. */
+  public String reachable(String host) {
+    Found found = find(host);
+    if (found.resolves() || found.addresses().isEmpty()) {
+      return host;
+    }
+    int any = ThreadLocalRandom.current().nextInt(found.addresses().size());
+    String address = found.addresses().get(any).getHostAddress();
+    return address.contains(":") ? "[" + address + "]" : address;
   }
 
   /**

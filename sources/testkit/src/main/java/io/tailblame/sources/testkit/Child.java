@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Its directory is deleted when it is closed, or when this JVM exits. Any thread may call it.
  */
 public class Child implements AutoCloseable {
+  static final boolean ROOT = System.getProperty("user.name").equals("root");
+
+  /** Where install-test-tools puts what Debian lacks. */
+  static final Path TOOLS =
+      Path.of(ROOT ? "/opt" : System.getProperty("user.home") + "/.cache", "tailblame");
+
   private final Path directory;
   private final int port = freePort();
 
@@ -136,6 +142,12 @@ public class Child implements AutoCloseable {
     String nativeAccess = "--enable-native-access=ALL-UNNAMED";
     return List.of(
         java, "-Xmx256m", "-XX:+UseSerialGC", nativeAccess, "-cp", classPath, main.getName());
+  }
+
+  /** Copies a directory that is beside {@code data}, or is it, over another. */
+  public final void copy(String from, String to) {
+    run(List.of("rm", "-rf", to));
+    run(List.of("cp", "-a", from, to));
   }
 
   /** Looks for a program on the PATH, and then in the other directories. */

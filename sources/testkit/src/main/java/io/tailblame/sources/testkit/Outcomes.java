@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Dating;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
@@ -38,6 +39,7 @@ public final class Outcomes implements Batch {
   private Duration lifetime = Duration.ofSeconds(20);
   private @Nullable Position notBefore;
   private boolean fresh;
+  private Duration maxAge = Duration.ZERO;
 
   public Outcomes(List<Key> keys) {
     this.keys = keys;
@@ -55,6 +57,12 @@ public final class Outcomes implements Batch {
 
   public Outcomes after(Position position) {
     notBefore = position;
+    return this;
+  }
+
+  /** Lets values be this old. One that has any age is noted as {@code behind: VALUE}. */
+  public Outcomes allowing(Duration age) {
+    maxAge = age;
     return this;
   }
 
@@ -133,6 +141,21 @@ public final class Outcomes implements Batch {
   @Override
   public void answer(int index, Value value) {
     outcomes.get(index).complete(new Outcome("", value));
+  }
+
+  @Override
+  public void answer(int index, Value value, Dating dating) {
+    if (dating.ageNanos() == 0 || dating.ageNanos() > maxAgeNanos()) {
+      Batch.super.answer(index, value, dating);
+    } else {
+      String expiring = dating.validForNanos() == Long.MAX_VALUE ? "" : "expiring: ";
+      outcomes.get(index).complete(new Outcome(expiring + "behind: ", value));
+    }
+  }
+
+  @Override
+  public long maxAgeNanos() {
+    return maxAge.toNanos();
   }
 
   @Override

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 public final class ScratchPostgres extends Child {
   public static final String USER = "postgres";
 
-  private static final boolean ROOT = System.getProperty("user.name").equals("root");
   private static final String NOBODY = "65534";
 
   private final Path initdb;
@@ -46,8 +45,7 @@ public final class ScratchPostgres extends Child {
 
   /** Returns the usual initdb, and that of version 18 if install-test-tools could install it. */
   public static List<Path> installations() {
-    Path tools = Path.of(ROOT ? "/opt" : System.getProperty("user.home") + "/.cache", "tailblame");
-    return Stream.of(find("initdb", debianDirectories()), tools.resolve("postgresql-18/bin/initdb"))
+    return Stream.of(find("initdb", debianDirectories()), TOOLS.resolve("postgresql-18/bin/initdb"))
         .filter(Files::isExecutable)
         .distinct()
         .toList();
@@ -95,12 +93,6 @@ public final class ScratchPostgres extends Child {
   /** Stops it as an operator would. {@link #restart} starts it again. */
   public void shutDown() {
     run(command("pg_ctl -D data -m fast stop"));
-  }
-
-  /** Copies a directory that is beside {@code data}, or is it, over another. */
-  public void copy(String from, String to) {
-    run(List.of("rm", "-rf", to));
-    run(List.of("cp", "-a", from, to));
   }
 
   /** Restarts it as a read-only standby, which has no primary to follow. */

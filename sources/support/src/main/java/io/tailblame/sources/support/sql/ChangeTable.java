@@ -3,6 +3,7 @@ package io.tailblame.sources.support.sql;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Secret;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +14,21 @@ import java.util.function.Supplier;
 public interface ChangeTable {
   /** In place of a key: a change to any row of the table may change every value. */
   String EVERY_KEY = "*";
+
+  /** The fix that errors name when a table, a trigger or a right is missing. */
+  String RUN_THE_SQL = "run the SQL that `tailblame sql FILE`, or sql() in Java, gives";
+
+  /** A feed waits this long in a new history, so that every source has left the old primary. */
+  Duration SETTLING = Duration.ofSeconds(2);
+
+  /** Returns a change table's name, or throws if it cannot be one. */
+  static String checkName(String table) {
+    if (!table.matches("[a-z][a-z0-9_]{0,39}")) {
+      throw new IllegalArgumentException(
+          "write up to 40 small letters, digits or _, with a letter first and no schema");
+    }
+    return table;
+  }
 
   /** Sets the user who reads the changes. */
   ChangeTable user(String user);

@@ -1,0 +1,50 @@
+package io.tailblame.sources.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.TableColumns;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A backend that names a table, and no query. */
+class TableModeTest {
+  @AutoClose private static final ScratchPostgres db = new ScratchPostgres();
+
+  @Test
+  void columnsGiveAJsonObjectThatBothKindsOfFeedFollow() {
+    PostgresBackend backend =
+        Shop.reset(db).table(TableColumns.json("public.p", "id", "v", "\"a?\"", "r"));
+    db.sql("ALTER TABLE p ADD \"a?\" jsonb DEFAULT '[1]', ADD r int");
+    PostgresChangeTable changes = backend.changeTable("changes");
+    db.sql(changes.sql());
+    try (OpenSource source = backend.openSource();
+        OpenFeed replicated = backend.openFeed();
+        OpenFeed logged = changes.openFeed()) {
+      assertThat(Outcomes.of("1", "9").from(source))
+          .containsExactly("{\"v\":\"old\",\"a?\":[1],\"r\":null}", Outcomes.NOT_FOUND);
+      assertThat(FeedReader.verdict(replicated)).isEqualTo(FeedReader.FOLLOWED);
+      List<FeedReader> readers =
+          List.of(FeedReader.caughtUp(replicated), FeedReader.caughtUp(logged));
+      db.sql("DELETE FROM p WHERE id = 2");
+
+      assertThat(readers).allSatisfy(reader -> assertThat(reader.catchUp()).containsExactly("2"));
+    }
+  }
+
+  @Test
+  void oneColumnIsServedAsItIsAndAnExpressionIsRefused() {
+    PostgresBackend backend = Shop.reset(db);
+    try (OpenSource source = backend.table(TableColumns.column("p", "id", "v")).openSource()) {
+      assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+    }
+    assertThatThrownBy(() -> backend.table(TableColumns.column("p", "id", "now()")))
+        .hasMessageContaining("no expression");
+  }
+}

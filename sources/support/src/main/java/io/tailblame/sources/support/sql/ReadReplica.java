@@ -1,0 +1,79 @@
+package io.tailblame.sources.support.sql;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Shared;
+import io.tailblame.time.Clock;
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One backend's way to a read replica. Any thread may call it. */
+public final class ReadReplica {
+  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A replica that has not answered for this long is sent nothing, however fresh it was. */
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final Shared<Lag> LAGS = new Shared<>();
+
+  /** What the replica last showed, which a process's backends share. */
+  private static final class Lag {
+    final StatementLoop looks;
+    volatile long beatNanos = Heartbeat.NEVER;
+    volatile long heardNanos = Heartbeat.NEVER;
+
+    Lag(String name) {
+      looks = new StatementLoop("tell how fresh the replica " + name + " is", LOOK_EVERY_NANOS);
+    }
+  }
+
+  final OpenSource source;
+
+  /** The batches that it is at work on. */
+  final AtomicInteger batches = new AtomicInteger();
+
+  private final Callable<Connection> connector;
+  private final String beatSql;
+  private final Lag lag;
+
+  /**
+   * Describes one whose source dates each value by the {@link Heartbeat} that it reads with it.
+   *
+   * @param name its address, for logs
+   * @param beatSql the query for that heartbeat's time
+   */
+  public ReadReplica(
+      String name, OpenSource source, Callable<Connection> connector, String beatSql) {
+    this.source = source;
+    this.connector = connector;
+    this.beatSql = beatSql;
+    lag = LAGS.get(List.of(name, beatSql), () -> new Lag(name));
+  }
+
+  /**
+   * Returns the time that it is expected to show. That only guides a choice, and proves nothing.
+   */
+  long expectedNanos() {
+    lag.looks.want(this::open);
+    return Clock.SYSTEM.nanos() - lag.heardNanos < SILENT_NANOS ? lag.beatNanos : Heartbeat.NEVER;
+  }
+
+  private StatementLoop.Opened open() throws Exception {
+    Connection connection = connector.call();
+    return new StatementLoop.Opened(
+        connection,
+        () -> {
+          List<List<String>> rows = Jdbc.rows(connection, beatSql);
+          lag.beatNanos = rows.isEmpty() ? Heartbeat.NEVER : Long.parseLong(rows.get(0).get(0));
+          lag.heardNanos = Clock.SYSTEM.nanos();
+        });
+  }
+
+  void close() {
+    lag.looks.rest();
+    source.close();
+  }
+}

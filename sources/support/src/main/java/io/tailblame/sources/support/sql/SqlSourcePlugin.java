@@ -1,0 +1,88 @@
+package io.tailblame.sources.support.sql;
+
+import io.tailblame.plugin.ConfiguredFeed;
+import io.tailblame.plugin.ConfiguredSource;
+import io.tailblame.plugin.Setting;
+import io.tailblame.plugin.SourcePlugin;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the fields that the {@code source} sections of all SQL databases have.
+ *
+ * @param <B> the database's kind of backend
+ */
+public abstract class SqlSourcePlugin<B extends SqlBackend> implements SourcePlugin {
+  private static final String CHANGE_TABLE = "change_table";
+
+  private final String exampleUrl;
+
+  protected SqlSourcePlugin(String exampleUrl) {
+    this.exampleUrl = exampleUrl;
+  }
+
+  /** Reads the URL, what to fetch, and the database's own fields. */
+  protected abstract B readOwnFields(Setting source);
+
+  /** Returns the feed of a section that names no change table, if it has one. */
+  protected @Nullable ConfiguredFeed otherFeed(B backend, Setting source) {
+    return null;
+  }
+
+  protected static boolean hasChangeTable(Setting source) {
+    return source.get(CHANGE_TABLE).present();
+  }
+
+  protected static void readTable(Setting source, SqlBackend backend) {
+    Setting table = source.get("table");
+    String name = table.text();
+    String key = source.get("key").text();
+    Setting column = source.get("column");
+    List<String> columns = source.get("columns").list().stream().map(Setting::text).toList();
+    if (column.present() != columns.isEmpty()) {
+      throw table.error("give either columns, for a JSON object, or column, for that value alone");
+    }
+    List<String> chosen = column.present() ? List.of(column.text()) : columns;
+    table.parse(unused -> backend.table(new TableColumns(name, key, chosen, !column.present())));
+  }
+
+  @Override
+  public final ConfiguredSource configure(Setting source) {
+    B backend = read(source);
+    source.find("password").ifPresent(password -> backend.password(password.secret()));
+    if (!hasChangeTable(source)) {
+      return new ConfiguredSource(
+          context -> context.own(backend.openSource()), otherFeed(backend, source));
+    }
+    ConfiguredFeed feed = ChangeTablePlugin.feedOf(changeTable(backend, source));
+    return new ConfiguredSource(
+        context -> context.own(backend.openSource()).pairedWith(feed.dataset()), feed);
+  }
+
+  @Override
+  public final String setupSql(Setting source) {
+    boolean hasReplicas = !source.get("replicas").list().isEmpty();
+    if (!hasReplicas && !hasChangeTable(source)) {
+      return "";
+    }
+    var unused = source.get("password"); // Whoever makes the tables need not have it.
+    B backend = read(source);
+    backend.user(source.get("user").text());
+    return (hasChangeTable(source) ? changeTable(backend, source).sql() : "")
+        + (hasReplicas ? backend.replicaSql() : "");
+  }
+
+  private B read(Setting source) {
+    B backend = readOwnFields(source);
+    source.find("user").ifPresent(user -> backend.user(user.text()));
+    source
+        .find("connections")
+        .ifPresent(count -> backend.connections((int) count.integer(1, 1024)));
+    source.get("replicas").list().forEach(url -> url.parseSecret(backend::replica, exampleUrl));
+    return backend;
+  }
+
+  private static ChangeTable changeTable(SqlBackend backend, Setting source) {
+    return ChangeTablePlugin.watching(source.get(CHANGE_TABLE).parse(backend::changeTable), source);
+  }
+}

@@ -1,0 +1,99 @@
+package io.tailblame.sources.testkit;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Position;
+import io.tailblame.source.Source;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What a source with one read replica must do. Implement this in a JUnit test class. Keys 1 to 3
+ * start with the value {@code old}.
+ */
+public interface ReplicaContract {
+  /** Returns the source under test, which the test class opens and closes. */
+  Source source();
+
+  ChangeFeed feed();
+
+  /** Returns once the primary has acknowledged the write. */
+  void write(String key, String value);
+
+  /** Returns the replica's process. */
+  Child replica();
+
+  /** Has the replica stop applying changes, or go on. It answers all the while. */
+  void setReplicating(boolean replicating);
+
+  /** Waits until a fetch that allows some age is served by the replica, and may be renewed. */
+  default void awaitReplica() {
+    Position position = requireNonNull(FeedReader.caughtUp(feed()).position());
+    eventually()
+        .until(
+            () -> lenient("1").after(position).from(source()).get(0),
+            outcome -> outcome.startsWith("behind: "));
+  }
+
+  private static Outcomes lenient(String key) {
+    return Outcomes.of(key).allowing(Duration.ofMillis(1490));
+  }
+
+  @Test
+  default void aReplicaThatStopsServesNothingPastTheBoundAndServesAgainOnceItHasCaughtUp() {
+    awaitReplica();
+    setReplicating(false);
+    write("1", "new");
+    assertThat(Outcomes.of("1").fresh().from(source())).containsExactly("new");
+    letTheBoundPass();
+    assertThat(lenient("1").from(source())).containsExactly("new");
+
+    setReplicating(true);
+    eventually().until(() -> lenient("1").from(source()), List.of("behind: new")::equals);
+  }
+
+  @Test
+  default void aReplicasValueIsRenewedUnlessItMayHaveMissedAChangeThatWasAlreadyNamed() {
+    try (TestCache cache = new TestCache(source(), feed())) {
+      awaitReplica();
+      cache.awaitRenewal("3");
+      setReplicating(false);
+      write("1", "new");
+      cache.awaitCached(Map.of());
+      cache.get("1");
+      cache.get("2");
+      letTheBoundPass();
+
+      assertThat(cache.get("1")).isEqualTo("new");
+      assertThat(cache.hits("2")).isTrue();
+    }
+  }
+
+  @Test
+  default void aReplicaThatCrashesFailsNoFetch() {
+    awaitReplica();
+    replica().kill();
+
+    assertThat(lenient("2").from(source())).containsExactly("old");
+  }
+
+  @Test
+  default void aReplicaThatHasFallenSilentIsSentNothing() {
+    awaitReplica();
+    replica().pause();
+    letTheBoundPass();
+
+    assertThat(
+            Outcomes.of("2")
+                .allowing(Duration.ofHours(1))
+                .lasting(Duration.ofSeconds(2))
+                .from(source()))
+        .containsExactly("old");
+  }
+}
