@@ -30,6 +30,7 @@
     <module>sources/grpc</module>
     <module>sources/kafka</module>
     <module>sources/postgres</module>
+    <module>sources/mysql</module>
     <module>sources/redis</module>
     <module>server</module>
     <module>spring-boot-starter</module>

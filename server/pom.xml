@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-source-mysql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tailblame</groupId>
       <artifactId>tailblame-source-postgres</artifactId>
       <version>${project.version}</version>
     </dependency>

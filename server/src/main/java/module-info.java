@@ -17,6 +17,7 @@ open module tailblame.server {
   requires org.slf4j;
   requires org.yaml.snakeyaml;
   requires tailblame.source.http;
+  requires tailblame.source.mysql;
   requires tailblame.source.postgres;
   requires tailblame.source.redis;
   requires tailblame.source.support;

@@ -15,7 +15,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "sql",
     mixinStandardHelpOptions = true,
-    description = "Prints the SQL that makes the backends' change tables and their triggers.")
+    description =
+        "Prints the SQL that makes the backends' change tables, and what their replicas need.")
 final class SqlCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "FILE", description = "The fleet file.")
   private Path file = Path.of("");
@@ -35,7 +36,7 @@ final class SqlCommand implements Callable<Integer> {
             .collect(joining("\n"));
     if (sql.isEmpty()) {
       throw new ConfigException(
-          "%s has no backend%s whose feed is a change table; see docs/change-table.md"
+          "%s has no backend%s whose feed is a change table, or that has replicas; see docs/change-table.md"
               .formatted(file, only == null ? "" : " named " + only));
     }
     spec.commandLine().getOut().append(sql).flush();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.server.Daemon.Running;
 import io.tailblame.sources.testkit.Child;
+import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 /** A change table, from the fleet file. */
@@ -38,6 +41,21 @@ class ChangeTableFleetTest {
             watch: {p: id}
       """;
 
+  private static final String TABLE =
+      """
+      cache: 16MB
+      backends:
+        - name: catalog
+          type: %s
+          source:
+            url: %s
+            user: cache
+            table: p
+            key: id
+            column: v
+            change_table: catalog_changes
+      """;
+
   @TempDir Path directory;
   @AutoClose private final Resources running = new Resources();
 
@@ -51,12 +69,7 @@ class ChangeTableFleetTest {
     firstRelay.own(start(new RelayCommand(), relayPort));
     int port = running.own(start(new ServerCommand(), 0)).address().port();
     RawClient client = running.own(new RawClient(port));
-    eventually()
-        .until(
-            () -> {
-              client.call("MGET", "catalog:1", "catalog:2");
-              return hitsPastTheBound(client);
-            });
+    awaitRenewal(client);
 
     firstRelay.close();
     db.sql("UPDATE p SET v = 'new' WHERE id = 1");
@@ -65,6 +78,37 @@ class ChangeTableFleetTest {
 
     assertThat(hitsPastTheBound(client)).isTrue();
     assertThat(client.call("GET", "catalog:1")).isEqualTo("new");
+  }
+
+  @Test
+  void aMysqlTableIsServedAndFollowedFromOneSection() throws Exception {
+    ScratchMysql db = running.own(new ScratchMysql(ScratchMysql.Flavour.MARIADB));
+    db.sql("CREATE TABLE p (id INT, v TEXT); INSERT INTO p VALUES (1, 'old'), (2, 'old')");
+    db.sql(
+        "CREATE USER cache; GRANT SELECT ON p TO cache;"
+            + sqlFor(TABLE.formatted("mysql", db.url())));
+    RawClient client =
+        running.own(new RawClient(running.own(start(new ServerCommand(), 0)).address().port()));
+    awaitRenewal(client);
+
+    db.sql("UPDATE p SET v = 'new' WHERE id = 1");
+
+    assertThat(hitsPastTheBound(client)).isTrue();
+    assertThat(client.call("GET", "catalog:1")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mysql, jdbc:mysql://localhost/shop", "postgres, jdbc:postgresql://localhost/shop"})
+  void aSourcesSqlCoversItsTableAndReplicasAndAMistakeIsNamed(String type, String url)
+      throws IOException {
+    String fleet = TABLE.formatted(type, url) + "      password: ${NOT_SET}\n";
+
+    assertThat(sqlFor(fleet)).contains("TRIGGER").doesNotContain("heartbeat");
+    assertThat(sqlFor(fleet + "      replicas: ['" + url + "']\n"))
+        .contains("TRIGGER", "heartbeat");
+    assertThat(sqlFor(fleet + "      columns: [v]\n")).contains("either columns");
+    assertThat(sqlFor(fleet + "      query: SELECT 1\n")).contains("source.query");
+    assertThat(sqlFor(fleet.replace("column: v", "column: v + 1"))).contains("no expression");
   }
 
   @Test
@@ -77,6 +121,15 @@ class ChangeTableFleetTest {
     assertThat(sqlFor(fleet.replace("catalog_changes", "a.b"))).contains("feed.table", "no schema");
     assertThat(sqlFor(fleet.substring(0, fleet.indexOf("    feed:"))))
         .contains("has no backend whose");
+  }
+
+  private static void awaitRenewal(RawClient client) {
+    eventually()
+        .until(
+            () -> {
+              client.call("MGET", "catalog:1", "catalog:2");
+              return hitsPastTheBound(client);
+            });
   }
 
   private static boolean hitsPastTheBound(RawClient client) throws IOException {

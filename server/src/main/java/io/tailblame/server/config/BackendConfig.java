@@ -86,9 +86,9 @@ public final class BackendConfig {
         : settings.withFetchLifetimeNanos(fetchLifetimeNanos);
   }
 
-  /** Returns the SQL that prepares a database for its feed, or nothing if none is needed. */
+  /** Returns the SQL that prepares a database for it, or nothing if none is needed. */
   public String setupSql() {
-    return feed.setupSql();
+    return InstalledTypes.get().setupSql(item.get("type"), item.get("source")) + feed.setupSql();
   }
 
   /** Returns the secrets that {@link #connector} has found. */

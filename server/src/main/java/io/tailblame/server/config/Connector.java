@@ -18,6 +18,11 @@ public interface Connector {
     return "";
   }
 
+  /** Returns whether its feed is a change table, which grows while nobody reads it. */
+  default boolean feedGrowsUnread() {
+    return false;
+  }
+
   /** Opens the path for fetches. Servers call this. */
   Source openSource(Wiring wiring);
 

@@ -79,7 +79,16 @@ final class InstalledTypes {
 
   /** Returns the SQL that a {@code feed} section needs. If it needs any, the section is checked. */
   String setupSql(Field section) {
-    String sql = feedType(section).setupSql(section);
+    return checked(section, feedType(section).setupSql(section));
+  }
+
+  /** Does the same for a {@code source} section. */
+  String setupSql(Field type, Field section) {
+    SourcePlugin plugin = sources.get(type.text());
+    return plugin == null ? "" : checked(section, plugin.setupSql(section));
+  }
+
+  private static String checked(Field section, String sql) {
     return sql.isEmpty() ? sql : section.read(checked -> sql);
   }
 

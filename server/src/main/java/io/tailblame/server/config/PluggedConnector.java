@@ -25,6 +25,11 @@ record PluggedConnector(Function<Wiring, Source> sources, @Nullable ConfiguredFe
   }
 
   @Override
+  public boolean feedGrowsUnread() {
+    return changes != null && changes.growsUnread();
+  }
+
+  @Override
   public Source openSource(Wiring wiring) {
     return sources.apply(wiring);
   }

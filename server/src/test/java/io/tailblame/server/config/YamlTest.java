@@ -92,8 +92,8 @@ class YamlTest {
         Arguments.of(
             FILE.replace("'010'", "a, lable: b"), "f.yaml:8: backends[0].source.lable: unknown"),
         Arguments.of(
-            FILE.replace("shelf", "mysql"),
-            "type: cannot use 'mysql'; write one of http, postgres, redis"),
+            FILE.replace("shelf", "oracle"),
+            "type: cannot use 'oracle'; write one of http, mysql, postgres, redis"),
         Arguments.of(FILE.replace("name: no", "name: a:b"), "name: cannot use 'a:b'"),
         Arguments.of(FILE + second.replace("name: b", "name: no") + "}", "'no' is used twice"),
         Arguments.of(

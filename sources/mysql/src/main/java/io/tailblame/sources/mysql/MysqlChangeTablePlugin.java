@@ -1,0 +1,15 @@
+package io.tailblame.sources.mysql;
+
+import io.tailblame.sources.support.sql.ChangeTablePlugin;
+
+/** A {@code feed} of {@code type: mysql-change-table}, which serves MariaDB too. */
+public final class MysqlChangeTablePlugin extends ChangeTablePlugin {
+  public MysqlChangeTablePlugin() {
+    super(MysqlPlugin.EXAMPLE_URL, MysqlChangeTable::at);
+  }
+
+  @Override
+  public String name() {
+    return "mysql-change-table";
+  }
+}

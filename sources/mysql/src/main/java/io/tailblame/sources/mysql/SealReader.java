@@ -1,0 +1,186 @@
+package io.tailblame.sources.mysql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Follower;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.ServerRun;
+import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.time.Clock;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals a change table, and copies its batches into a log, over one connection. For one thread.
+ *
+ * <p>A batch's number is its offset, so servers can move between relays. The log takes a reader
+ * only at the number of one of its own batches.
+ */
+final class SealReader implements Follower.Session {
+  private static final char KIND = 'm';
+
+  private final MysqlPrimary primary;
+  private final SealSchema schema;
+  private final ChangeLog log;
+  private final Duration settling;
+  private MysqlPrimary.@Nullable Reached reached;
+  private String catalog = "";
+
+  /** The position before any batch. */
+  private Position origin = new Position(0, 0);
+
+  SealReader(MysqlPrimary primary, SealSchema schema, ChangeLog log, Duration settling) {
+    this.primary = primary;
+    this.schema = schema;
+    this.log = log;
+    this.settling = settling;
+    log.screenReaders(offset -> false);
+  }
+
+  /** In a new epoch it starts from the oldest batch that is kept, where servers may still be. */
+  @Override
+  public void start() throws SQLException, Refusal, InterruptedException {
+    reached = primary.connect();
+    Connection connection = reached.connection;
+    try {
+      catalog = SealCatalog.check(connection, schema);
+      origin = new ServerRun(KIND, reached.run).position(Key.of(reached.run + catalog).hash(), 0);
+      Position head = log.head();
+      if (head == null || head.epoch() != origin.epoch()) {
+        Thread.sleep(settling.toMillis());
+        String oldest =
+            Jdbc.ask(
+                connection,
+                "SELECT IFNULL(MIN(previous), ?) FROM " + schema.table() + "_batches",
+                seal(connection).latest());
+        log.restartAt(
+            position(Long.parseLong(oldest)),
+            "the feed is new, MySQL restarted or failed over, or a table was altered or emptied");
+      }
+    } catch (SQLException e) {
+      throw SealCatalog.refusal(e);
+    }
+  }
+
+  @Override
+  public void catchUp() throws SQLException, Refusal, InterruptedException {
+    MysqlPrimary.Reached server = requireNonNull(reached);
+    long beganNanos = Clock.SYSTEM.nanos();
+    requireSamePrimary(server);
+    try {
+      Seal seal;
+      do {
+        seal = seal(server.connection);
+        if (!SealCatalog.check(server.connection, schema).equals(catalog)) {
+          throw new Refusal("a table was altered or emptied");
+        }
+        readUpTo(server.connection, seal.latest());
+      } while (seal.leftRows());
+    } catch (SQLException e) {
+      throw SealCatalog.refusal(e);
+    }
+    primary.watch.checkRound(server.run, beganNanos, server::hearsKnock);
+    requireSamePrimary(server);
+  }
+
+  private void requireSamePrimary(MysqlPrimary.Reached server) throws Refusal {
+    if (primary.watch.hasLeftFeedAt(server.run)) {
+      throw new Refusal("new connections now reach another primary");
+    }
+  }
+
+  /**
+   * What a seal did: the last batch after it, and whether it may have left rows that had committed.
+   */
+  private record Seal(long latest, boolean leftRows) {}
+
+  private Seal seal(Connection connection) throws SQLException {
+    List<String> row = Jdbc.rows(connection, "CALL " + schema.table() + "_seal()").get(0);
+    return new Seal(Long.parseLong(row.get(0)), row.get(1).equals("1"));
+  }
+
+  private void readUpTo(Connection connection, long latest) throws SQLException {
+    if (lastRead() < latest) {
+      String sql =
+          "SELECT batch, previous, key_count, cache_keys FROM %s_batches WHERE batch > %s AND batch <= %s ORDER BY batch"
+              .formatted(schema.table(), lastRead(), latest);
+      try (Statement statement = connection.createStatement()) {
+        statement.setFetchSize(1); // So that the heap holds one batch at a time.
+        ResultSet batches = statement.executeQuery(sql);
+        while (batches.next() && batches.getLong(2) == lastRead()) {
+          publish(position(batches.getLong(1)), batches.getInt(3), batches.getBytes(4));
+        }
+      }
+    }
+    if (lastRead() != latest) {
+      // This is just past the batch, since a server that is at it may hold a value that was undone.
+      log.restartAt(
+          position(latest + 1),
+          "the feed was stopped for over a minute while others read on, or MySQL has gone back in time");
+    }
+  }
+
+  private void publish(Position batch, int count, byte[] packed) {
+    List<Key> keys = unpack(packed);
+    if (keys.size() == count) {
+      log.append(batch.offset(), keys);
+    } else {
+      log.restartAt(
+          batch,
+          "a key in "
+              + schema.table()
+              + " is over "
+              + Key.MAX_BYTES
+              + " bytes, or a batch is damaged");
+    }
+  }
+
+  /**
+   * Reads keys that each follow two bytes of length, up to the first that is too long or cut short.
+   */
+  static List<Key> unpack(byte[] packed) {
+    List<Key> keys = new ArrayList<>();
+    ByteBuffer bytes = ByteBuffer.wrap(packed);
+    while (bytes.remaining() >= Character.BYTES) {
+      int length = bytes.getChar();
+      if (length > Math.min(Key.MAX_BYTES, bytes.remaining())) {
+        break;
+      }
+      byte[] key = new byte[length];
+      bytes.get(key);
+      keys.add(Key.wrap(key));
+    }
+    return keys;
+  }
+
+  /** Batches have even numbers. */
+  private long lastRead() {
+    return (requireNonNull(log.head()).offset() - origin.offset()) & ~1L;
+  }
+
+  private Position position(long batch) {
+    return new Position(origin.epoch(), origin.offset() + batch);
+  }
+
+  @Override
+  public long checkedNanos() {
+    return primary.watch.checkedNanos(requireNonNull(reached).run);
+  }
+
+  @Override
+  public void close() {
+    if (reached != null) {
+      Jdbc.closeQuietly(reached.connection);
+    }
+  }
+}

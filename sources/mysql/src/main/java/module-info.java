@@ -1,0 +1,14 @@
+/** MySQL and MariaDB as backends. */
+module tailblame.source.mysql {
+  requires transitive tailblame.source.support;
+  requires com.fasterxml.jackson.core;
+  requires org.mariadb.jdbc;
+  requires static org.jspecify;
+
+  exports io.tailblame.sources.mysql;
+
+  provides io.tailblame.plugin.SourcePlugin with
+      io.tailblame.sources.mysql.MysqlPlugin;
+  provides io.tailblame.plugin.FeedPlugin with
+      io.tailblame.sources.mysql.MysqlChangeTablePlugin;
+}

@@ -1,0 +1,99 @@
+package io.tailblame.sources.mysql;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
+import io.tailblame.sources.support.Follower;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Child;
+import io.tailblame.sources.testkit.ReplicaContract;
+import io.tailblame.sources.testkit.ScratchMysql;
+import io.tailblame.sources.testkit.ScratchMysql.Flavour;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+
+class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
+  private ScratchMysql replica;
+  private OpenSource source;
+  private OpenFeed feed;
+
+  @BeforeEach
+  void replicate() {
+    if (replica == null) {
+      replica = new ScratchMysql(flavour);
+      replica.follow(db);
+    }
+    replica.resume();
+    if (catchThrowable(() -> setReplicating(true)) != null) {
+      replica.restart();
+    }
+    eventually().ignoreExceptions().until(() -> replica.sql("SET GLOBAL read_only = 1").isEmpty());
+    MysqlBackend backend = backendAt(db.url()).replica(replica.url());
+    db.sql(backend.replicaSql());
+    feed = Follower.start("changes", installChangeTable().sessions(Duration.ZERO));
+    source = backend.openSource();
+  }
+
+  @AfterEach
+  void close() {
+    if (source != null) {
+      source.close();
+      feed.close();
+    }
+  }
+
+  @AfterParameterizedClassInvocation(injectArguments = false)
+  void stopTheReplica() {
+    if (replica != null) {
+      replica.close();
+      replica = null;
+    }
+  }
+
+  @Test
+  void aReplicaThatMayShowAHeartbeatWithoutAnEarlierWriteIsRefused() {
+    boolean mysql = flavour == Flavour.MYSQL;
+    String set =
+        "STOP REPLICA; SET GLOBAL "
+            + (mysql ? "replica_preserve_commit_order = " : "replicate_ignore_table = ");
+    awaitReplica();
+    replica.sql(set + (mysql ? "OFF" : "'shop.p'"));
+
+    assertThatThrownBy(
+            () -> MysqlHeartbeat.connectToReplica(new MysqlLogin(replica.url(), "follower", null)))
+        .hasMessageContaining(mysql ? "order" : "filters");
+    replica.sql(set + (mysql ? "ON" : "''"));
+  }
+
+  @Override
+  public Source source() {
+    return source;
+  }
+
+  @Override
+  public ChangeFeed feed() {
+    return feed;
+  }
+
+  @Override
+  public Child replica() {
+    return replica;
+  }
+
+  @Override
+  public void write(String key, String value) {
+    db.sql("UPDATE p SET v = '%s' WHERE id = %s".formatted(value, key));
+  }
+
+  @Override
+  public void setReplicating(boolean replicating) {
+    replica.sql(replicating ? "START REPLICA" : "STOP REPLICA");
+  }
+}

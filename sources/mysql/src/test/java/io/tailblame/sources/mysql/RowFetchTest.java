@@ -1,0 +1,160 @@
+package io.tailblame.sources.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.Fault;
+import io.tailblame.sources.support.Job;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.TableColumns;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchMysql;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class RowFetchTest extends EachFlavour {
+  private static final String MISSPELT = "failed: the table spells this key in another way";
+
+  private List<String> fetch(TableColumns table, Outcomes batch) {
+    try (OpenSource source =
+        backendAt(db.url()).user(ScratchMysql.USER).table(table).openSource()) {
+      return batch.from(source);
+    }
+  }
+
+  private List<String> fetchFromT(String... keys) {
+    return fetch(TableColumns.column("t", "k", "v"), Outcomes.of(keys));
+  }
+
+  @Test
+  void columnsOfEveryTypeGiveTheSameJsonOnBothServers() {
+    db.sql(
+        """
+        SET time_zone = '+02:00';
+        CREATE TABLE `order` (k INT PRIMARY KEY, `a b` VARCHAR(9) CHARACTER SET latin1, z INT(5) ZEROFILL,
+          big BIGINT UNSIGNED, d DECIMAL(6, 2), f FLOAT, b BIT(1), yes BOOL, bin BLOB, j JSON, day DATE,
+          dt DATETIME(3), ts TIMESTAMP NULL, t TIME, y YEAR, e ENUM('x'), nothing TEXT);
+        INSERT INTO `order` VALUES (1, 'é"', 7, 18446744073709551615, 1.5, 0.1, 1, TRUE, x'ff00', '{"n": [1]}',
+          '2024-02-29', '2024-03-31 02:30:00.25', '2024-01-01 02:00:00', '-30:00:00', 2024, 'x', NULL)
+        """);
+    String[] columns = "`a b`,z,big,d,f,b,yes,bin,j,day,dt,ts,t,y,e,nothing".split(",");
+
+    assertThat(fetch(TableColumns.json("shop.order", "k", columns), Outcomes.of("1", "2")))
+        .containsExactly(
+            """
+            {"a b":"é\\"","z":7,"big":18446744073709551615,"d":1.50,"f":0.1,"b":1,"yes":1,"bin":"/wA=",\
+            "j":{"n": [1]},"day":"2024-02-29","dt":"2024-03-31T02:30:00.25","ts":"2024-01-01T00:00:00",\
+            "t":"-30:00:00","y":2024,"e":"x","nothing":null}""",
+            Outcomes.NOT_FOUND);
+    for (String column : columns) {
+      assertThat(fetch(TableColumns.column("order", "k", column), Outcomes.of("1")).get(0))
+          .doesNotContain("failed", "lost");
+    }
+  }
+
+  @Test
+  void aKeyThatTheCollationTakesForAnotherFailsWhateverItsBatch() {
+    db.sql(
+        "CREATE TABLE t (k VARCHAR(9) CHARACTER SET latin1 PRIMARY KEY, v TEXT); INSERT INTO t VALUES ('sku17', 'a'), ('é', 'b'), ('n', NULL)");
+
+    assertThat(fetchFromT("SKU17")).containsExactly(MISSPELT);
+    assertThat(fetchFromT("sku17", "SKU17", "sku17 ", "é", "' OR ''='\\", "n"))
+        .containsExactly("a", MISSPELT, MISSPELT, "b", Outcomes.NOT_FOUND, Outcomes.NOT_FOUND);
+    assertThat(fetchFromT("sku17", "три"))
+        .containsExactly("a", "failed: the key's column cannot hold this key");
+  }
+
+  @Test
+  void aNumberIsFoundOnlyByItsOwnDigits() {
+    db.sql(
+        "CREATE TABLE t (k BIGINT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (7, 'a'), (9007199254740993, 'b')");
+
+    assertThat(fetchFromT("7", "07", "7x", "8"))
+        .containsExactly("a", MISSPELT, MISSPELT, Outcomes.NOT_FOUND);
+    assertThat(fetchFromT("9007199254740992", "8")).containsOnly(Outcomes.NOT_FOUND);
+    assertThat(fetchFromT("9007199254740993", "8")).containsExactly("b", Outcomes.NOT_FOUND);
+  }
+
+  @Test
+  void aBinaryKeyIsFoundByItsBytes() {
+    db.sql(
+        "CREATE TABLE t (k VARBINARY(2) PRIMARY KEY, v TEXT); INSERT INTO t VALUES (x'ff27', 'a')");
+    Outcomes batch = new Outcomes(List.of(Key.wrap(new byte[] {-1, '\''}), Key.of("b")));
+
+    assertThat(fetch(TableColumns.column("t", "k", "v"), batch))
+        .containsExactly("a", Outcomes.NOT_FOUND);
+  }
+
+  @Test
+  void aKeyWithSeveralRowsFailsAlone() {
+    db.sql(
+        "CREATE TABLE t (k INT, v TEXT); INSERT INTO t VALUES (1, 'a'), (1, 'a'), (1, 'b'), (2, 'c')");
+
+    assertThat(fetchFromT("1", "2", "3"))
+        .containsExactly(
+            "failed: the table has several rows for this key", "c", Outcomes.NOT_FOUND);
+  }
+
+  @Test
+  void aValueThatIsTooLargeFailsAlone() {
+    db.sql("UPDATE p SET v = REPEAT('x', 17 << 20) WHERE id = 1");
+
+    assertThat(fetch(ROWS, Outcomes.of("1", "2")))
+        .containsExactly("failed: " + Job.TOO_LARGE, "old");
+  }
+
+  @Test
+  void aBatchReadsOnlyItsOwnRows() {
+    db.sql("INSERT INTO p SELECT id + (SELECT MAX(id) FROM p), v FROM p;".repeat(13));
+    String reads = "SHOW GLOBAL STATUS LIKE 'Handler_read%next'";
+    ToLongFunction<String> total =
+        text -> text.lines().mapToLong(line -> Long.parseLong(line.split("\t", -1)[1])).sum();
+    long before = total.applyAsLong(db.sql(reads));
+
+    assertThat(fetch(ROWS, Outcomes.of("1", "20000", "24000"))).containsOnly("old");
+    assertThat(total.applyAsLong(db.sql(reads)) - before).isLessThan(10_000);
+  }
+
+  @Test
+  void aWrongNameIsAnErrorThatNamesItAndNeverNotFound() {
+    assertThat(fetchFromT("1").get(0)).startsWith("failed").contains("shop.t");
+    assertThat(fetch(TableColumns.json("p", "id", "typo"), Outcomes.of("9")).get(0))
+        .startsWith("failed")
+        .contains("typo");
+    assertThatThrownBy(
+            () -> backendAt(db.url()).table(TableColumns.json("p; DROP TABLE p", "id", "v")))
+        .hasMessageContaining("one name");
+    assertThatThrownBy(() -> MysqlBackend.at("jdbc:mysql://a,b/shop?password=secret"))
+        .hasMessageContaining("one host")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void anUncommittedWriteIsNotReadWhateverTheServersDefault() throws Exception {
+    db.sql("SET GLOBAL TRANSACTION ISOLATION LEVEL READ UNCOMMITTED");
+    try (Connection writer = db.connect()) {
+      Jdbc.execute(writer, "BEGIN; UPDATE p SET v = 'dirty'");
+
+      assertThat(fetch(ROWS, Outcomes.of("1"))).containsExactly("old");
+    } finally {
+      db.sql("SET GLOBAL TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    }
+  }
+
+  @Test
+  void theServerEndsAFetchThatWaitsForALock() throws Exception {
+    try (Connection migration = db.connect();
+        OpenSource source = backendAt(db.url()).openSource()) {
+      Outcomes.of("1").from(source);
+      Jdbc.execute(migration, "LOCK TABLES p WRITE");
+
+      assertThat(Outcomes.of("1").lasting(Duration.ofSeconds(3)).faultsFrom(source))
+          .containsExactly(Fault.OVERLOAD);
+    }
+  }
+}
