@@ -5,6 +5,8 @@ import io.tailblame.sources.support.Refusal;
 
 /** What Redis's error replies mean for a fetch. */
 final class Errors {
+  static final String ANSWERED = "Redis answered: ";
+
   private Errors() {}
 
   static Refusal refusalFor(RuntimeException error) {
@@ -12,9 +14,9 @@ final class Errors {
     Fault fault =
         switch (message.split(" ", 2)[0]) {
           case "BUSY", "LOADING" -> Fault.OVERLOAD;
-          case "NOAUTH", "MASTERDOWN" -> Fault.UNREACHED;
+          case "NOAUTH", "MASTERDOWN", "CLUSTERDOWN" -> Fault.UNREACHED;
           default -> Fault.KEY;
         };
-    return new Refusal(fault, "Redis answered: " + message);
+    return new Refusal(fault, ANSWERED + message);
   }
 }

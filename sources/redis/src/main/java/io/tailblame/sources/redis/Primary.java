@@ -41,7 +41,9 @@ final class Primary implements PrimaryWatch.Login<RunId> {
     this.login = login;
     watch =
         new PrimaryWatch<>(
-            SIGHTINGS, Arrays.asList(login.address, login.database, login.user), this);
+            SIGHTINGS,
+            Arrays.asList(login.address, login.database, login.user, login.nodeId),
+            this);
   }
 
   /** Returns the process behind a connection that began to open at that instant, if a primary. */
@@ -49,7 +51,8 @@ final class Primary implements PrimaryWatch.Login<RunId> {
     connection.sendCommand(Command.HELLO, "3", "SETNAME", "tailblame");
     connection.sendCommand(Command.INFO, "server"); // A user that only fetches may be refused.
     List<Object> replies = connection.getMany(2);
-    Role.requirePrimary(replies.get(0));
+    Role.requirePrimary(replies.get(0), login);
+    login.requireItsNode(connection);
     RunId id = RunId.in(replies.get(1));
     blind = !id.isKnown();
     watch.saw(id, beganNanos);

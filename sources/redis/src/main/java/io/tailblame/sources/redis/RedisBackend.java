@@ -14,6 +14,8 @@ import io.tailblame.sources.support.Secret;
 import io.tailblame.time.Clock;
 import java.net.InetAddress;
 import java.net.URI;
+import java.net.URL;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,8 @@ import redis.clients.jedis.Protocol;
 import redis.clients.jedis.util.JedisURIHelper;
 
 /**
- * The strings in a Redis or Valkey primary, version 7 or later. For one thread at a time.
+ * The strings in a Redis or Valkey primary or cluster, version 7 or later. For one thread at a
+ * time.
  *
  * <pre>{@code
  * RedisBackend stock = RedisBackend.at("redis://stock.internal:6379").prefix("stock:");
@@ -43,6 +46,7 @@ public final class RedisBackend {
   private NameWatch.Resolver resolver = InetAddress::getAllByName;
   private String prefix = "";
   private int connections = 4;
+  private boolean cluster;
 
   private RedisBackend(URI url, Authority authority) {
     this.url = url;
@@ -95,7 +99,13 @@ public final class RedisBackend {
     return this;
   }
 
-  /** Sets the most connections that the source opens. The default is 4. */
+  /** Says that the URL leads to any node of a cluster, which then names the others. */
+  public RedisBackend cluster() {
+    cluster = true;
+    return this;
+  }
+
+  /** Sets the most connections that the source opens to each primary. The default is 4. */
   public RedisBackend connections(int connections) {
     this.connections = connections;
     return this;
@@ -107,12 +117,21 @@ public final class RedisBackend {
   }
 
   OpenSource openSource(Allowance allowance) {
-    Primary primary = primary();
-    var links = primary.login.name.links(RedisLink.opener(primary, prefix, allowance));
-    var threads =
-        new FetchThreads("tailblame-redis", dataset(), connections, links, primary::doubts);
-    threads.warmUp();
-    return new RedisSource(threads, feedDataset());
+    String keyPrefix = prefix;
+    String dataset = dataset();
+    int maxLinks = connections;
+    Function<RedisLogin, FetchThreads> open =
+        login -> {
+          Primary primary = new Primary(login);
+          var links = login.name.links(RedisLink.opener(primary, keyPrefix, allowance));
+          var threads =
+              new FetchThreads("tailblame-redis", dataset, maxLinks, links, primary::doubts);
+          threads.warmUp();
+          return threads;
+        };
+    return cluster
+        ? new ClusterSource(login(), prefix.getBytes(UTF_8), dataset, feedDataset(), open::apply)
+        : new RedisSource(open.apply(login()), feedDataset());
   }
 
   /** Returns every setting that decides the values. The user does, since it may be denied some. */
@@ -130,17 +149,26 @@ public final class RedisBackend {
    * {@link #openSource} has read, since only that knows when a key expires.
    */
   public OpenFeed openFeed() {
-    Primary primary = primary();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
     Allowance allowance = new Allowance();
-    Follower.Sessions sessions =
-        log -> new Tracking(primary, keyPrefix, log, allowance, Clock.SYSTEM);
-    return new RedisFeed(Follower.start(url.toString(), sessions), feedDataset());
+    Function<RedisLogin, OpenFeed> follow =
+        login -> {
+          Primary primary = new Primary(login);
+          return Follower.start(
+              login.toString(),
+              log -> new Tracking(primary, keyPrefix, log, allowance, Clock.SYSTEM));
+        };
+    return new RedisFeed(
+        cluster ? new ClusterFeed(login(), follow) : follow.apply(login()), feedDataset());
   }
 
   Primary primary() {
+    return new Primary(login());
+  }
+
+  private RedisLogin login() {
     ClientTls used = JedisURIHelper.isRedisSSLScheme(url) ? tls : null;
-    return new Primary(
-        new RedisLogin(authority, JedisURIHelper.getDBIndex(url), user, password, used, resolver));
+    return new RedisLogin(
+        authority, JedisURIHelper.getDBIndex(url), user, password, used, resolver);
   }
 }

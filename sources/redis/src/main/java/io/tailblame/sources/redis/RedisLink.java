@@ -115,7 +115,9 @@ final class RedisLink extends Connection implements FetchThreads.Link {
       return;
     }
     List<Item> wanted = withoutOversized(job);
-    if (!wanted.isEmpty() && !tryFetch(job, wanted, wanted.size())) {
+    if (primary.login.nodeId != null) {
+      fetchEach(job, wanted);
+    } else if (!wanted.isEmpty() && !tryFetch(job, wanted, wanted.size())) {
       for (int done = 0; done < wanted.size(); done++) {
         tryFetch(job, wanted.subList(done, wanted.size()), 1);
       }
@@ -133,7 +135,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     sendCommand(Command.HELLO);
     doubted.forEach(item -> sendCommand(Command.STRLEN, name(item.key())));
     List<Object> replies = getMany(1 + doubted.size());
-    Role.requirePrimary(replies.get(0));
+    Role.requirePrimary(replies.get(0), primary.login);
     List<Item> wanted = new ArrayList<>(job.items());
     for (int i = 0; i < doubted.size(); i++) {
       if (replies.get(1 + i) instanceof Long length && length > Value.MAX_BYTES) {
@@ -163,7 +165,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     }
     sendCommand(Command.MGET, names);
     List<Object> replies = getMany(renewable ? 1 + names.length : 1);
-    Role.requirePrimary(replies.get(0));
+    Role.requirePrimary(replies.get(0), primary.login);
     RedisInputStream in;
     try {
       in = openValues();
@@ -176,23 +178,66 @@ final class RedisLink extends Connection implements FetchThreads.Link {
       return true;
     }
     for (int i = 0; i < count; i++) {
-      Item item = items.get(i);
-      Object ttlReply = renewable ? replies.get(1 + i) : NO_EXPIRY;
-      try {
-        readValue(in, allowance, value -> answer(item, value, ttlReply));
-      } catch (Refusal e) {
-        item.fail(e);
-      } catch (TooLarge e) {
-        item.fail(Job.TOO_LARGE);
-        if (suspects.contains(item.key())) { // This user may not ask its length.
-          BulkStrings.skip(in, e.length);
-        } else {
-          left.subList(i, left.size()).forEach(each -> suspects.add(each.key()));
-          throw new Job.Unfinished(job, left.subList(i + 1, left.size()));
-        }
-      }
+      take(job, left.subList(i, left.size()), in, renewable ? replies.get(1 + i) : NO_EXPIRY);
     }
     return true;
+  }
+
+  /** A cluster takes no command for keys of several slots, so each key has its own, all at once. */
+  private void fetchEach(Job job, List<Item> items) throws Refusal, IOException, Job.Unfinished {
+    setSoTimeout(job.remainingMillis());
+    sendCommand(Command.HELLO);
+    boolean renewable = items.stream().anyMatch(item -> item.batch().mayBeRenewed());
+    for (Item item : items) {
+      if (renewable) {
+        sendFor(item, Command.PTTL);
+      }
+      sendFor(item, Command.MGET);
+    }
+    Role.requirePrimary(getMany(1).get(0), primary.login);
+    for (int i = 0; i < items.size(); i++) {
+      int askings = isAsking(items.get(i)) ? 1 : 0;
+      List<Object> replies = getMany(renewable ? 2 * askings + 1 : askings);
+      try {
+        take(
+            job,
+            items.subList(i, items.size()),
+            openValues(),
+            renewable ? replies.get(askings) : NO_EXPIRY);
+      } catch (JedisDataException e) {
+        items.get(i).fail(Errors.refusalFor(e));
+      }
+    }
+  }
+
+  private void sendFor(Item item, Command command) {
+    if (isAsking(item)) {
+      sendCommand(Command.ASKING);
+    }
+    sendCommand(command, name(item.key()));
+  }
+
+  private static boolean isAsking(Item item) {
+    return item.batch() instanceof ClusterFetch.ShardBatch part && part.asking;
+  }
+
+  /** Reads the value of the first of the keys that are left. */
+  private void take(Job job, List<Item> left, RedisInputStream in, Object ttlReply)
+      throws IOException, Job.Unfinished {
+    Item item = left.get(0);
+    try {
+      readValue(in, allowance, value -> answer(item, value, ttlReply));
+    } catch (Refusal e) {
+      item.fail(e);
+    } catch (TooLarge e) {
+      item.fail(Job.TOO_LARGE);
+      if (suspects.contains(item.key())) { // This user may not ask its length.
+        BulkStrings.skip(in, e.length);
+      } else {
+        left.forEach(each -> suspects.add(each.key()));
+        throw new Job.Unfinished(job, left.subList(1, left.size()));
+      }
+    }
   }
 
   private void answer(Item item, Value value, Object ttlReply) {
@@ -209,6 +254,10 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   }
 
   private byte[] name(Key key) {
+    return name(prefix, key);
+  }
+
+  static byte[] name(byte[] prefix, Key key) {
     byte[] name = Arrays.copyOf(prefix, prefix.length + key.length());
     System.arraycopy(key.array(), key.offset(), name, prefix.length, key.length());
     return name;

@@ -1,5 +1,6 @@
 package io.tailblame.sources.redis;
 
+import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
@@ -21,6 +22,7 @@ import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.JedisSocketFactory;
+import redis.clients.jedis.Protocol;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 
 /** Opens connections to one Redis, as one user. Any thread may call it. */
@@ -36,6 +38,11 @@ final class RedisLogin {
   final int database;
   final @Nullable String user;
   final NameWatch name;
+
+  /** The id that the node must have, if it is one of a cluster. */
+  final @Nullable String nodeId;
+
+  private final NameWatch.Resolver resolver;
   private final Password password;
   private final @Nullable ClientTls tls;
 
@@ -51,7 +58,35 @@ final class RedisLogin {
     this.user = user;
     this.password = new Password(toString(), password);
     this.tls = tls;
+    this.resolver = resolver;
+    nodeId = null;
     name = new NameWatch(resolver, address.host());
+  }
+
+  private RedisLogin(RedisLogin seed, SlotMap.ClusterNode node) {
+    address = node.address();
+    database = seed.database;
+    user = seed.user;
+    password = seed.password;
+    tls = seed.tls;
+    resolver = seed.resolver;
+    nodeId = node.id();
+    name = new NameWatch(resolver, address.host());
+  }
+
+  /** Returns the same login, at one node of a cluster. */
+  RedisLogin at(SlotMap.ClusterNode node) {
+    return new RedisLogin(this, node);
+  }
+
+  /** A node's address may have passed to a node of another cluster. */
+  void requireItsNode(Connection connection) throws Refusal {
+    if (nodeId != null) {
+      connection.sendCommand(Protocol.Command.CLUSTER, "MYID");
+      if (!nodeId.equals(connection.getBulkReply())) {
+        throw new Refusal(Fault.UNREACHED, "another node now has this address");
+      }
+    }
   }
 
   /** Takes the constructor of a kind of connection. */

@@ -25,6 +25,7 @@ public final class RedisPlugin implements SourcePlugin {
         .find("tls")
         .ifPresent(
             section -> source.get("url").parseSecret(url -> backend.tls(ClientTls.from(section))));
+    source.find("cluster").filter(Setting::flag).ifPresent(on -> backend.cluster());
     source.find("prefix").ifPresent(prefix -> backend.prefix(prefix.text()));
     source
         .find("connections")

@@ -10,9 +10,11 @@ import java.util.Map;
 
 /** Checks that a server is one whose answers are current. Any user may send it {@code HELLO}. */
 final class Role {
+  static final String REPLICA = "this Redis is a replica, which may lag; use the primary";
+
   private Role() {}
 
-  static void requirePrimary(Object helloReply) throws Refusal {
+  static void requirePrimary(Object helloReply, RedisLogin login) throws Refusal {
     if (helloReply instanceof RuntimeException error) {
       throw Errors.refusalFor(error);
     }
@@ -22,13 +24,15 @@ final class Role {
         fields.put(new String((byte[]) field.getKey(), UTF_8), new String(value, UTF_8));
       }
     }
-    if (!"standalone".equals(fields.get("mode"))) {
+    if (!(login.nodeId == null ? "standalone" : "cluster").equals(fields.get("mode"))) {
       throw new Refusal(
           Fault.UNREACHED,
-          "this Redis is in " + fields.get("mode") + " mode; use a standalone one");
+          "this Redis is in "
+              + fields.get("mode")
+              + " mode; use a standalone one, or set cluster: true for a cluster");
     }
     if (!"master".equals(fields.get("role"))) {
-      throw new Refusal(Fault.UNREACHED, "this Redis is a replica, which may lag; use the primary");
+      throw new Refusal(Fault.UNREACHED, REPLICA);
     }
   }
 }

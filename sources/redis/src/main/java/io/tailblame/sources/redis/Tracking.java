@@ -80,7 +80,7 @@ final class Tracking implements Follower.Session {
     Heard earlier = heard;
     heard = new Heard(allowance);
     try {
-      Role.requirePrimary(redis.send(Command.HELLO));
+      Role.requirePrimary(redis.send(Command.HELLO), primary.login);
       if (redisClock.hasJumped(now.timeMicros(), sentNanos, answeredNanos)) {
         earlier.addEverything("Redis's clock jumped ahead, so keys may have expired unnamed");
       }

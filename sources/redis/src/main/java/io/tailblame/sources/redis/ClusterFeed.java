@@ -1,0 +1,88 @@
+package io.tailblame.sources.redis;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.NamedLogs;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of every shard of a cluster. It vouches only up to the last survey that every shard
+ * answered, since a new primary's writes are in none of their streams. Any thread may call it.
+ *
+ * <p>A key that moves is named by the shard that it leaves and by the shard that it joins, so
+ * resharding keeps the other entries. A change in the set of shards resets the feed.
+ */
+final class ClusterFeed implements OpenFeed {
+  private static final long SURVEY_MILLIS = 100;
+  private static final long SILENT_NANOS = SECONDS.toNanos(1);
+
+  private final SlotSurvey survey;
+  private final PerNode<OpenFeed> shards;
+  private final NamedLogs logs = new NamedLogs(this::byId);
+
+  // Guarded by this object's lock.
+  private @Nullable SlotMap followed;
+  private long vouchedNanos;
+
+  ClusterFeed(RedisLogin seed, Function<RedisLogin, OpenFeed> follow) {
+    survey = SlotSurvey.start(seed, SURVEY_MILLIS, SlotMap::hasEveryShard);
+    shards = new PerNode<>(node -> follow.apply(seed.at(node)), OpenFeed::close);
+  }
+
+  @Override
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    try {
+      long ageNanos = followLatest();
+      return ChangeFeed.askThen(
+          logs, since, changes -> changes.withAgeNanos(Math.max(ageNanos, changes.ageNanos())));
+    } catch (Refusal e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Returns how long ago the shards that it follows were known to be all of them. */
+  private synchronized long followLatest() throws Refusal {
+    SlotMap map = survey.latest();
+    long nowNanos = Clock.SYSTEM.nanos();
+    if (map == null || nowNanos - map.beganNanos > SILENT_NANOS) {
+      throw new Refusal(survey.problem());
+    }
+    if (map.shards().size() > SlotMap.MAX_SHARDS) {
+      throw new Refusal("a feed follows at most " + SlotMap.MAX_SHARDS + " shards");
+    }
+    if (!map.equals(followed)) {
+      // A node names the keys of a slot that it has lost only once it hears of that.
+      if (followed == null || !map.isStillContested(followed)) {
+        vouchedNanos = map.beganNanos;
+      }
+      followed = map;
+      var unused = shards.keep(map.shards());
+    }
+    if (nowNanos - vouchedNanos > SILENT_NANOS) {
+      throw new Refusal("two primaries claim the same slot; run redis-cli --cluster check");
+    }
+    return nowNanos - vouchedNanos;
+  }
+
+  private Map<String, OpenFeed> byId() {
+    Map<String, OpenFeed> named = new HashMap<>();
+    shards.open().forEach((node, feed) -> named.put(node.id(), feed));
+    return named;
+  }
+
+  @Override
+  public void close() {
+    survey.close();
+    shards.close();
+  }
+}

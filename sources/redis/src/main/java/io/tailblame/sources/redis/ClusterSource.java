@@ -1,0 +1,91 @@
+package io.tailblame.sources.redis;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.sources.redis.SlotMap.ClusterNode;
+import io.tailblame.sources.support.OpenSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.util.JedisClusterCRC16;
+
+/**
+ * Fetches each key from the primary of its slot. Any thread may call it.
+ *
+ * <p>That primary may have been replaced since the slots were surveyed, and would not know. So each
+ * value is dated by the survey, and not by its fetch.
+ */
+final class ClusterSource implements OpenSource {
+  private static final long SURVEY_MILLIS = 300;
+
+  /** Older surveys have failed, and would date values too far back to be of use. */
+  private static final long OLDEST_SURVEY_NANOS = SECONDS.toNanos(1);
+
+  private final String dataset;
+  private final String feedDataset;
+  private final byte[] prefix;
+  private final SlotSurvey survey;
+  private final PerNode<OpenSource> shards;
+
+  ClusterSource(
+      RedisLogin seed,
+      byte[] prefix,
+      String dataset,
+      String feedDataset,
+      Function<RedisLogin, OpenSource> open) {
+    this.dataset = dataset;
+    this.feedDataset = feedDataset;
+    this.prefix = prefix;
+    survey = SlotSurvey.start(seed, SURVEY_MILLIS, SlotMap::hasMajority);
+    shards = new PerNode<>(node -> open.apply(seed.at(node)), OpenSource::close);
+  }
+
+  @Override
+  public void fetch(Batch batch) {
+    ClusterFetch fetch = new ClusterFetch(this, batch);
+    List<Integer> all = IntStream.range(0, batch.keys().size()).boxed().toList();
+    SlotMap map = survey.latest();
+    if (map != null && fetch.ageOf(map) < Math.min(OLDEST_SURVEY_NANOS, batch.maxAgeNanos())) {
+      fetch.route(map, all, 0);
+    } else {
+      fetch.afterSurvey(all, 0, next -> fetch.route(next, all, 0));
+    }
+  }
+
+  CompletableFuture<SlotMap> nextSurvey() {
+    return survey.next();
+  }
+
+  @Nullable ClusterNode ownerOf(Key key, SlotMap map) {
+    return map.ownerOf(JedisClusterCRC16.getSlot(RedisLink.name(prefix, key)));
+  }
+
+  /** Returns what fetches from a node, or null if that is no longer a shard. */
+  @Nullable OpenSource shard(ClusterNode node) {
+    synchronized (shards) {
+      return shards.keep(requireNonNull(survey.latest()).shards()).get(node);
+    }
+  }
+
+  @Override
+  public String dataset() {
+    return dataset;
+  }
+
+  @Override
+  public ChangeFeed follow(ChangeFeed feed) {
+    return feed.of(feedDataset);
+  }
+
+  @Override
+  public void close() {
+    survey.close();
+    shards.close();
+  }
+}

@@ -1,0 +1,236 @@
+package io.tailblame.sources.redis;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.source.Fault;
+import io.tailblame.sources.redis.SlotMap.Claim;
+import io.tailblame.sources.redis.SlotMap.ClusterNode;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.Protocol.Command;
+
+/**
+ * Keeps asking every node of a cluster for its slots. Any thread may call it.
+ *
+ * <p>Each survey also logs in at the configured address, and starts afresh if that leads to another
+ * cluster. If that login fails, it goes on with the nodes that it knows.
+ */
+final class SlotSurvey implements AutoCloseable {
+  /** Once enough nodes have answered, a survey ends at the first silence of this length. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(30);
+
+  private static final long LOGIN_PATIENCE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long RETRY_MILLIS = 100;
+
+  private final RedisLogin seed;
+  private final long periodMillis;
+  private final Predicate<SlotMap> isEnough;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Tasks.daemons("tailblame-slots"));
+  private final Semaphore hurry = new Semaphore(0);
+  private final AtomicReference<CompletableFuture<SlotMap>> next =
+      new AtomicReference<>(new CompletableFuture<>());
+  private volatile @Nullable SlotMap latest;
+  private volatile String problem = "the cluster has not answered yet";
+
+  // Only the surveying thread touches these.
+  private final Informant atSeed;
+  private final PerNode<Informant> informants;
+
+  private SlotSurvey(RedisLogin seed, long periodMillis, Predicate<SlotMap> isEnough) {
+    this.seed = seed;
+    this.periodMillis = periodMillis;
+    this.isEnough = isEnough;
+    atSeed = new Informant(seed);
+    informants = new PerNode<>(node -> new Informant(seed.at(node)), Informant::hangUp);
+  }
+
+  static SlotSurvey start(RedisLogin seed, long periodMillis, Predicate<SlotMap> isEnough) {
+    SlotSurvey survey = new SlotSurvey(seed, periodMillis, isEnough);
+    survey.threads.execute(survey::run);
+    return survey;
+  }
+
+  /** Returns the last map that enough nodes gave, however old. */
+  @Nullable SlotMap latest() {
+    return latest;
+  }
+
+  /** Returns why the last survey that failed did so. */
+  String problem() {
+    return problem;
+  }
+
+  /** Returns the outcome of a survey that begins after this call, and soon. */
+  CompletableFuture<SlotMap> next() {
+    CompletableFuture<SlotMap> outcome = next.get();
+    hurry.release();
+    return outcome;
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        hurry.drainPermits();
+        CompletableFuture<SlotMap> outcome = next.getAndSet(new CompletableFuture<>());
+        try {
+          SlotMap map = survey(/* mayRepeat= */ true);
+          latest = map;
+          outcome.complete(map);
+          var unused = hurry.tryAcquire(periodMillis, MILLISECONDS);
+        } catch (Refusal e) {
+          problem = Refusal.reasonFor(e);
+          outcome.completeExceptionally(e);
+          Thread.sleep(RETRY_MILLIS);
+        }
+      }
+    } catch (InterruptedException | RejectedExecutionException closed) {
+      informants.close();
+    }
+  }
+
+  private SlotMap survey(boolean mayRepeat) throws InterruptedException, Refusal {
+    long beganNanos = Clock.SYSTEM.nanos();
+    BlockingQueue<List<Claim>> answers = new LinkedBlockingQueue<>();
+    Set<ClusterNode> known = informants.open().keySet();
+    boolean askedSeed = atSeed.ask(answers);
+    int asked = askedSeed ? 1 : 0;
+    for (Informant informant : informants.open().values()) {
+      asked += informant.ask(answers) ? 1 : 0;
+    }
+    List<Claim> heard = new ArrayList<>();
+    while (asked > 0) {
+      List<Claim> answer = answers.poll(PATIENCE_NANOS, NANOSECONDS);
+      if (answer == null) {
+        boolean waitsForSeed =
+            askedSeed
+                && atSeed.isAwaited()
+                && Clock.SYSTEM.nanos() - beganNanos < LOGIN_PATIENCE_NANOS;
+        if (!waitsForSeed && isEnough.test(new SlotMap(beganNanos, heard))) {
+          break;
+        }
+      } else if (isOfAnotherCluster(answer, known)) {
+        heard = answer;
+        break;
+      } else {
+        heard.addAll(answer);
+        asked--;
+      }
+    }
+    SlotMap map = new SlotMap(beganNanos, heard);
+    boolean learned = !heard.isEmpty() && !known.containsAll(informants.keep(map.nodes()).keySet());
+    if (isEnough.test(map)) {
+      return map;
+    }
+    if (learned && mayRepeat) {
+      return survey(/* mayRepeat= */ false);
+    }
+    throw new Refusal(Fault.UNREACHED, "too few of the cluster's primaries answer: " + aFailure());
+  }
+
+  /** A node that has not joined any cluster yet has no slots. */
+  private static boolean isOfAnotherCluster(List<Claim> answer, Set<ClusterNode> known) {
+    Set<String> ids = known.stream().map(ClusterNode::id).collect(Collectors.toSet());
+    return answer.stream().anyMatch(claim -> !claim.slots().isEmpty())
+        && answer.stream().noneMatch(claim -> ids.contains(claim.node().id()));
+  }
+
+  private String aFailure() {
+    return Stream.concat(informants.open().values().stream(), Stream.of(atSeed))
+        .map(informant -> informant.failure)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(seed + " knows of no node that has slots");
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  /** One address, which is asked one question at a time. */
+  private final class Informant {
+    private final RedisLogin login;
+    private volatile boolean busy;
+    private volatile boolean gone;
+    private volatile @Nullable Connection connection;
+    private volatile @Nullable String failure;
+
+    Informant(RedisLogin login) {
+      this.login = login;
+    }
+
+    boolean isAwaited() {
+      return busy && failure == null;
+    }
+
+    /** Returns whether an answer will come. A failure gives an empty one. */
+    boolean ask(Queue<List<Claim>> answers) {
+      if (busy) {
+        return false;
+      }
+      busy = true;
+      threads.execute(
+          () -> {
+            List<Claim> answer = List.of();
+            try {
+              answer = read();
+              failure = null;
+            } catch (Refusal | RuntimeException e) {
+              failure = login + ": " + Refusal.reasonFor(e);
+            } finally {
+              if (answer.isEmpty() || gone || login.nodeId == null) {
+                disconnect();
+              }
+              busy = false;
+              answers.add(answer);
+            }
+          });
+      return true;
+    }
+
+    private List<Claim> read() throws Refusal {
+      Connection open = connection;
+      if (open == null) {
+        open = login.open(Connection::new);
+        connection = open;
+        login.requireItsNode(open);
+      }
+      open.sendCommand(Command.CLUSTER, "NODES");
+      return SlotMap.parse(open.getBulkReply(), login.address.host());
+    }
+
+    void hangUp() {
+      gone = true;
+      disconnect();
+    }
+
+    private void disconnect() {
+      Connection open = connection;
+      connection = null;
+      if (open != null) {
+        Primary.closeQuietly(open);
+      }
+    }
+  }
+}

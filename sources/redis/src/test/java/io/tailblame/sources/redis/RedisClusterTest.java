@@ -1,0 +1,173 @@
+package io.tailblame.sources.redis;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedContract;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchRedis;
+import io.tailblame.sources.testkit.SourceContract;
+import io.tailblame.sources.testkit.TestCache;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.args.ClusterFailoverOption;
+
+class RedisClusterTest implements SourceContract, FeedContract {
+  private static final int SPARE = 3;
+
+  @AutoClose private final ScratchCluster cluster = new ScratchCluster(4);
+  @AutoClose private final OpenSource source = backend().openSource();
+  @AutoClose private final OpenSource same = backend().openSource();
+  @AutoClose private final OpenSource other = backend().prefix("other:").openSource();
+  @AutoClose private final OpenFeed feed = backend().openFeed();
+
+  private RedisBackend backend() {
+    return RedisBackend.at(cluster.nodes.get(0).url()).cluster();
+  }
+
+  @Override
+  public Source source() {
+    return source;
+  }
+
+  @Override
+  public Source sameSource() {
+    return same;
+  }
+
+  @Override
+  public Source otherSource() {
+    return other;
+  }
+
+  @Override
+  public ChangeFeed feed() {
+    return feed;
+  }
+
+  @Override
+  public void write(String key, String value) {
+    cluster.set(key, value);
+  }
+
+  @Override
+  public void delete(String key) {
+    cluster.at(cluster.ownerOf(key)).del(key);
+  }
+
+  @Override
+  public void stop() {
+    cluster.nodes.forEach(ScratchRedis::kill);
+  }
+
+  private TestCache cacheWithOld(String... keys) {
+    TestCache cache = new TestCache(source, feed);
+    Stream.of(keys).forEach(key -> write(key, "old"));
+    Stream.of(keys).forEach(cache::awaitRenewal);
+    return cache;
+  }
+
+  private void replicateTheFirstNode() {
+    cluster.at(SPARE).clusterReplicate(cluster.at(0).clusterMyId());
+    eventually()
+        .until(() -> cluster.at(SPARE).info("replication").contains("master_link_status:up"));
+    eventually()
+        .until(
+            () -> Stream.of(1, 2).allMatch(it -> cluster.at(it).clusterNodes().contains("slave")));
+  }
+
+  @Test
+  void thePrefixCountsTowardsTheSlot() {
+    List<String> keys = IntStream.range(0, 20).mapToObj(String::valueOf).toList();
+    keys.forEach(key -> write("other:" + key, key));
+
+    assertThat(Outcomes.of(keys.toArray(String[]::new)).from(other)).isEqualTo(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, SPARE})
+  void aWriteToAKeyThatHasMovedShowsBeforeAndAfterItsSlotFollows(int to) {
+    String key = cluster.keyAt(0);
+    try (TestCache cache = cacheWithOld(key)) {
+      cluster.startMoving(key, to);
+      cache.awaitRenewal(key);
+      cluster.at(to).asking();
+      cluster.at(to).set(key, "half moved");
+      letTheBoundPass();
+      assertThat(cache.get(key)).isEqualTo("half moved");
+
+      cluster.giveSlot(key, to);
+      write(key, "moved");
+      letTheBoundPass();
+      assertThat(cache.get(key)).isEqualTo("moved");
+    }
+  }
+
+  @Test
+  void movingASlotBetweenShardsKeepsOtherEntries() {
+    String stays = cluster.keyAt(1);
+    try (TestCache cache = cacheWithOld(stays)) {
+      cluster.startMoving(cluster.keyAt(0), 1);
+      cluster.giveSlot(cluster.keyAt(0), 1);
+      letTheBoundPass();
+
+      assertThat(cache.hits(stays)).isTrue();
+    }
+  }
+
+  @Test
+  void theReplicaOfTheConfiguredNodeTakesOverWhenThatDies() {
+    String key = cluster.keyAt(0);
+    replicateTheFirstNode();
+    try (TestCache cache = cacheWithOld(key)) {
+      cluster.nodes.get(0).kill();
+      assertThat(Outcomes.of(key, cluster.keyAt(1)).from(source))
+          .satisfiesExactly(
+              dead -> assertThat(dead).startsWith("failed"),
+              alive -> assertThat(alive).isEqualTo(Outcomes.NOT_FOUND));
+
+      eventually().ignoreExceptions().until(() -> cluster.at(SPARE).set(key, "new") != null);
+      letTheBoundPass();
+
+      assertThat(cache.get(key)).isEqualTo("new");
+      cache.awaitRenewal(key);
+    }
+  }
+
+  @Test
+  void aPrimaryThatDoesNotKnowThatItWasReplacedIsNotRead() {
+    String key = cluster.keyAt(0);
+    replicateTheFirstNode();
+    try (TestCache cache = cacheWithOld(key)) {
+      Stream.of(1, 2, SPARE)
+          .forEach(it -> cluster.at(0).clusterForget(cluster.at(it).clusterMyId()));
+      cluster.at(SPARE).clusterFailover(ClusterFailoverOption.TAKEOVER);
+      eventually().ignoreExceptions().until(() -> cluster.at(SPARE).set(key, "new") != null);
+      cluster.at(0).configSet("cluster-require-full-coverage", "no");
+      letTheBoundPass();
+
+      assertThat(cache.get(key)).isEqualTo("new");
+      assertThat(cluster.at(0).get(key)).isEqualTo("old");
+    }
+  }
+
+  @Test
+  void theWrongModeIsRefusedWithTheFix() {
+    try (ScratchRedis alone = new ScratchRedis();
+        OpenSource plain = RedisBackend.at(cluster.nodes.get(0).url()).openSource();
+        OpenSource clustered = RedisBackend.at(alone.url()).cluster().openSource()) {
+      assertThat(Outcomes.of("1").from(plain).get(0)).contains("cluster: true");
+      assertThat(Outcomes.of("1").from(clustered).get(0)).contains("cluster support disabled");
+    }
+  }
+}
