@@ -46,6 +46,12 @@
     </dependency>
     <dependency>
       <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-source-mysql</artifactId>
+      <version>${project.version}</version>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>io.tailblame</groupId>
       <artifactId>tailblame-source-postgres</artifactId>
       <version>${project.version}</version>
       <optional>true</optional>

@@ -18,9 +18,9 @@ import org.springframework.transaction.support.TransactionSynchronization;
  * transaction their rows commit with the write, so no crash can part the two. Thread-safe.
  */
 final class Announcer {
-  private final @Nullable AppChangeTable table;
+  private final @Nullable AppChangeTables table;
 
-  Announcer(@Nullable AppChangeTable table) {
+  Announcer(@Nullable AppChangeTables table) {
     this.table = table;
   }
 

@@ -11,8 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One cache's view of the change table: its own evictions, and the writes to its tables. */
-record CacheFeed(ChangeFeed table, String cache, WatchedColumns watched)
-    implements ChangeFeed, NonBlocking {
+record CacheFeed(ChangeFeed table, String cache) implements ChangeFeed, NonBlocking {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     return ChangeFeed.askThen(table, since, changes -> changes.withKeys(own(changes.keys())));
@@ -23,12 +22,11 @@ record CacheFeed(ChangeFeed table, String cache, WatchedColumns watched)
     List<Key> changes = new ArrayList<>();
     for (Key key : rows) {
       String row = key.toString();
-      String change =
-          row.startsWith(prefix) ? row.substring(prefix.length()) : watched.changeIn(cache, row);
-      if (change != null) {
-        changes.add(Key.of(change));
-      } else if (row.equals(CacheKey.EVERY_KEY)) {
-        changes.add(key);
+      if (row.startsWith(prefix)) {
+        changes.add(Key.of(row.substring(prefix.length())));
+      } else if (row.startsWith("{")) {
+        changes.add(
+            row.equals(CacheKey.EVERY_KEY) ? key : Key.of(CacheKey.groupOf(row.substring(1))));
       }
     }
     return changes;

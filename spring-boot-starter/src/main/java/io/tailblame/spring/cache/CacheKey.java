@@ -78,7 +78,7 @@ record CacheKey(Object original, String text, String change, boolean hasId) {
       String braces = group == null ? UNSPELT : braces(group);
       return new CacheKey(key, braces + '#' + key.hashCode(), braces + '*', isPlain(first));
     }
-    String text = braces(group) + tidy(rest);
+    String text = braces(group) + tidy(group.contains("}") ? group + rest : rest);
     return new CacheKey(key, text, text, isPlain(first));
   }
 
@@ -87,7 +87,9 @@ record CacheKey(Object original, String text, String change, boolean hasId) {
     return braces(id) + '*';
   }
 
-  private static String braces(String group) {
+  /** A group ends at its first closing brace, in a trigger's row too. */
+  private static String braces(String id) {
+    String group = id.contains("}") ? id.substring(0, id.indexOf('}')) : id;
     return '{' + (group.isEmpty() ? "_" : tidy(group)) + '}';
   }
 

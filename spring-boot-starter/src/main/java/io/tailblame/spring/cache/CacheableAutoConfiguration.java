@@ -1,7 +1,6 @@
 package io.tailblame.spring.cache;
 
 import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
-import static java.util.Objects.requireNonNull;
 import static org.springframework.beans.factory.config.BeanDefinition.ROLE_INFRASTRUCTURE;
 
 import io.tailblame.Tailblame;
@@ -18,6 +17,7 @@ import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
 import org.springframework.cache.interceptor.BeanFactoryCacheOperationSourceAdvisor;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperationSource;
@@ -49,22 +49,20 @@ public class CacheableAutoConfiguration {
 
   @Bean
   @ConditionalOnProperty(PREFIX + ".change-table")
-  AppChangeTable tailblameChangeTable(
+  @DependsOnDatabaseInitialization
+  AppChangeTables tailblameChangeTables(
       TailblameProperties properties, ConfigurableListableBeanFactory beans) throws SQLException {
     require("org.springframework.jdbc.core.JdbcTemplate", "spring-boot-starter-jdbc");
     require("com.zaxxer.hikari.HikariDataSource", "HikariCP");
-    require("io.tailblame.sources.postgres.PostgresChangeTable", "tailblame-source-postgres");
+    require("io.tailblame.sources.support.OpenFeed", "tailblame-source-postgres or -mysql");
     boolean onlyDatabase =
         beans.getBeanNamesForType(DataSource.class).length == 1
             && beans.getBeanNamesForType(TransactionManager.class).length == 1;
-    return new AppChangeTable(
-        requireNonNull(properties.cacheable().changeTable()).strip(),
-        beans.getBean(DataSource.class),
-        onlyDatabase,
-        new WatchedColumns(properties.cacheable()));
+    return new AppChangeTables(
+        properties.cacheable(), beans.getBean(DataSource.class), onlyDatabase);
   }
 
-  private static void require(String className, String artifact) {
+  static void require(String className, String artifact) {
     if (!ClassUtils.isPresent(className, CacheableAutoConfiguration.class.getClassLoader())) {
       throw new IllegalStateException(PREFIX + ".change-table needs a dependency on " + artifact);
     }
@@ -76,7 +74,7 @@ public class CacheableAutoConfiguration {
       Tailblame cache,
       TailblameProperties properties,
       Environment environment,
-      ObjectProvider<AppChangeTable> table) {
+      ObjectProvider<AppChangeTables> table) {
     return new TailblameCacheManager(
         cache,
         properties.cacheable(),

@@ -28,8 +28,11 @@ public record CacheableProperties(
    *     method's first argument, or {@code *} if a write may change any value
    * @param maxStaleness how long after a write its old value may be served, if longer than 2 s
    */
-  public record OneCache(
-      @DefaultValue Map<String, String> watch, @Nullable Duration maxStaleness) {}
+  public record OneCache(@DefaultValue Map<String, String> watch, @Nullable Duration maxStaleness) {
+    boolean watchesAColumn() {
+      return watch.values().stream().anyMatch(column -> !column.strip().equals("*"));
+    }
+  }
 
   public CacheableProperties {
     if (changeTable == null && caches.values().stream().anyMatch(one -> !one.watch().isEmpty())) {

@@ -42,7 +42,7 @@ final class TailblameCache implements Cache {
    * An entry with no span would count as changed, and lose a longer bound. This one is well inside
    * the deadline that each hit has to spare.
    */
-  private static final long LEAST_SPAN_NANOS = MILLISECONDS.toNanos(70);
+  private static final long LEAST_SPAN_NANOS = MILLISECONDS.toNanos(100);
 
   /** What a lookup comes to: a value, or else the load that the caller must now make. */
   private record Found(@Nullable ValueWrapper value, @Nullable OpenLoad load) {}

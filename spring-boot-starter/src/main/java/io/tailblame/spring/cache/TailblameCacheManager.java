@@ -23,7 +23,7 @@ final class TailblameCacheManager implements CacheManager {
 
   private final Tailblame tailblame;
   private final CacheableProperties properties;
-  private final @Nullable AppChangeTable table;
+  private final @Nullable AppChangeTables table;
   private final Announcer announcer;
   private final Duration timeToLive;
   private final long maxOnHeap;
@@ -37,7 +37,7 @@ final class TailblameCacheManager implements CacheManager {
       Tailblame tailblame,
       CacheableProperties properties,
       String caffeineSpec,
-      @Nullable AppChangeTable table) {
+      @Nullable AppChangeTables table) {
     Policy<Object, Object> before = Caffeine.from(caffeineSpec).build(key -> key).policy();
     this.tailblame = tailblame;
     this.properties = properties;
@@ -94,7 +94,7 @@ final class TailblameCacheManager implements CacheManager {
     String name = cache.getName();
     String flaw = flawOf(name, found);
     if (flaw == null) {
-      cache.renew(timeToLive.toNanos(), new WatchedColumns(properties).namesKeysOf(name));
+      cache.renew(timeToLive.toNanos(), properties.of(name).watchesAColumn());
     } else if (properties.of(name).maxStaleness() == null) {
       cache.explain("keeps each value for under 2 s", flaw);
     }

@@ -12,6 +12,7 @@ import io.tailblame.Codec;
 import io.tailblame.Page;
 import io.tailblame.Tailblame;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.spring.cache.Catalog.Product;
 import io.tailblame.spring.cache.Catalog.Products;
@@ -65,14 +66,14 @@ class CacheableTest {
     postgres = new ScratchPostgres();
     postgres.sql(
         "CREATE TABLE products AS SELECT generate_series(1, 99)::bigint id, 'old' AS name");
-    readersApp = startInstance();
-    writersApp = startInstance();
+    readersApp = startInstance(postgres.url(), ScratchPostgres.USER);
+    writersApp = startInstance(postgres.url(), ScratchPostgres.USER);
     reader = readersApp.getBean(Products.class);
     writer = writersApp.getBean(Products.class);
     eventually().until(() -> lasts(() -> reader.find(1)));
   }
 
-  private ConfigurableApplicationContext startInstance() {
+  static ConfigurableApplicationContext startInstance(String url, String user) {
     return new SpringApplicationBuilder(Catalog.class)
         .web(WebApplicationType.NONE)
         .properties(
@@ -80,11 +81,12 @@ class CacheableTest {
             "spring.main.banner-mode=off",
             "spring.cache.type=caffeine",
             "spring.cache.caffeine.spec=maximumSize=500,expireAfterWrite=1h",
-            "spring.datasource.url=" + postgres.url(),
-            "spring.datasource.username=" + ScratchPostgres.USER,
+            "spring.datasource.url=" + url,
+            "spring.datasource.username=" + user,
             "tailblame.cacheable.enabled=true",
             "tailblame.cacheable.change-table=evictions",
             "tailblame.cacheable.caches.watched.watch.products=id",
+            "tailblame.cacheable.caches.menu.watch.products=*",
             "tailblame.cacheable.caches.lax.max-staleness=1h")
         .run();
   }
@@ -139,6 +141,25 @@ class CacheableTest {
                 "SELECT array_agg(e.xmin = p.xmin) FROM tailblame.evictions e, products p"
                     + " WHERE key = 'products::{%1$d}' AND id = %1$d".formatted(id)))
         .isEqualTo("{t}");
+  }
+
+  @Test
+  void evictionsAndTriggersWorkOnMariaDbToo() {
+    try (ScratchMysql mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB)) {
+      mariaDb.sql("CREATE TABLE products (id bigint PRIMARY KEY, name text)");
+      mariaDb.sql("INSERT INTO products VALUES (1, 'old')");
+      try (var one = startInstance(mariaDb.url(), ScratchMysql.USER);
+          var another = startInstance(mariaDb.url(), ScratchMysql.USER)) {
+        Products products = one.getBean(Products.class);
+        eventually().until(() -> lasts(() -> products.find(1)));
+        eventually().until(() -> lasts(() -> products.watched(1, Locale.ROOT)));
+
+        another.getBean(Products.class).rename(1, "new");
+
+        assertNewAfterTwoSeconds(() -> products.find(1));
+        assertThat(products.watched(1, Locale.ROOT).name()).isEqualTo("new");
+      }
+    }
   }
 
   @Test
@@ -278,11 +299,14 @@ class CacheableTest {
   void aTriggerReachesEveryKeyThatBeginsWithTheRowsId() {
     assertThat(lasts(() -> reader.watched(id, Locale.GERMANY))).isTrue();
     Seen other = reader.watched(99, Locale.GERMANY);
+    assertThat(lasts(reader::menu)).isTrue();
+    Seen menu = reader.menu();
 
     postgres.sql("UPDATE products SET name = 'new' WHERE id = " + id);
 
     assertNewAfterTwoSeconds(() -> reader.watched(id, Locale.GERMANY));
     assertThat(reader.watched(99, Locale.GERMANY)).isEqualTo(other);
+    assertThat(reader.menu()).isNotEqualTo(menu);
   }
 
   @Test

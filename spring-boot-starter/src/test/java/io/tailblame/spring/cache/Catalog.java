@@ -119,6 +119,11 @@ class Catalog {
       return uncached(1);
     }
 
+    @Cacheable("menu")
+    public Seen menu() {
+      return uncached(1);
+    }
+
     @Cacheable("lax")
     public Seen lax(long id) {
       return uncached(id);
