@@ -36,6 +36,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.DoubleSupplier;
 
 /** Real engines and a real controller in virtual time. Each page reads a key of every backend. */
 public final class VirtualFleet implements Scheduler {
@@ -89,6 +90,12 @@ public final class VirtualFleet implements Scheduler {
 
     private final PriorityQueue<Long> busyUntilNanos = new PriorityQueue<>();
     private final ChangeLog log = ChangeLog.origin(1, 1 << 16);
+    private long wakesNanos;
+
+    /** Stops it for a time, after which it works on all that has arrived. */
+    public void stall(long forMillis) {
+      wakesNanos = nanos + MS * forMillis;
+    }
 
     /** Starts its feed afresh, as a restart of the backend does. */
     public void resetFeed() {
@@ -97,6 +104,10 @@ public final class VirtualFleet implements Scheduler {
 
     @Override
     public void fetch(Batch batch) {
+      if (nanos < wakesNanos) {
+        schedule(wakesNanos - nanos, () -> fetch(batch));
+        return;
+      }
       if (failing) {
         schedule(MS, () -> batch.failAll("it answered 503"));
         return;
@@ -193,6 +204,12 @@ public final class VirtualFleet implements Scheduler {
 
   /** The lookups that have failed so far. */
   public long failedLookups;
+
+  /** The misses so far whose page failed, or took over 150 ms. */
+  public long slowLookups;
+
+  /** How many keys of each backend a page reads. */
+  public int keysAPage = 1;
 
   /** A server that applies no more policies, as when its disk is full. */
   public String stuck = "";
@@ -312,12 +329,22 @@ public final class VirtualFleet implements Scheduler {
     return registry.scrape();
   }
 
+  /** Replaces the even traffic by pages that arrive at random times and servers. */
+  public void sendAtRandom(DoubleSupplier pagesPerSecond) {
+    idle = true;
+    pageTo(random.nextInt(servers.size()));
+    double gapSeconds = random.nextExponential() / pagesPerSecond.getAsDouble();
+    schedule((long) (1e9 * gapSeconds), () -> sendAtRandom(pagesPerSecond));
+  }
+
   private void page() {
-    if (idle || servers.isEmpty() || pages++ % thinning != 0) {
-      return;
+    if (!idle && !servers.isEmpty() && pages++ % thinning == 0) {
+      pageTo(busy.isEmpty() ? turn++ % servers.size() : 0);
     }
-    String name =
-        busy.isEmpty() ? List.copyOf(servers.keySet()).get(turn++ % servers.size()) : busy;
+  }
+
+  private void pageTo(int server) {
+    String name = busy.isEmpty() ? List.copyOf(servers.keySet()).get(server) : busy;
     Engine engine = servers.get(name).engine();
     long arrivedNanos = nanos;
     onceRunning(name, () -> serve(engine, arrivedNanos, name.equals(lacking)));
@@ -333,13 +360,18 @@ public final class VirtualFleet implements Scheduler {
     List<Miss> misses = new ArrayList<>();
     origins.forEach(
         (name, origin) -> {
-          Key key = Key.of("k" + (int) Math.pow(origin.keys, random.nextDouble()));
-          misses.add(round.lookup(engine.backend(name), key, new HeapSink()));
+          for (int i = 0; i < keysAPage; i++) {
+            Key key = Key.of("k" + (int) Math.pow(origin.keys, random.nextDouble()));
+            misses.add(round.lookup(engine.backend(name), key, new HeapSink()));
+          }
         });
     round.send(
         () -> {
-          missedLookups += misses.stream().filter(Objects::nonNull).count();
-          failedLookups += misses.stream().filter(it -> it != null && it.value() == null).count();
+          long missed = misses.stream().filter(Objects::nonNull).count();
+          long failed = misses.stream().filter(it -> it != null && it.value() == null).count();
+          missedLookups += missed;
+          failedLookups += failed;
+          slowLookups += failed > 0 || nanos - arrivedNanos > 150 * MS ? missed : 0;
           page.close();
         });
   }
