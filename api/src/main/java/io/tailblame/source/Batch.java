@@ -89,13 +89,22 @@ public interface Batch {
   }
 
   /**
-   * Fails one key that the backend is not at work on. It may be fetched again at once. A batch that
-   * wraps another must pass this call on.
+   * Fails one key that the backend is not at work on. It may be fetched again at once, but for a
+   * {@link Fault#GATEWAY}. A batch that wraps another must pass this call on.
    *
    * @param cause what an embedding app sees, but no client or log does
    */
   default void fail(int index, Fault fault, String reason, @Nullable Throwable cause) {
     fail(index, reason);
+  }
+
+  /**
+   * Fails one key whose backend has asked for time, as with {@code Retry-After}. Lookups of the key
+   * fail for that long, up to 30 s. Once five batches in a row are put off, every miss does. A
+   * batch that wraps another must pass this call on.
+   */
+  default void putOff(int index, String reason, long forNanos) {
+    fail(index, Fault.OVERLOAD, reason, null);
   }
 
   /** Fails every key that has no answer yet, each with a {@link Fault#KEY}. */
@@ -112,7 +121,8 @@ public interface Batch {
 
   /**
    * Says that no more answers will come although the backend may still be at work, as when a
-   * connection breaks. Lookups of the unanswered keys fail until the lifetime ends.
+   * connection breaks. Until the lifetime ends, lookups of the unanswered keys fail, and those keys
+   * count toward the most fetches in flight.
    */
   void lose(String reason);
 

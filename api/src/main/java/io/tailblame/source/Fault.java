@@ -13,5 +13,10 @@ public enum Fault {
    * The fetch never got to the backend: this server could not connect or log in. Another server may
    * do better, so a peer that was waiting for the key fetches it for itself.
    */
-  UNREACHED
+  UNREACHED,
+  /**
+   * A gateway answered that it got no answer, as with a status of 502. The backend behind it may be
+   * at work on the key, so the key is not fetched again until this fetch's lifetime ends.
+   */
+  GATEWAY
 }

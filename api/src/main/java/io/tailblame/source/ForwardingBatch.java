@@ -77,6 +77,11 @@ public abstract class ForwardingBatch implements Batch {
   }
 
   @Override
+  public void putOff(int index, String reason, long forNanos) {
+    batch.putOff(index, reason, forNanos);
+  }
+
+  @Override
   public void lose(String reason) {
     batch.lose(reason);
   }

@@ -13,7 +13,6 @@ import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.peer.PooledBackend;
-import io.tailblame.internal.refresh.Headroom;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.source.ImmutableSource;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -94,10 +93,10 @@ public final class Backend {
                     limits(settings),
                     freshness,
                     refetcher,
-                    new Headroom(seed),
                     homes,
                     recorder,
-                    scheduler));
+                    scheduler,
+                    seed));
     this.fetcher = pooled.fetcher();
     this.addedNanos = scheduler.nanos();
     this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);

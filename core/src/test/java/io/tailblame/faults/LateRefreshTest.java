@@ -55,17 +55,29 @@ class LateRefreshTest {
   }
 
   @Test
-  void aBackendThatHasSlowedGetsRefreshesOnlyOnceTheControllerFindsRoom() {
-    start(false, 10 * MS);
-    IntStream.range(0, 20).forEach(unused -> timeTheBackendAt(10 * MS));
-    timeTheBackendAt(150 * MS);
-    readAndWrite(5 * SECOND, "a", "b");
+  void aBackendThatHasSlowedGetsRefreshesOfWarmKeysOnlyOnceTheControllerFindsRoom() {
+    startAndSlowDown();
+    readEvery(250 * MS, 5 * SECOND, "b");
     assertThat(total(Counter.REFRESHES)).isZero();
 
     cell.servers.values().forEach(server -> server.grant(origin, 0));
-    readAndWrite(2 * SECOND, "a", "b");
+    readEvery(250 * MS, 2 * SECOND, "b");
 
-    assertThat(readAndWrite(5 * SECOND, "a", "b")).allMatch(read -> read.hit);
+    assertThat(readEvery(250 * MS, 5 * SECOND, "b")).allMatch(read -> read.hit);
+  }
+
+  @Test
+  void aBackendThatHasSlowedGetsRefreshesOfHotKeysWithNoController() {
+    startAndSlowDown();
+    readAndWrite(SECOND, "a", "b");
+
+    assertThat(readAndWrite(8 * SECOND, "a", "b")).allMatch(read -> read.hit);
+  }
+
+  private void startAndSlowDown() {
+    start(false, 10 * MS);
+    IntStream.range(0, 20).forEach(unused -> timeTheBackendAt(10 * MS));
+    timeTheBackendAt(150 * MS);
   }
 
   @Test
@@ -97,13 +109,17 @@ class LateRefreshTest {
   }
 
   private List<Read> readAndWrite(long forNanos, String... readers) {
+    return readEvery(10 * MS, forNanos, readers);
+  }
+
+  private List<Read> readEvery(long stepNanos, long forNanos, String... readers) {
     List<Read> reads = new ArrayList<>();
-    for (long nanos = 0; nanos < forNanos; nanos += 10 * MS) {
+    for (long nanos = 0; nanos < forNanos; nanos += stepNanos) {
       origin.write(KEY);
       for (String reader : readers) {
         reads.addAll(cell.servers.get(reader).send(origin, KEY));
       }
-      time.pass(10 * MS);
+      time.pass(stepNanos);
     }
     return reads;
   }

@@ -56,6 +56,7 @@ class RefetchTest {
     server.prefetch(origin);
     origin.write(KEYS[0]);
     origin.write("k".repeat(Key.MAX_BYTES + 1));
+    origin.announce("{group}*");
     origin.write("k".repeat(Key.MAX_BYTES));
     time.pass(5 * SECOND);
     assertThat(server.fetches).isEqualTo(102);

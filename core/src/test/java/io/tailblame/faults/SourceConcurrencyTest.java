@@ -8,6 +8,7 @@ import io.tailblame.data.Value;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Concurrency;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,13 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source with few connections, in front of a backend that takes a flat 200 ms. */
 class SourceConcurrencyTest {
   private final Cell cell = new Cell(1);
   private final Origin prices = cell.addOrigin("prices");
-  private int keysAtGateway;
+  private int keysSent;
 
   @ParameterizedTest
   @CsvSource({"64, 1, 0.2", "16, 1, 0.8", "16, 4, 0.2", "4, 128, 0"})
@@ -121,12 +121,12 @@ class SourceConcurrencyTest {
 
     assertThat(good.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
     assertThat(server.read(prices, "dead999").content).isEqualTo(Read.FAILED);
-    assertThat(keysAtGateway).as("each is barred for its lifetime").isEqualTo(2000);
+    assertThat(keysSent).as("each is barred for its lifetime").isEqualTo(2000);
   }
 
   @Test
   void aBackendThatAnswersNothingStillGetsNoMoreThanMaxFetches() {
-    Server server = cell.start("a", settings -> settings.withSource(this::gateway));
+    Server server = cell.start("a", settings -> settings.withSource(this::breaking));
     server.read(prices, "k");
 
     for (int i = 0; i < 1000; i++) {
@@ -134,31 +134,39 @@ class SourceConcurrencyTest {
       cell.time.pass(2 * MS);
     }
 
-    assertThat(keysAtGateway).isEqualTo(1 + 256);
+    assertThat(keysSent).isEqualTo(1 + 256);
   }
 
   @Test
-  @ExpectedToFail("one answer frees the places of lost fetches that the backend may still work on")
-  void norDoesOneThatAnswersAKeyNowAndThen() {
-    Server server = cell.start("a", settings -> settings.withSource(this::gateway));
+  void brokenConnectionsKeepToMaxFetchesThoughAKeyIsAnsweredNowAndThen() {
+    Server server = cell.start("a", settings -> settings.withSource(this::breaking));
 
     for (int i = 0; i < 500; i++) {
       server.send(prices, i % 100 == 0 ? "k" + i : "dead" + i);
       cell.time.pass(2 * MS);
     }
 
-    assertThat(keysAtGateway).isLessThanOrEqualTo(5 + 256);
+    assertThat(keysSent).isLessThanOrEqualTo(5 + 256);
   }
 
   private void gateway(Batch batch) {
-    keysAtGateway += batch.keys().size();
+    answerLiveKeys(batch);
+    batch.failAll(Fault.GATEWAY, "the gateway gave up");
+  }
+
+  private void breaking(Batch batch) {
+    answerLiveKeys(batch);
+    batch.lose("the connection broke");
+  }
+
+  private void answerLiveKeys(Batch batch) {
+    keysSent += batch.keys().size();
     for (int i = 0; i < batch.keys().size(); i++) {
       String key = batch.keys().get(i).toString();
       if (!key.startsWith("dead")) {
         batch.answer(i, prices.value(key));
       }
     }
-    batch.lose("the gateway gave up");
   }
 
   @Test

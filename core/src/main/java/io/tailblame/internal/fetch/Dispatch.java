@@ -28,16 +28,16 @@ public final class Dispatch {
     }
   }
 
-  void fetch(Fetcher fetcher, Flight flight) {
+  /** Has the fetcher send what it can. Returns where to list the flights that were just queued. */
+  List<Flight> sendFrom(Fetcher fetcher) {
     for (int i = groups.size() - 1; i >= groupsSent; i--) {
       if (groups.get(i).fetcher() == fetcher) {
-        groups.get(i).flights().add(flight);
-        return;
+        return groups.get(i).flights();
       }
     }
     Group group = new Group(fetcher, new ArrayList<>(2));
-    group.flights().add(flight);
     groups.add(group);
+    return group.flights();
   }
 
   public void answer(Waiter waiter, Evidenced answer, long backendNanos) {

@@ -8,16 +8,14 @@ import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.refresh.Headroom;
 import io.tailblame.internal.refresh.Refetcher;
-import io.tailblame.internal.refresh.RefillLimiter;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
-import io.tailblame.source.Concurrency;
+import io.tailblame.internal.stats.FetchTimes;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +26,8 @@ import org.jspecify.annotations.Nullable;
  * One backend's keys in flight, and so the keeper of promise 5. Lookups, refreshes and peers'
  * requests all pass through it, and a key has at most one {@link Flight}.
  *
- * <p>Fetches beyond the cap, the source's {@link Concurrency} or the {@link FetchLimiter}'s budget
- * wait in a queue. It is served oldest first while the backend keeps up, so that a busy spell fails
- * nothing. Otherwise it is served newest first: some lookups are then quick and the rest fail,
- * where oldest first would make all of them late.
+ * <p>A flight waits in the {@link FlightQueue} until the {@link BackendLimit} has room, and then
+ * goes to the source in a {@link SourceBatch}. Each value's time goes into {@link FetchTimes}.
  *
  * <p>Any thread may call any method. Each only decides, under this object's lock, and leaves the
  * sending and the callbacks in a {@link Dispatch} for the caller to run afterwards.
@@ -39,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class Fetcher {
   private static final int MAX_QUEUED = 16_384;
   private static final Failure REMOVED = new Failure(Kind.REFUSED, "it has been removed");
+  private static final Failure CUT_OFF =
+      new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off");
+  private static final Failure PUT_OFF =
+      new Failure(Kind.BACKEND_BUSY, "the service has asked for a pause, with Retry-After");
   private static final Failure TOO_OLD =
       new Failure(
           Kind.BACKEND, "the source lags too far behind for this lookup; read from the primary");
@@ -49,30 +49,19 @@ public final class Fetcher {
   final KeyHomes homes;
   final Clock clock;
 
-  private final Concurrency concurrency;
   private final Refetcher refetcher;
+  private final FetchTimes times = new FetchTimes();
+  private final BackendLimit limit;
+  private final FlightQueue queue;
   private final Headroom headroom;
+  private final BackendHealth health = new BackendHealth(times);
   private final Map<Key, Flight> flights = new HashMap<>();
-  private final Map<Key, Long> inherited = new HashMap<>();
-  private final FlightQueue queued = new FlightQueue();
   private final Set<SourceBatch> sent = new LinkedHashSet<>();
 
-  /**
-   * The lost fetches that still count as in flight. Each does until a later fetch is answered,
-   * which shows that the backend is not hung. Its key stays barred for its lifetime all the same.
-   */
-  private final Set<Flight> cutOff = new HashSet<>();
+  /** The barred keys that are in no batch of this fetcher, each with when its bar ends. */
+  private final Map<Key, Long> barred = new HashMap<>();
 
-  private final FetchLimiter limiter;
-  private final BackendHealth health = new BackendHealth();
-  private final RefillLimiter refill = new RefillLimiter();
   private volatile FetchLimits limits;
-  private int fetchesInFlight;
-  private int openBatches;
-
-  /** Those of the fetches in flight that a dispatch has yet to put in a batch. */
-  private int unbatched;
-
   private boolean closed;
 
   /** The fetcher that has replaced this one. Its lock is taken after this one's. */
@@ -83,20 +72,20 @@ public final class Fetcher {
       FetchLimits limits,
       Freshness freshness,
       Refetcher refetcher,
-      Headroom headroom,
       KeyHomes homes,
       BackendRecorder recorder,
-      Clock clock) {
+      Clock clock,
+      long seed) {
     this.source = source;
-    this.concurrency = source.concurrency();
     this.limits = limits;
     this.freshness = freshness;
     this.refetcher = refetcher;
-    this.headroom = headroom;
+    this.headroom = new Headroom(times, seed);
     this.homes = homes;
     this.recorder = recorder;
     this.clock = clock;
-    this.limiter = new FetchLimiter(clock);
+    this.limit = new BackendLimit(source.concurrency(), this::limitsInForce, times, clock);
+    this.queue = new FlightQueue(limit, times);
   }
 
   public FetchLimits limits() {
@@ -107,13 +96,19 @@ public final class Fetcher {
     limits = next;
   }
 
-  public synchronized int fetchesInFlight() {
-    return fetchesInFlight;
+  /** A cap that is lowered by a successor also holds back the queue that is left here. */
+  private synchronized FetchLimits limitsInForce() {
+    FetchLimits next = successor == null ? limits : successor.limitsInForce();
+    return next.maxFetches() < limits.maxFetches() ? next : limits;
   }
 
-  /** See {@link FetchLimiter#limit}. */
+  public synchronized int fetchesInFlight() {
+    return limit.inFlight();
+  }
+
+  /** See {@link BackendLimit#setBudget}. */
   public synchronized void limit(double budget, Dispatch dispatch) {
-    limiter.limit(budget);
+    limit.setBudget(budget);
     drainQueue(dispatch);
   }
 
@@ -132,12 +127,18 @@ public final class Fetcher {
       dispatch.fail(waiter, REMOVED);
       return;
     }
-    Flight flight = flights.computeIfAbsent(waiter.key, Flight::new);
-    if (flight.stage == Stage.LOST) {
-      dispatch.fail(waiter, new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
+    if (limit.isPaused() && !flights.containsKey(waiter.key)) {
+      dispatch.fail(waiter, PUT_OFF);
       return;
     }
-    boolean keepsItsPlace = flight.stage == Stage.QUEUED && servesOldestFirst();
+    Flight flight = flights.computeIfAbsent(waiter.key, Flight::new);
+    if (flight.stage == Stage.LOST || flight.stage == Stage.PUT_OFF) {
+      dispatch.fail(waiter, flight.stage == Stage.LOST ? CUT_OFF : PUT_OFF);
+      return;
+    }
+    boolean keepsItsPlace =
+        flight.stage == Stage.QUEUED
+            && queue.servesOldestFirst(limits.deadlineNanos(), clock.nanos());
     flight.waiters.add(waiter);
     if (flight.stage == Stage.NEW) {
       flight.cause = waiter.cause();
@@ -147,10 +148,10 @@ public final class Fetcher {
     }
     if (flight.stage == Stage.QUEUED) {
       // It starts afresh, or a hot key would sink under newer ones and fail every lookup.
-      queued.remove(flight);
+      queue.remove(flight);
     }
     if (flight.stage != Stage.SENT && flight.stage != Stage.HELD) {
-      startOrQueue(flight, dispatch);
+      enqueue(flight, dispatch);
     }
   }
 
@@ -202,17 +203,17 @@ public final class Fetcher {
     }
     long nowNanos = clock.nanos();
     long outNanos = nowNanos - flight.sentNanos;
-    long lastNanos = health.expectedNanos(0);
+    long usualNanos = times.medianNanos();
     // Only fetches of 60 to 90% of the deadline matter here, so one that runs long may be such.
     long fetchNanos =
-        outNanos < lastNanos ? lastNanos : Math.max(outNanos, limits.deadlineNanos() * 3 / 4);
+        outNanos < usualNanos ? usualNanos : Math.max(outNanos, limits.deadlineNanos() * 3 / 4);
     return flight.sentNanos + 2 * fetchNanos + fetchNanos / 20 > waiter.expiresNanos
-        && nowNanos + Math.max(outNanos, lastNanos) < waiter.expiresNanos;
+        && nowNanos + Math.max(outNanos, usualNanos) < waiter.expiresNanos;
   }
 
-  /** Returns whether a new fetch would go at once and, by the last one, take less than this. */
+  /** Returns whether a new fetch would go at once and probably take less than this. */
   public synchronized boolean answersWithin(long nanos) {
-    return !limiter.isOn() && queued.size() == 0 && health.expectedNanos(0) < nanos;
+    return !limit.isLowered() && queue.size() < limit.room(0, 1) && times.medianNanos() < nanos;
   }
 
   /**
@@ -224,7 +225,7 @@ public final class Fetcher {
     return flight != null
         && flight.stage == Stage.SENT
         && flight.sentNanos < waiter.oldestNanos
-        && isTooLate(waiter, flight.sentNanos + 2 * health.expectedNanos(limits.deadlineNanos()));
+        && (times.isEmpty() || isTooLate(waiter, flight.sentNanos + 2 * times.medianNanos()));
   }
 
   /** The margin is for a peer, which may wait before it asks and gives up before the deadline. */
@@ -254,29 +255,19 @@ public final class Fetcher {
    * @return whether the key is now being fetched
    */
   public synchronized boolean refresh(Key key, Dispatch dispatch) {
-    // After entries are lost together, the refill limiter decides what the backend can bear.
-    if (!limiter.isOn() && (headroom.allowsRefresh() || freshness.hasLostEntries())) {
-      startInBackground(key, dispatch);
-    }
+    startInBackground(key, dispatch);
     return isFetching(key);
   }
 
-  /**
-   * Starts a flight that nobody waits for, if there is none and this server's limits are far off.
-   */
+  /** Starts a flight that nobody waits for, if there is none and the limit is far off. */
   private void startInBackground(Key key, Dispatch dispatch) {
-    boolean sourceHasRoom =
-        concurrency.keysPerBatch() > 1 || 2 * (roomAtSource() - unbatched) > concurrency.batches();
-    if (!closed
-        && successor == null
-        && sourceHasRoom
-        && fetchesInFlight * 2L < mostInFlight()
-        && !flights.containsKey(key)) {
+    if (!closed && successor == null && limit.isFarOff(queue.size()) && !isFetching(key)) {
       Flight flight = new Flight(key);
       flight.cause = FetchCause.REFRESH;
-      flight.queuedNanos = clock.nanos();
+      // If it finds every connection busy, it goes with the next batch.
+      flight.wantedUntilNanos = clock.nanos() + limits.deadlineNanos();
       flights.put(key, flight);
-      start(flight, dispatch);
+      enqueue(flight, dispatch);
     }
   }
 
@@ -288,7 +279,7 @@ public final class Fetcher {
         dispatch.later(batch::expire);
       }
     }
-    inherited
+    barred
         .entrySet()
         .removeIf(it -> nowNanos >= it.getValue() && flights.remove(it.getKey()) != null);
     if (!flights.isEmpty()) {
@@ -298,12 +289,15 @@ public final class Fetcher {
         }
       }
     }
-    limiter.lapseIfDue(nowNanos);
+    limit.tick(nowNanos);
     drainQueue(dispatch);
     headroom.tick(
-        recorder.total(Counter.FETCHES_ENDED), recorder.total(Counter.FETCH_FAILURES), nowNanos);
+        recorder.total(Counter.FETCHES_ENDED),
+        recorder.total(Counter.FETCH_FAILURES),
+        limits.deadlineNanos(),
+        nowNanos);
     SpotChecks checks = freshness.checks();
-    if (!limiter.isOn()
+    if (!limit.isLowered()
         && !freshness.hasLostEntries()
         && headroom.allowsSpotCheck(checks.isFollowingUp(), limits.deadlineNanos(), nowNanos)) {
       refetch(checks.take(nowNanos), dispatch);
@@ -318,7 +312,7 @@ public final class Fetcher {
    */
   public synchronized Map<Key, Long> close(Dispatch dispatch) {
     closed = true;
-    Map<Key, Long> outstanding = new HashMap<>(inherited);
+    Map<Key, Long> outstanding = new HashMap<>(barred);
     flights.forEach(
         (key, flight) -> {
           if (flight.batch != null) {
@@ -358,57 +352,55 @@ public final class Fetcher {
 
   /** Takes over what {@link #close} returned. It must have fetched none of those keys. */
   public synchronized void inherit(Map<Key, Long> outstanding) {
-    inherited.putAll(outstanding);
+    barred.putAll(outstanding);
     for (Key key : outstanding.keySet()) {
       flights.computeIfAbsent(key, Flight::new).stage = Stage.LOST;
     }
   }
 
-  /** Sends flights to the backend together, as far as there is room. The rest wait in the queue. */
-  void send(List<Flight> group, Dispatch running) {
-    for (SourceBatch batch : formBatches(group, running)) {
+  /** Sends what the limit has room for, given the flights that have just been queued together. */
+  void send(List<Flight> page, Dispatch running) {
+    for (SourceBatch batch : formBatches(page, running)) {
       batch.send(running);
     }
   }
 
-  private synchronized List<SourceBatch> formBatches(List<Flight> group, Dispatch running) {
-    unbatched -= group.size();
+  private synchronized List<SourceBatch> formBatches(List<Flight> page, Dispatch running) {
     if (closed) {
       return List.of(); // Its waiters have been failed, and nothing would expire a batch.
     }
-    boolean admitted = !limiter.isOn() || limiter.admits(group, fetchesInFlight - group.size());
-    int going = admitted ? (int) Math.min(group.size(), roomAtSource()) : 0;
-    for (int i = group.size() - 1; i >= going; i--) {
-      Flight flight = group.get(i);
-      if (admitted && flight.waiters.isEmpty()) {
-        // A refresh that finds every connection busy goes with the next batch.
-        flight.wantedUntilNanos = clock.nanos() + limits.deadlineNanos();
-      }
-      countInFlight(-1);
-      enqueue(flight, running);
-    }
+    List<Flight> going =
+        queue.take(page, limits.deadlineNanos(), clock.nanos(), it -> forget(it, running));
+    shedExcess(running);
     List<SourceBatch> batches = new ArrayList<>(1);
-    for (int from = 0, size; from < going; from += size) {
-      size = Math.min(going - from, concurrency.keysPerBatch());
-      SourceBatch batch = new SourceBatch(this, group.subList(from, from + size));
-      for (Flight flight : group.subList(from, from + size)) {
-        flight.batch = batch;
-        recorder.count(
-            (flight.cause == null ? freshness.whyMissed(flight.key) : flight.cause).counter());
-      }
-      health.sent(limits.deadlineNanos(), batch.beganNanos);
-      openBatches++;
-      sent.add(batch);
-      batches.add(batch);
+    for (int from = 0, size; from < going.size(); from += size) {
+      size = Math.min(going.size() - from, limit.keysPerBatch());
+      batches.add(formBatch(going.subList(from, from + size)));
     }
     return batches;
+  }
+
+  private SourceBatch formBatch(List<Flight> going) {
+    SourceBatch batch = new SourceBatch(this, going);
+    for (Flight flight : going) {
+      flight.sendIn(batch);
+      recorder.count(
+          (flight.cause == null ? freshness.whyMissed(flight.key) : flight.cause).counter());
+    }
+    health.sent(limits.deadlineNanos(), batch.beganNanos);
+    limit.batchSent(going.size(), batch.beganNanos);
+    sent.add(batch);
+    return batch;
   }
 
   /** Gives the answer to each waiter for which it is fresh enough, and fetches for the rest. */
   synchronized void fetched(
       SourceBatch batch, Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
-    noteAnswer(batch, tookNanos);
-    headroom.answered(flight.key, tookNanos, limits.deadlineNanos(), clock.nanos());
+    long nowNanos = clock.nanos();
+    headroom.answered(flight.key, tookNanos);
+    times.add(tookNanos, nowNanos);
+    limit.answered(batch.beganNanos, freshness.hasLostEntries(), nowNanos);
+    health.answered(tookNanos, limit.inFlight() > 1, limits.deadlineNanos(), nowNanos);
     List<Waiter> waiters = flight.waiters;
     for (int i = waiters.size() - 1; i >= 0; i--) {
       Waiter waiter = waiters.get(i);
@@ -424,32 +416,57 @@ public final class Fetcher {
   }
 
   /** Takes a fetch's failure. How long that took says nothing of how long a value would. */
-  synchronized void fetchFailed(
-      SourceBatch batch, Flight flight, Failure failure, long tookNanos, Dispatch dispatch) {
-    long nowNanos = clock.nanos();
-    if (failure.kind() == Kind.BACKEND_BUSY) {
-      noteLoad(batch, tookNanos, nowNanos);
+  synchronized void fetchFailed(Flight flight, Failure failure, Dispatch dispatch) {
+    if (failure.kind() != Kind.UNREACHED) {
+      limit.notPutOff();
     }
     failWaiters(flight, failure, dispatch);
     endFetch(flight, dispatch);
   }
 
-  /** Fails the waiters of a fetch that stays outstanding. */
+  /** Fails the waiters of a fetch that stays outstanding, and so keeps its place in the limit. */
   synchronized void fetchLost(Flight flight, String reason, Dispatch dispatch) {
     failWaiters(flight, new Failure(Kind.BACKEND, reason), dispatch);
     flight.stage = Stage.LOST;
-    cutOff.add(flight);
+  }
+
+  /** Ends a fetch that a gateway has failed. Its key stays barred until its lifetime ends. */
+  synchronized void fetchFailedAtGateway(
+      SourceBatch batch, Flight flight, Failure failure, Dispatch dispatch) {
+    failWaiters(flight, failure, dispatch);
+    bar(flight, Stage.LOST, batch.endsNanos(clock.nanos()), dispatch);
+  }
+
+  /** Ends a fetch whose backend has asked not to get the key again for a time. */
+  synchronized void fetchPutOff(
+      SourceBatch batch, Flight flight, Failure failure, long forNanos, Dispatch dispatch) {
+    long untilNanos = clock.nanos() + forNanos;
+    limit.putOff(batch.keys().get(0), untilNanos);
+    failWaiters(flight, failure, dispatch);
+    if (barred.size() < MAX_QUEUED) {
+      bar(flight, Stage.PUT_OFF, untilNanos, dispatch);
+    } else {
+      endFetch(flight, dispatch);
+    }
+  }
+
+  private void bar(Flight flight, Stage stage, long untilNanos, Dispatch dispatch) {
+    flight.stage = stage;
+    barred.put(flight.key, untilNanos);
+    freePlace(flight, dispatch);
   }
 
   /** Ends a fetch, and starts another if any waiter is left. */
   synchronized void endFetch(Flight flight, Dispatch dispatch) {
-    flight.batch = null;
-    if (flight.stage != Stage.LOST || cutOff.remove(flight)) {
-      countInFlight(-1);
-    }
+    freePlace(flight, dispatch);
     fetchAgainOrForget(flight, dispatch);
+  }
+
+  private void freePlace(Flight flight, Dispatch dispatch) {
+    flight.batch = null;
+    limit.fetchEnded();
     // Waiting for room lets queued keys leave in batches, not one for each answer.
-    if (mostInFlight() - fetchesInFlight >= mostInFlight() / 4) {
+    if (queue.size() > 0 && limit.room(0, 1) >= limit.inFlight() / 3) {
       drainQueue(dispatch);
     }
   }
@@ -457,7 +474,7 @@ public final class Fetcher {
   private void fetchAgainOrForget(Flight flight, Dispatch dispatch) {
     if (!flight.waiters.isEmpty() && flight.stillWanted(clock.nanos())) {
       flight.cause = flight.waiters.get(0).skipsCaches() ? FetchCause.FRESH_READ : FetchCause.RETRY;
-      startOrQueue(flight, dispatch);
+      enqueue(flight, dispatch);
     } else {
       forget(flight, dispatch);
     }
@@ -474,7 +491,7 @@ public final class Fetcher {
   synchronized void batchEnded(SourceBatch batch, Dispatch dispatch) {
     if (batch.open) {
       batch.open = false;
-      openBatches--;
+      limit.batchClosed();
     }
     if (batch.ended()) {
       sent.remove(batch);
@@ -484,7 +501,10 @@ public final class Fetcher {
 
   /** Starts a granted refetch, if this server has no other fetch at the backend. */
   private void refetchIfIdle(Dispatch dispatch) {
-    if (fetchesInFlight == 0 && !limiter.isOn() && limits.refresh() && headroom.allowsRefetch()) {
+    if (limit.inFlight() + queue.size() == 0
+        && limit.isFarOff(0)
+        && limits.refresh()
+        && headroom.allowsRefetch()) {
       Key key = refetcher.take(homes::isFleetHome);
       if (key != null) {
         headroom.spendRefetch();
@@ -502,107 +522,28 @@ public final class Fetcher {
     }
   }
 
-  private int mostInFlight() {
-    return Math.min(limits.maxFetches(), refill.limit());
-  }
-
-  /** Returns how many more keys the source could start on now. */
-  private long roomAtSource() {
-    return (long) (concurrency.batches() - openBatches) * concurrency.keysPerBatch();
-  }
-
-  private boolean hasRoom() {
-    return fetchesInFlight < mostInFlight()
-        && unbatched < roomAtSource()
-        && (successor == null || successor.capAllows(fetchesInFlight + 1));
-  }
-
-  /** A cap that is lowered here also holds back the queue of the fetcher that this one replaced. */
-  private synchronized boolean capAllows(int replacedInFlight) {
-    return Math.max(fetchesInFlight, replacedInFlight) <= limits.maxFetches()
-        && (successor == null || successor.capAllows(replacedInFlight));
-  }
-
-  /** Returns whether no overload is known of, and the longest wait can still end in time. */
-  private boolean servesOldestFirst() {
-    Flight oldest = queued.oldest();
-    return oldest != null
-        && !limiter.isOn()
-        && refill.limit() >= limits.maxFetches()
-        && clock.nanos() - oldest.queuedNanos + health.expectedNanos(0)
-            < limits.deadlineNanos() * 4 / 5;
-  }
-
-  private void startOrQueue(Flight flight, Dispatch dispatch) {
-    flight.queuedNanos = clock.nanos();
-    if (hasRoom()) {
-      start(flight, dispatch);
-    } else {
-      enqueue(flight, dispatch);
-    }
-  }
-
-  private void start(Flight flight, Dispatch dispatch) {
-    flight.stage = Stage.SENT;
-    flight.sentNanos = clock.nanos();
-    flight.secondAskNanos = 0;
-    countInFlight(1);
-    unbatched++;
-    dispatch.fetch(this, flight);
-  }
-
   private void enqueue(Flight flight, Dispatch dispatch) {
-    Flight oldest = queued.oldest();
-    if (oldest != null && queued.size() == MAX_QUEUED) {
-      failWaiters(oldest, new Failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
-      abandon(oldest, dispatch);
-    }
-    flight.stage = Stage.QUEUED;
-    queued.add(flight);
+    queue.add(flight, clock.nanos());
+    dispatch.sendFrom(this).add(flight);
   }
 
   private void drainQueue(Dispatch dispatch) {
-    Flight flight;
-    while (hasRoom()
-        && (flight = servesOldestFirst() ? queued.oldest() : queued.newest()) != null
-        && limiter.hasRoomToSpare(fetchesInFlight)) {
-      if (flight.stillWanted(clock.nanos())) {
-        queued.remove(flight);
-        start(flight, dispatch);
-      } else {
-        abandon(flight, dispatch);
-      }
+    if (queue.size() > 0) {
+      dispatch.sendFrom(this);
+    }
+  }
+
+  private void shedExcess(Dispatch dispatch) {
+    Flight oldest;
+    while (queue.size() > MAX_QUEUED && (oldest = queue.oldest()) != null) {
+      failWaiters(oldest, new Failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
+      abandon(oldest, dispatch);
     }
   }
 
   private void abandon(Flight flight, Dispatch dispatch) {
-    queued.remove(flight);
+    queue.remove(flight);
     forget(flight, dispatch);
-  }
-
-  private void noteAnswer(SourceBatch batch, long tookNanos) {
-    long nowNanos = clock.nanos();
-    health.answered(tookNanos, fetchesInFlight > 1, limits.deadlineNanos(), nowNanos);
-    noteLoad(batch, tookNanos, nowNanos);
-    int before = cutOff.size();
-    if (before > 0 && cutOff.removeIf(lost -> lost.sentNanos <= batch.beganNanos)) {
-      countInFlight(cutOff.size() - before);
-    }
-  }
-
-  private void noteLoad(SourceBatch batch, long tookNanos, long nowNanos) {
-    limiter.answered(tookNanos, limits.deadlineNanos(), nowNanos);
-    if (freshness.hasLostEntries()) {
-      refill.answered(tookNanos, !batch.timed, fetchesInFlight, limits.deadlineNanos(), nowNanos);
-    } else {
-      refill.answeredInCalm(tookNanos, nowNanos);
-    }
-    batch.timed = true;
-  }
-
-  private void countInFlight(int more) {
-    limiter.settle(fetchesInFlight);
-    fetchesInFlight += more;
   }
 
   private static void failWaiters(Flight flight, Failure failure, Dispatch dispatch) {

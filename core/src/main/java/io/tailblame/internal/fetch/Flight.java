@@ -11,7 +11,7 @@ final class Flight {
   enum Stage {
     NEW,
 
-    /** Waiting for the backend to have fewer fetches in flight. */
+    /** Waiting for its dispatch to run, or for room in the limit. */
     QUEUED,
     SENT,
 
@@ -19,7 +19,10 @@ final class Flight {
     HELD,
 
     /** No answer will come, but the backend may be at work on it until its lifetime ends. */
-    LOST
+    LOST,
+
+    /** The backend has asked not to get this key again yet. */
+    PUT_OFF
   }
 
   final Key key;
@@ -35,7 +38,7 @@ final class Flight {
   /** When it last began to wait for a turn. */
   long queuedNanos;
 
-  /** When it was last sent, or just before. */
+  /** When it was last sent. */
   long sentNanos;
 
   /** When the waiters for which it began too early will ask a peer. */
@@ -51,6 +54,14 @@ final class Flight {
 
   Flight(Key key) {
     this.key = key;
+  }
+
+  void sendIn(SourceBatch going) {
+    stage = Stage.SENT;
+    batch = going;
+    sentNanos = going.beganNanos;
+    secondAskNanos = 0;
+    wantedUntilNanos = Long.MIN_VALUE;
   }
 
   /** Lets go of the waiters that have ended, each of which holds on to its whole page. */

@@ -1,12 +1,37 @@
 package io.tailblame.internal.fetch;
 
+import io.tailblame.internal.fetch.Flight.Stage;
+import io.tailblame.internal.stats.FetchTimes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Flights waiting for a turn at their backend, by when each was last wanted. Not thread-safe. */
+/**
+ * The one queue in front of a backend. Every flight passes through it, most with no wait, and the
+ * {@link BackendLimit} says how many may leave. Guarded by its {@link Fetcher}.
+ *
+ * <p>It is served oldest first while the backend keeps up, so that a busy spell fails nothing.
+ * Otherwise it is served newest first: some lookups are then quick and the rest fail, where oldest
+ * first would make all of them late.
+ *
+ * <p>As a budget runs out, flights are held back in this order: those that have waited already,
+ * those of a page that needs several, those of a page that needs one, and those that many need.
+ */
 final class FlightQueue {
+  /** What a page's misses must leave in reserve, for each after the first. */
+  private static final double RESERVE_A_MISS = 0.25;
+
+  private final BackendLimit limit;
+  private final FetchTimes times;
   private @Nullable Flight oldest;
   private @Nullable Flight newest;
   private int size;
+
+  FlightQueue(BackendLimit limit, FetchTimes times) {
+    this.limit = limit;
+    this.times = times;
+  }
 
   int size() {
     return size;
@@ -16,19 +41,58 @@ final class FlightQueue {
     return oldest;
   }
 
-  @Nullable Flight newest() {
-    return newest;
+  /** Returns whether no overload is known of, and the longest wait can still end in time. */
+  boolean servesOldestFirst(long deadlineNanos, long nowNanos) {
+    return oldest != null
+        && !limit.isLowered()
+        && nowNanos - oldest.queuedNanos + times.meanNanos() < 0.8 * deadlineNanos;
   }
 
-  /** Adds it as the newest or, if it has been put back and has waited longest, as the oldest. */
-  void add(Flight flight) {
-    size++;
-    if (oldest != null && flight.queuedNanos < oldest.queuedNanos) {
-      flight.newer = oldest;
-      oldest.older = flight;
-      oldest = flight;
-      return;
+  /**
+   * Removes and returns the flights that may go now.
+   *
+   * @param page flights that have just been added together
+   * @param unwanted takes those that were removed because nobody waits for them any more
+   */
+  List<Flight> take(
+      List<Flight> page, long deadlineNanos, long nowNanos, Consumer<Flight> unwanted) {
+    List<Flight> going = new ArrayList<>(page.size());
+    if (size <= page.size() || !servesOldestFirst(deadlineNanos, nowNanos)) {
+      int room = limit.room(reserveFor(page), page.size());
+      for (Flight flight : page) {
+        if (flight.stage == Stage.QUEUED && going.size() < room) {
+          remove(flight);
+          going.add(flight);
+        }
+      }
     }
+    int room = size == 0 ? 0 : limit.room(BackendLimit.MOST_RESERVE, 1);
+    Flight flight;
+    while (going.size() < room
+        && (flight = servesOldestFirst(deadlineNanos, nowNanos) ? oldest : newest) != null) {
+      remove(flight);
+      if (flight.stillWanted(nowNanos)) {
+        going.add(flight);
+      } else {
+        unwanted.accept(flight);
+      }
+    }
+    return going;
+  }
+
+  private static double reserveFor(List<Flight> page) {
+    for (Flight flight : page) {
+      if (flight.isHot()) {
+        return -BackendLimit.MOST_RESERVE;
+      }
+    }
+    return Math.min(BackendLimit.MOST_RESERVE, RESERVE_A_MISS * (page.size() - 1));
+  }
+
+  /** Adds a flight as the newest. */
+  void add(Flight flight, long nowNanos) {
+    flight.stage = Stage.QUEUED;
+    flight.queuedNanos = nowNanos;
     flight.older = newest;
     if (newest == null) {
       oldest = flight;
@@ -36,6 +100,7 @@ final class FlightQueue {
       newest.newer = flight;
     }
     newest = flight;
+    size++;
   }
 
   void remove(Flight flight) {
@@ -49,6 +114,7 @@ final class FlightQueue {
     } else {
       flight.newer.older = flight.older;
     }
+    flight.stage = Stage.NEW;
     flight.older = null;
     flight.newer = null;
     size--;

@@ -1,6 +1,7 @@
 package io.tailblame.internal.fetch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class SourceBatch implements Batch {
   /** Allows for the request's time on the way, since the backend counts a lifetime from arrival. */
   private static final long GRACE_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(30);
 
   private final Fetcher fetcher;
   private final Clock clock;
@@ -49,9 +52,6 @@ final class SourceBatch implements Batch {
 
   /** Whether it takes up some of the source's concurrency. Guarded by the fetcher. */
   boolean open = true;
-
-  /** Whether the fetcher has timed any of its keys. Guarded by the fetcher. */
-  boolean timed;
 
   private volatile int unanswered;
   private boolean lost;
@@ -200,16 +200,34 @@ final class SourceBatch implements Batch {
   private void end(Flight flight, Fault fault, String reason, @Nullable Throwable cause) {
     Kind kind =
         switch (fault) {
-          case KEY -> Kind.BACKEND;
+          case KEY, GATEWAY -> Kind.BACKEND;
           case OVERLOAD -> Kind.BACKEND_BUSY;
           case UNREACHED -> Kind.UNREACHED;
         };
     if (fault != Fault.OVERLOAD) {
       fetcher.recorder.count(Counter.FETCH_ERRORS);
     }
+    recordEnd(true);
     Dispatch dispatch = dispatch();
-    fetcher.fetchFailed(this, flight, new Failure(kind, reason, cause), recordEnd(true), dispatch);
+    Failure failure = new Failure(kind, reason, cause);
+    if (fault == Fault.GATEWAY) {
+      fetcher.fetchFailedAtGateway(this, flight, failure, dispatch);
+    } else {
+      fetcher.fetchFailed(flight, failure, dispatch);
+    }
     finish(dispatch);
+  }
+
+  @Override
+  public void putOff(int index, String reason, long forNanos) {
+    Flight flight = takeUnlessExpired(index);
+    if (flight != null) {
+      recordEnd(true);
+      Dispatch dispatch = dispatch();
+      Failure failure = new Failure(Kind.BACKEND_BUSY, reason);
+      fetcher.fetchPutOff(this, flight, failure, Math.min(forNanos, LONGEST_PAUSE_NANOS), dispatch);
+      finish(dispatch);
+    }
   }
 
   @Override

@@ -51,8 +51,8 @@ public final class Refreshes {
   private final PooledBackend backend;
   private final Scheduler scheduler;
 
-  /** Until when each booked key gets no other refresh, even if this one comes to nothing. */
-  private final Map<Key, Long> booked = new ConcurrentHashMap<>();
+  /** A key stays booked while its entry lasts, even if its refresh comes to nothing. */
+  private final Map<Key, Refresh> booked = new ConcurrentHashMap<>();
 
   /** By when they start. Guarded by this object's lock. */
   private final Map<Long, List<Refresh>> waiting = new HashMap<>();
@@ -72,12 +72,22 @@ public final class Refreshes {
     long leadNanos =
         Math.min(backend.fetcher().headroom().leadNanos(key), (long) (LONGEST_LEAD * lifeNanos));
     boolean watched = leftNanos < Math.min(WATCHED_LEADS * leadNanos, LONGEST_WATCH * lifeNanos);
-    if ((watched || entry.lost()) && !booked.containsKey(key) && booked.size() < MAX_BOOKED) {
+    if (!watched && !entry.lost()) {
+      return;
+    }
+    Refresh earlier = booked.get(key);
+    if (earlier != null && entry.evidenceNanos() < earlier.oldestNanos) {
+      earlier.countHit();
+    } else if (booked.size() < MAX_BOOKED) {
       long startNanos = nowNanos + Math.max(STEP_NANOS, entry.lost() ? 0 : leftNanos - leadNanos);
       startNanos -= Math.floorMod(startNanos, STEP_NANOS);
       // A home's evidence for the same value is a little later than a copy's, and must not count.
       Refresh refresh = new Refresh(key, entry.evidenceNanos() + leadNanos + 1, startNanos);
-      if (booked.putIfAbsent(key, Math.min(nowNanos + leftNanos, refresh.expiresNanos)) == null) {
+      refresh.bookedUntilNanos = Math.min(nowNanos + leftNanos, refresh.expiresNanos);
+      refresh.hitsLacking = entry.lost() ? 0 : backend.fetcher().headroom().hitsNeeded() - 1;
+      if (earlier == null
+          ? booked.putIfAbsent(key, refresh) == null
+          : booked.replace(key, earlier, refresh)) {
         book(refresh, startNanos);
       }
     }
@@ -86,7 +96,7 @@ public final class Refreshes {
   /** Forgets the bookings that are over. */
   public void tick(long nowNanos) {
     if (!booked.isEmpty()) {
-      booked.values().removeIf(endsNanos -> endsNanos < nowNanos);
+      booked.values().removeIf(refresh -> refresh.bookedUntilNanos < nowNanos);
     }
   }
 
@@ -121,12 +131,24 @@ public final class Refreshes {
   }
 
   private final class Refresh extends Search {
+    long bookedUntilNanos;
+
+    /** Threads count it down with no lock. A key that loses a count to a race has hits to spare. */
+    int hitsLacking;
+
     Refresh(Key key, long oldestNanos, long startNanos) {
       super(backend, key, oldestNanos, startNanos + backend.deadlineNanos());
     }
 
+    void countHit() {
+      if (hitsLacking > 0) {
+        hitsLacking--;
+      }
+    }
+
     boolean isNeeded() {
-      return waiting(scheduler.nanos())
+      return hitsLacking <= 0
+          && waiting(scheduler.nanos())
           && !backend.freshness.peek(key, ValueSink.DISCARD).satisfies(oldestNanos);
     }
 

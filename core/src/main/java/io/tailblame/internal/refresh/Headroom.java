@@ -1,13 +1,15 @@
 package io.tailblame.internal.refresh;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.stats.FetchTimes;
+import io.tailblame.policy.Allocation;
 import java.util.SplittableRandom;
 
 /**
- * Decides what one backend can spare for fetches that no lookup waits for. Thread-safe.
+ * Decides what one backend can spare for fetches that no lookup waits for. Any thread may ask for a
+ * lead or change the grant. The rest needs the lock that guards the {@link FetchTimes}.
  *
  * <p>Such a fetch can hide a wait, but never saves the backend work. One server sees too few
  * answers to tell a backend that has slowed from one that is queueing, and a thousand idle servers
@@ -15,17 +17,21 @@ import java.util.SplittableRandom;
  * that the whole fleet leaves the backend room.
  *
  * <pre>
- *                   with a grant            with none
- * a refresh's lead  3 × recent latency      3 × min(recent, usual), or 0 while it is slow
- * refetches         the granted rate        none
+ *                     with a grant       with none
+ * a refresh's lead    3 × recent mean    the same
+ * hits that earn one  1                  1, or 4 while the backend is slow
+ * refetches           the granted rate   none
  * </pre>
  *
- * <p>A longer lead means more fetches. If a queue could lengthen the lead, it would feed itself. A
- * key that is {@linkplain SlowKeys slow by itself} gets its own latency on top.
+ * <p>A longer lead means more fetches, so a queue that lengthened it for every key would feed
+ * itself. That is why a backend that has slowed gets refreshes of its hot keys alone. A key that is
+ * {@linkplain SlowKeys slow by itself} gets its own latency on top of the lead.
  */
 public final class Headroom {
   /** Nearly every fetch ends within this many times the mean latency. */
   private static final double LEAD = 3;
+
+  private static final int HITS_OF_A_HOT_KEY = 4;
 
   /** A controller renews its grants each second. */
   private static final long GRANT_LASTS_NANOS = SECONDS.toNanos(3);
@@ -38,28 +44,14 @@ public final class Headroom {
   /** With no more answers to judge by, it is tried again after this long. */
   private static final long SLOW_FOR_NANOS = SECONDS.toNanos(10);
 
-  /** An answer within this part of the deadline costs a page little. */
-  private static final double BRIEF = 0.1;
-
-  // The usual latency is a mean over this long, in which no answer counts for over 3 times it.
-  private static final double USUAL_OVER_NANOS = (double) MINUTES.toNanos(10);
-  private static final double MOST_COUNTED = 3;
-
-  private static final double RECENT_ANSWERS = 8;
-
   /** A few keys that always fail are no outage. */
   private static final double FAILING_SHARE = 0.01;
 
   private static final double RECENT_TICKS = 20;
 
   private final SlowKeys slowKeys = new SlowKeys();
+  private final FetchTimes times;
   private final SplittableRandom random;
-
-  private long answers;
-  private long answeredNanos;
-  private double usualNanos;
-  private double recentNanos;
-  private double slowShare;
 
   private long endedBefore;
   private long failedBefore;
@@ -73,11 +65,13 @@ public final class Headroom {
   /** Those that are left until the next tick. */
   private int refetches;
 
-  /** Hits read this, so it is written only once a tick. */
+  // Hits read these, so they are written only once a tick.
   private volatile long leadNanos;
+  private volatile int hitsNeeded = 1;
 
   /** Takes a seed that differs from server to server. */
-  public Headroom(long seed) {
+  public Headroom(FetchTimes times, long seed) {
+    this.times = times;
     this.random = new SplittableRandom(seed);
   }
 
@@ -93,29 +87,17 @@ public final class Headroom {
     refetches = 0;
   }
 
-  /** Notes how long any fetch took. */
-  public synchronized void answered(Key key, long tookNanos, long deadlineNanos, long nowNanos) {
+  /** Notes how long a key's value took, before that is added to the backend's times. */
+  public void answered(Key key, long tookNanos) {
     // A queue delays every key, so few stand out in one.
-    boolean standsOut = tookNanos > LEAD * recentNanos;
+    boolean standsOut = tookNanos > LEAD * times.meanNanos();
     if (standsOut || slowKeys.tookNanos(key) > 0) {
       slowKeys.remember(key, standsOut ? tookNanos : 0);
     }
-
-    answers++;
-    double news = 1 / Math.min((double) answers, RECENT_ANSWERS);
-    recentNanos = (1 - news) * recentNanos + news * tookNanos;
-    usualNanos = usualNanos == 0 ? (double) tookNanos : usualNanos;
-    boolean slow = tookNanos > Math.min(SLOW * usualNanos, SLOW_OF_DEADLINE * deadlineNanos);
-    slowShare = (1 - news) * slowShare + (slow ? news : 0);
-
-    double weight = Math.max(1.0 / answers, (nowNanos - answeredNanos) / USUAL_OVER_NANOS);
-    double countedNanos = Math.min((double) tookNanos, MOST_COUNTED * usualNanos);
-    usualNanos += Math.min(1, weight) * (countedNanos - usualNanos);
-    answeredNanos = nowNanos;
   }
 
   /** Takes the counts of fetches that have ended, and of those that failed. */
-  public synchronized void tick(long ended, long failed, long nowNanos) {
+  public synchronized void tick(long ended, long failed, long deadlineNanos, long nowNanos) {
     recentlyEnded += ended - endedBefore - recentlyEnded / RECENT_TICKS;
     recentlyFailed += failed - failedBefore - recentlyFailed / RECENT_TICKS;
     endedBefore = ended;
@@ -126,11 +108,12 @@ public final class Headroom {
       // refetch at the same moment.
       double seconds = Math.min(1, (nowNanos - tickedNanos) / 1e9);
       refetches = (int) (grantedPerSecond * seconds + random.nextDouble());
-      leadNanos = (long) (LEAD * recentNanos);
+      hitsNeeded = 1;
     } else {
       refetches = 0;
-      leadNanos = isSlow(nowNanos) ? 0 : (long) (LEAD * Math.min(recentNanos, usualNanos));
+      hitsNeeded = isSlow(deadlineNanos, nowNanos) ? HITS_OF_A_HOT_KEY : 1;
     }
+    leadNanos = (long) (LEAD * times.meanNanos());
     tickedNanos = nowNanos;
   }
 
@@ -140,8 +123,9 @@ public final class Headroom {
     return anyKeys == 0 ? 0 : anyKeys + slowKeys.tookNanos(key);
   }
 
-  public boolean allowsRefresh() {
-    return leadNanos > 0;
+  /** Returns how often an entry must be hit as it nears its end, to be refreshed. */
+  public int hitsNeeded() {
+    return hitsNeeded;
   }
 
   public synchronized boolean allowsRefetch() {
@@ -160,7 +144,8 @@ public final class Headroom {
   public synchronized boolean allowsSpotCheck(
       boolean followsUp, long deadlineNanos, long nowNanos) {
     return !isFailing()
-        && (!isSlow(nowNanos) || (followsUp && recentNanos < BRIEF * deadlineNanos));
+        && (!isSlow(deadlineNanos, nowNanos)
+            || (followsUp && times.meanNanos() < Allocation.briefWaitNanos(deadlineNanos)));
   }
 
   private boolean isFailing() {
@@ -168,7 +153,8 @@ public final class Headroom {
     return recentlyFailed > Math.max(0.5, FAILING_SHARE * recentlyEnded);
   }
 
-  private boolean isSlow(long nowNanos) {
-    return slowShare > 0.5 && nowNanos - answeredNanos < SLOW_FOR_NANOS;
+  private boolean isSlow(long deadlineNanos, long nowNanos) {
+    double slowNanos = Math.min(SLOW * times.usualNanos(), SLOW_OF_DEADLINE * deadlineNanos);
+    return times.medianNanos() > slowNanos && nowNanos - times.lastValueNanos() < SLOW_FOR_NANOS;
   }
 }

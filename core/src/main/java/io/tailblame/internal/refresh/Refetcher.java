@@ -2,6 +2,7 @@ package io.tailblame.internal.refresh;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.EntryListener;
+import io.tailblame.source.Wildcards;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -46,7 +47,7 @@ public final class Refetcher implements EntryListener {
 
   @Override
   public void named(Key key) {
-    if (prefetching && key.length() <= Key.MAX_BYTES) {
+    if (prefetching && key.length() <= Key.MAX_BYTES && !Wildcards.isWildcard(key)) {
       synchronized (this) {
         if (unheldAllowed > 0 && !held.containsKey(key)) {
           unheldAllowed--;

@@ -3,6 +3,7 @@ package io.tailblame.internal.refresh;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.stats.FetchTimes;
 import org.junit.jupiter.api.Test;
 
 /** How a server with no grant judges a backend. */
@@ -10,7 +11,8 @@ class HeadroomTest {
   private static final long MS = 1_000_000;
   private static final long DEADLINE_NANOS = 500 * MS;
 
-  private final Headroom headroom = new Headroom(1);
+  private final FetchTimes times = new FetchTimes();
+  private final Headroom headroom = new Headroom(times, 1);
   private long nowNanos;
   private long answers;
 
@@ -51,13 +53,14 @@ class HeadroomTest {
   private void answer(int count, long tookNanos) {
     nowNanos += 300 * MS;
     for (int i = 0; i < count; i++) {
-      headroom.answered(Key.of("k" + answers++), tookNanos, DEADLINE_NANOS, nowNanos);
+      headroom.answered(Key.of("k" + answers++), tookNanos);
+      times.add(tookNanos, nowNanos);
     }
-    headroom.tick(answers, 0, nowNanos);
+    headroom.tick(answers, 0, DEADLINE_NANOS, nowNanos);
   }
 
   private void assertBackgroundFetchesAllowed(boolean allowed) {
-    assertThat(headroom.allowsRefresh()).isEqualTo(allowed);
+    assertThat(headroom.hitsNeeded() == 1).isEqualTo(allowed);
     assertThat(headroom.allowsSpotCheck(/* followsUp= */ false, DEADLINE_NANOS, nowNanos))
         .isEqualTo(allowed);
   }

@@ -43,7 +43,7 @@ abstract class Exchange {
   private @Nullable Connection carrier;
   private AccessTokens.@Nullable Token token;
   private long sentNanos;
-  private boolean gatewayGaveUp;
+  private boolean gatewayTimedOut;
   private boolean ended;
 
   Exchange(Outgoing request, long deadlineNanos) {
@@ -116,7 +116,7 @@ abstract class Exchange {
   /** Returns whether the response's body is wanted. If not, the exchange has ended. */
   final boolean accept(HttpResponse response) {
     int status = response.status().code();
-    gatewayGaveUp = status == 502 || status == 504;
+    gatewayTimedOut = status == 504;
     try {
       onHeaders(response);
     } catch (Refusal e) {
@@ -151,7 +151,7 @@ abstract class Exchange {
       release();
       Refusal refusal =
           failure instanceof Refusal own ? own : new Refusal(Fault.UNREACHED, reasonFor(failure));
-      onFailure(refusal, carrier != null && (gatewayGaveUp || !(failure instanceof Refusal)));
+      onFailure(refusal, carrier != null && (gatewayTimedOut || !(failure instanceof Refusal)));
     }
   }
 
@@ -168,7 +168,8 @@ abstract class Exchange {
   static Refusal unexpected(int status) {
     Fault fault =
         switch (status) {
-          case 408, 429, 502, 503, 504 -> Fault.OVERLOAD;
+          case 408, 429, 503, 504 -> Fault.OVERLOAD;
+          case 502 -> Fault.GATEWAY;
           case 401, 407 -> Fault.UNREACHED;
           default -> Fault.KEY;
         };

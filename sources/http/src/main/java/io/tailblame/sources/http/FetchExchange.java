@@ -78,7 +78,13 @@ abstract class FetchExchange extends Exchange {
   @Override
   final void onHeaders(HttpResponse response) throws Refusal {
     int status = response.status().code();
-    source.retryAfter.note(response, keys);
+    long pauseNanos = RetryAfter.nanosIn(response);
+    if (pauseNanos > 0) {
+      Refusal refusal = unexpected(status);
+      String reason = Refusal.reasonFor(refusal);
+      keys.forEach(key -> fetch.batch.putOff(key.item().index(), reason, pauseNanos));
+      throw refusal;
+    }
     if (status == 401 && !hasNewToken && rejectToken()) {
       hasNewToken = true;
       replaceWith(again(nonce));

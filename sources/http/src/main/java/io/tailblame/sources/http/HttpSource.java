@@ -31,7 +31,6 @@ final class HttpSource implements OpenSource {
   final Codings codings;
   final ServiceLog log;
   final EntityTags tags;
-  final RetryAfter retryAfter = new RetryAfter(Clock.SYSTEM);
 
   final FetchUrl url;
 
@@ -104,9 +103,7 @@ final class HttpSource implements OpenSource {
     List<WantedKey> keys = new ArrayList<>(job.items().size());
     for (Item item : job.items()) {
       try {
-        WantedKey key = requests.read(item);
-        retryAfter.check(key);
-        keys.add(key);
+        keys.add(requests.read(item));
       } catch (Refusal e) {
         item.fail(e);
       }

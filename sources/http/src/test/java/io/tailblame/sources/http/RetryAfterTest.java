@@ -8,15 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.source.Fault;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.TestCache;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryAfterTest {
-  private static final String PAUSED =
-      "failed: the service has asked for a pause, with Retry-After";
+  private static final String PAUSED = "the service has asked for a pause, with Retry-After";
 
   private volatile String retryAfter = "20";
   @AutoClose private final Service service = new Service();
@@ -29,28 +32,43 @@ class RetryAfterTest {
           });
   @AutoClose private final OpenSource source = HttpBackend.at(url + "{key}").openSource();
 
+  @AutoClose
+  private final TestCache cache = new TestCache(source, since -> new CompletableFuture<>());
+
+  /** A first request loads classes, which could take a lookup past its deadline. */
+  @BeforeEach
+  void connect() {
+    Outcomes.of("200", "500").from(source);
+    service.requests.clear();
+  }
+
+  @Test
+  void aBadGatewayIsToldFromAnOverload() {
+    assertThat(Outcomes.of("502").faultsFrom(source)).containsExactly(Fault.GATEWAY);
+  }
+
   private String fetch(String key) {
-    return Outcomes.of(key).from(source).get(0);
+    return cache.tryGet(key);
   }
 
   @ParameterizedTest
   @CsvSource({"429, 20", "503, 'Fri, 01 Jan 2100 00:00:00 GMT'"})
   void oneKeyThatIsTurnedAwayWaitsAlone(String status, String header) {
     retryAfter = header;
-    assertThat(fetch(status)).isEqualTo("failed: the service answered with status " + status);
+    assertThat(fetch(status)).endsWith("the service answered with status " + status);
 
-    assertThat(fetch(status)).isEqualTo(PAUSED);
+    assertThat(fetch(status)).endsWith(PAUSED);
     assertThat(fetch("200")).isEqualTo("v");
-    assertThat(Outcomes.of(status).faultsFrom(source)).containsExactly(Fault.OVERLOAD);
     assertThat(service.requests).hasSize(2);
+    assertThat(Outcomes.of(status).faultsFrom(source)).containsExactly(Fault.OVERLOAD);
   }
 
   @Test
   void aServiceThatTurnsEveryKeyAwayGetsNoRequestUntilItsTime() {
     retryAfter = "5";
-    Outcomes.of("429a", "429b", "429c", "429d", "429e").from(source);
+    List.of("429a", "429b", "429c", "429d", "429e").forEach(this::fetch);
 
-    assertThat(fetch("200")).isEqualTo(PAUSED);
+    assertThat(fetch("200")).endsWith(PAUSED);
     eventually().until(() -> fetch("200"), "v"::equals);
     assertThat(service.requests).hasSize(6);
   }
@@ -69,6 +87,6 @@ class RetryAfterTest {
     retryAfter = header;
     fetch("429");
 
-    assertThat(fetch("429")).isEqualTo("failed: the service answered with status 429");
+    assertThat(fetch("429")).endsWith("the service answered with status 429");
   }
 }
