@@ -460,7 +460,8 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     if (mirrorClock == null) {
       return othersMayWrite() ? Changes.NO_EVIDENCE : 0;
     }
-    return confirmedNanos == NEVER || confirmedNanos < mirrorClock.wokeNanos()
+    // The age of a confirmation from very long ago would overflow, and read as none.
+    return confirmedNanos < Math.max(NEVER / 2, mirrorClock.wokeNanos())
         ? Changes.NO_EVIDENCE
         : Math.max(0, mirrorClock.nanos() - confirmedNanos);
   }

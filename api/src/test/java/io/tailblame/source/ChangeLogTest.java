@@ -227,6 +227,16 @@ class ChangeLogTest {
   }
 
   @Test
+  void aMirrorThatIsConfirmedByAnAnswerWithNoEvidenceGivesNone() {
+    AtomicLong nowNanos = new AtomicLong(1000);
+    ChangeLog log = ChangeLog.mirror(nowNanos::get, 1 << 20);
+    log.restartAt(new Position(7, 0));
+    log.confirm(nowNanos.getAndAdd(500) - Changes.NO_EVIDENCE);
+
+    assertThat(log.read(new Position(7, 0)).ageNanos()).isEqualTo(Changes.NO_EVIDENCE);
+  }
+
+  @Test
   void aMirrorsEvidenceAgesFromItsLastConfirmation() {
     AtomicLong nowNanos = new AtomicLong(1000);
     ChangeLog log = ChangeLog.mirror(nowNanos::get, 1 << 20);
