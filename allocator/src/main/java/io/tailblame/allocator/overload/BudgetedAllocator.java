@@ -62,7 +62,9 @@ public final class BudgetedAllocator implements Allocator {
               throttle.aimAt(settings.goalNanos(), settings.rule(name).deadlineNanos());
               float budget = (float) throttle.next(before, backend, observation);
               if (settings.pacing() && budget > 0 && Float.isFinite(budget)) {
-                budgets.put(name, (float) Math.max(LEAST_BUDGET, budget));
+                budget = (float) Math.max(LEAST_BUDGET, budget);
+                // Only a policy that differs is sent, and servers let a budget lapse unless one is.
+                budgets.put(name, budget == before ? Math.nextUp(budget) : budget);
                 explain(moves, name, Split.millionths(decision.allocation(), name), backend);
               } else {
                 unlimited.put(name, throttle.speed);

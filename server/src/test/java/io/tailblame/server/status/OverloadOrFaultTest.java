@@ -173,13 +173,11 @@ class OverloadOrFaultTest {
   }
 
   @Test
-  @ExpectedToFail("no cut goes below the workers that a backend has been seen to have")
   void soDoesOneAtABackendThatHasLostMostOfItsWorkers() {
     assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ false)).isLessThan(0.8);
   }
 
   @Test
-  @ExpectedToFail("a trial has room for the most that the backend has served")
   void orThatComesBackSoFromAHang() {
     assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ true)).isLessThan(0.8);
   }
@@ -284,6 +282,21 @@ class OverloadOrFaultTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"100, 36", "150, 54", "200, 72", "200, 90"})
+  void aSlowBackendThatStallsFailsNothingOnceItHasCaughtUp(int millis, int workers) {
+    backend.millis = millis;
+    backend.workers = workers;
+    backend.spread = 0.5;
+    fleet.run(15);
+    for (int phase = 0; phase < 4; phase++) {
+      backend.stall(3000 + 250 * phase);
+      fleet.run(10);
+
+      assertThat(failedOver(10)).isLessThan(0.01);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {250, 350})
   void norIfTheBackendComesBackSlower(int millis) {
     backend.millis = 100;
@@ -340,12 +353,15 @@ class OverloadOrFaultTest {
   @ExpectedToFail("until it stops, a delay that races toward the deadline is just like a queue")
   void norDoesOneThatRacesToJustInsideIt() {
     backend.spread = 0.7;
-    fleet.run(10);
-    for (int step = 0; step <= 280; step++) {
-      long delayMillis = 3L * step / 2;
-      fleet.schedule(MILLISECONDS.toNanos(10L * step), () -> backend.delayMillis = delayMillis);
-    }
+    for (int spell = 0; spell < 6; spell++) {
+      backend.delayMillis = 0;
+      fleet.run(10);
+      for (int step = 0; step <= 280; step++) {
+        long delayMillis = 3L * step / 2;
+        fleet.schedule(MILLISECONDS.toNanos(10L * step), () -> backend.delayMillis = delayMillis);
+      }
 
-    assertThat(failedOver(10)).isZero();
+      assertThat(failedOver(10)).isZero();
+    }
   }
 }

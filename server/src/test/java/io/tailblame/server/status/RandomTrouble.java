@@ -31,7 +31,7 @@ final class RandomTrouble {
     SLOW_SHARD
   }
 
-  /** Parts of the misses. */
+  /** Parts of the misses. A miss is slow if its page failed, or took over 150 ms. */
   record Outcome(double failed, double slow) {}
 
   private static final int SPELL_SECONDS = 30;

@@ -1,0 +1,38 @@
+package io.tailblame.server.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.server.status.RandomTrouble.Kind;
+import io.tailblame.server.status.RandomTrouble.Outcome;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Fetch budgets in fleets that are drawn from seeds. It also prints each kind's mean outcome, for
+ * comparing two versions: pass {@code -Dseed.first=N -Dseed.count=M} for more fleets.
+ */
+class RandomTroubleTest {
+  private static final long FIRST_SEED = Long.getLong("seed.first", 1);
+  private static final long SEEDS = Long.getLong("seed.count", 3);
+
+  @ParameterizedTest
+  @EnumSource
+  void noBudgetOutlastsTheTroubleAndADelayFailsNextToNothing(Kind kind) {
+    double failed = 0;
+    double slow = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      RandomTrouble trouble = new RandomTrouble(kind, seed);
+      Outcome outcome = trouble.run();
+      failed += outcome.failed() / SEEDS;
+      slow += outcome.slow() / SEEDS;
+
+      assertThat(trouble.fleet.run(10).backends().get("a").fetchBudget())
+          .as("seed %d: %s", seed, trouble)
+          .isZero();
+    }
+    System.out.printf("%s: %.1f%% of misses failed, %.1f%% slow%n", kind, 100 * failed, 100 * slow);
+    if (kind == Kind.DELAY || kind == Kind.GRADUAL_DELAY) {
+      assertThat(failed).isLessThan(0.001);
+    }
+  }
+}
