@@ -1,5 +1,6 @@
 package io.tailblame.sources.redis;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -83,7 +84,7 @@ final class SlotSurvey implements AutoCloseable {
 
   /** Returns the outcome of a survey that begins after this call, and soon. */
   CompletableFuture<SlotMap> next() {
-    CompletableFuture<SlotMap> outcome = next.get();
+    CompletableFuture<SlotMap> outcome = requireNonNull(next.get());
     hurry.release();
     return outcome;
   }
