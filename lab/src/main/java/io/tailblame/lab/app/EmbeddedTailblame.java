@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** This project's cache, through the API that an app has. */
 final class EmbeddedTailblame implements AppCache {
@@ -79,13 +80,18 @@ final class EmbeddedTailblame implements AppCache {
   private static void answer(
       List<CompletableFuture<Optional<Values.Version>>> lookups, Reply reply) {
     for (int i = 0; i < lookups.size(); i++) {
-      if (!lookups.get(i).isCompletedExceptionally()) {
+      if (lookups.get(i).isCompletedExceptionally()) {
+        continue;
+      }
+      try {
         Optional<Values.Version> version = lookups.get(i).join();
         if (version.isPresent()) {
           reply.value(i, version.get());
         } else {
           reply.absent(i);
         }
+      } catch (CompletionException failed) {
+        // Another thread was just failing it. A lookup with no answer counts as failed.
       }
     }
     reply.end();
