@@ -204,7 +204,11 @@ final class Rehearsal {
     for (int i = 0; i < batch.keys().size(); i++) {
       int hash = batch.keys().get(i).hashCode() >>> 1;
       if (hash % UNANSWERED_ONE_IN != 0) {
-        batch.answer(i, Value.wrap(new byte[hash % 1000]));
+        byte[] bytes = new byte[hash % 1000];
+        if (hash % 3 != 0) { // The rest compress.
+          new SplittableRandom(hash).nextBytes(bytes);
+        }
+        batch.answer(i, Value.wrap(bytes));
       }
     }
   }
