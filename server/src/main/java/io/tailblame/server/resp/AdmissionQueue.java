@@ -18,7 +18,7 @@ import java.util.function.ObjLongConsumer;
  *
  * <p>What a slice leaves behind is refused once it is old, with no key looked up. A burst may wait
  * far longer than a standing queue. A pause alone refuses nothing, since those who sat through it
- * get a slice first.
+ * get a slice first. If a backlog has sat through a stall, its wait includes one more such stall.
  */
 final class AdmissionQueue {
   static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
@@ -59,6 +59,9 @@ final class AdmissionQueue {
   private long memberEndNanos;
   private long lastTurnNanos;
   private long turnBeforeLastNanos;
+
+  /** When the last turn ended, if it could not start every page. */
+  private long behindNanos = Long.MAX_VALUE;
 
   /** The part of the last few commands that had to wait for a miss. */
   private double missing;
@@ -120,6 +123,7 @@ final class AdmissionQueue {
       refuseOld(nowNanos);
     } finally {
       scheduled = !places.isEmpty();
+      behindNanos = scheduled || refusing ? clock.nanos() : Long.MAX_VALUE;
       if (scheduled) {
         laterTurn.accept(turn, gate.isOpen(clock.nanos()) ? 0 : SLICE_NANOS / 2);
       }
@@ -146,12 +150,22 @@ final class AdmissionQueue {
   }
 
   private void refuseOld(long nowNanos) {
-    refusing = true;
+    long nextTurnNanos = nowNanos + stallNanos(nowNanos);
     while (!places.isEmpty()
-        && nowNanos - places.element().joinedNanos() > longestWaitNanos(nowNanos)) {
+        && nextTurnNanos - places.element().joinedNanos() > longestWaitNanos(nowNanos)) {
+      refusing = true;
       gate.refused(nowNanos);
       callFirst(clock.nanos() + overtimeNanos(nowNanos));
     }
+  }
+
+  /** Returns the stall before this turn, or 0 if there was none or it left no backlog. */
+  private long stallNanos(long nowNanos) {
+    long gapNanos = nowNanos - behindNanos;
+    boolean stillBehind =
+        !places.isEmpty()
+            && (places.element().joinedNanos() < behindNanos || gate.isStrict(nowNanos));
+    return stillBehind && gapNanos > STANDING_MISSES_NANOS ? gapNanos : 0;
   }
 
   private long longestWaitNanos(long nowNanos) {

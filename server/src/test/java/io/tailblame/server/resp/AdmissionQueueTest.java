@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a queue on a model of an event loop, in which serving a page moves the clock. */
 class AdmissionQueueTest {
@@ -90,52 +89,46 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aLoopThatKeepsStallingSoonLeavesNoPageToSitThroughStallAfterStall() {
-    offerBetweenStalls();
-
-    // The first pages look like a burst that can be worked off, until they have met two stalls.
-    long oneTurnNanos = MILLISECONDS.toNanos(10);
-    assertThat(served)
-        .hasSize(1000)
-        .allMatch(page -> page.waitedNanos() < 2 * STALL_NANOS + oneTurnNanos);
-    assertThat(served.subList(300, 1000))
-        .allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
-    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
-  }
-
-  @Test
-  @ExpectedToFail("stalls are not forecast, so a page is refused only once it has waited too long")
   void aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall() {
     offerBetweenStalls();
 
-    long oneTurnNanos = MILLISECONDS.toNanos(10);
-    assertThat(served).allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
-    assertThat(served.subList(100, 1000)).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+    assertOnlyTheFirstHundredSatThroughAStall();
   }
 
   @Test
-  @ExpectedToFail("stalls are not forecast, so a page is refused only once it has waited too long")
-  void aLoopThatIsRefusingAlreadyLeavesNoPageToSitThroughEvenOneStall() {
+  void aLoopThatIsRefusingAlreadyLeavesNoPageToSitThroughAnyStallButItsFirst() {
     offer(3000, 1);
     served.clear();
 
     offerBetweenStalls();
 
-    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+    assertOnlyTheFirstHundredSatThroughAStall();
   }
 
-  @Test
-  void aLoopThatIsRefusingAlreadyLeavesNoPageToSitThroughTwoStalls() {
-    offer(3000, 1);
-    served.clear();
-
-    offerBetweenStalls();
-
+  /** Nothing foretells the first stall. */
+  private void assertOnlyTheFirstHundredSatThroughAStall() {
     long oneTurnNanos = MILLISECONDS.toNanos(10);
     assertThat(served)
         .hasSize(1000)
         .allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
+    assertThat(served.subList(100, 1000)).allMatch(page -> page.waitedNanos() < STALL_NANOS);
     assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  void aPauseWithFewWaitingRefusesNoneOfThePagesThatCameDuringIt() {
+    for (int i = 0; i < 3; i++) {
+      arrive(nowNanos);
+    }
+    tasks.remove().run();
+    nowNanos += MILLISECONDS.toNanos(200);
+    for (int i = 0; i < 100; i++) {
+      arrive(nowNanos);
+    }
+
+    drain();
+
+    assertThat(count(Service.FULL)).isEqualTo(103);
   }
 
   @Test
