@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  */
 public final class ProcessorGate {
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(6);
-  private static final int USUAL_PAGES = 80;
+  private static final int USUAL_PAGES = 120;
   private static final int FEWEST_PAGES = 16;
   private static final int LENIENCY = 4;
 
