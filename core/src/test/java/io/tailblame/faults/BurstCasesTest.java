@@ -115,6 +115,19 @@ class BurstCasesTest {
     assertThat(readAtRandom(server, SECOND)).allMatch(read -> read.content.equals("v0"));
   }
 
+  @Test
+  void aBackendWhoseQueueGivesWayToAShortDelayIsNotHeldBackForLong() {
+    Workers backend = new Workers(2, 10 * MS);
+    Server server = warmServerOf(backend);
+    server.feedReplies.hold();
+    readAtRandom(server, 5 * SECOND);
+    backend.freeNanos.addAll(Collections.nCopies(1000, 0L));
+    backend.serviceNanos = 70 * MS;
+    readAtRandom(server, 6 * SECOND);
+
+    assertThat(readAtRandom(server, SECOND)).allMatch(read -> read.content.equals("v0"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void norIsItAtAllByARestartedServerThatHasNeverTimedIt(boolean reset) {

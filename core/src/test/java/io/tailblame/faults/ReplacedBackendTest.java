@@ -41,6 +41,18 @@ class ReplacedBackendTest {
   }
 
   @Test
+  void aKeyThatTheOldSourcePutOffIsFetchedFromTheNew() {
+    lookUp(old, "k");
+    atOld.get(0).putOff(0, "it answered 429", 20_000 * MS);
+    Backend next = replace();
+    cell.time.pass(1000 * MS);
+
+    lookUp(next, "k");
+
+    assertThat(atNew).hasSize(1);
+  }
+
+  @Test
   void aQueuedKeyIsServedToo() {
     lookUp(old, "k");
     Miss queued = lookUp(old, "queued");

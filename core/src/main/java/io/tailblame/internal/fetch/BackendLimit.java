@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  * in a calm                                        no limit
  * for each value, while waits are brief            + 1, up to twice the fetches in flight
  * otherwise, under a budget                        0
- * otherwise, after entries were lost together      at least halved, each slow round trip
+ * otherwise, after entries were lost together      each round trip, + 1; or halved, if it was slow
  * </pre>
  *
  * <p>Lost entries are the one case in which a server knows the cause of slow answers, and so need
@@ -181,7 +181,8 @@ final class BackendLimit {
   void answered(long sentNanos, boolean entriesWereLost, long nowNanos) {
     notPutOff();
     double slowNanos = 2 * briefNanos();
-    if (nowNanos - sentNanos < slowNanos) {
+    boolean slow = nowNanos - sentNanos >= slowNanos;
+    if (!slow) {
       slowSinceNanos = Math.max(slowSinceNanos, sentNanos);
     }
     // A server may start with its entries lost. Its first values then show what is calm.
@@ -192,6 +193,8 @@ final class BackendLimit {
       window = Math.max(window, Math.min(window + 1, 2 * inFlight + 1));
     } else if (budget > 0) {
       window = 0;
+    } else if (!slow) {
+      window += 1 / Math.max(1, window);
     } else if (sentNanos >= slowSinceNanos && times.quantileNanos(QUICKEST) > slowNanos) {
       slowSinceNanos = nowNanos;
       window = Math.min(window, inFlight) * Math.min(0.5, slowNanos / (nowNanos - sentNanos));

@@ -58,9 +58,6 @@ public final class Fetcher {
   private final Map<Key, Flight> flights = new HashMap<>();
   private final Set<SourceBatch> sent = new LinkedHashSet<>();
 
-  /** The barred keys that are in no batch of this fetcher, each with when its bar ends. */
-  private final Map<Key, Long> barred = new HashMap<>();
-
   private volatile FetchLimits limits;
   private boolean closed;
 
@@ -279,13 +276,12 @@ public final class Fetcher {
         dispatch.later(batch::expire);
       }
     }
-    barred
-        .entrySet()
-        .removeIf(it -> nowNanos >= it.getValue() && flights.remove(it.getKey()) != null);
     if (!flights.isEmpty()) {
       for (Flight flight : List.copyOf(flights.values())) {
         if (!flight.stillWanted(nowNanos) && flight.stage == Stage.QUEUED) {
           abandon(flight, dispatch);
+        } else if (nowNanos >= flight.barEndsNanos) {
+          forget(flight, dispatch);
         }
       }
     }
@@ -312,11 +308,13 @@ public final class Fetcher {
    */
   public synchronized Map<Key, Long> close(Dispatch dispatch) {
     closed = true;
-    Map<Key, Long> outstanding = new HashMap<>(barred);
+    Map<Key, Long> outstanding = new HashMap<>();
     flights.forEach(
         (key, flight) -> {
           if (flight.batch != null) {
             outstanding.put(key, flight.batch.endsNanos(clock.nanos()));
+          } else if (flight.stage == Stage.LOST) {
+            outstanding.put(key, flight.barEndsNanos);
           }
         });
     flights.values().forEach(flight -> failWaiters(flight, REMOVED, dispatch));
@@ -352,10 +350,8 @@ public final class Fetcher {
 
   /** Takes over what {@link #close} returned. It must have fetched none of those keys. */
   public synchronized void inherit(Map<Key, Long> outstanding) {
-    barred.putAll(outstanding);
-    for (Key key : outstanding.keySet()) {
-      flights.computeIfAbsent(key, Flight::new).stage = Stage.LOST;
-    }
+    outstanding.forEach(
+        (key, endsNanos) -> flights.computeIfAbsent(key, Flight::new).bar(Stage.LOST, endsNanos));
   }
 
   /** Sends what the limit has room for, given the flights that have just been queued together. */
@@ -434,7 +430,8 @@ public final class Fetcher {
   synchronized void fetchFailedAtGateway(
       SourceBatch batch, Flight flight, Failure failure, Dispatch dispatch) {
     failWaiters(flight, failure, dispatch);
-    bar(flight, Stage.LOST, batch.endsNanos(clock.nanos()), dispatch);
+    flight.bar(Stage.LOST, batch.endsNanos(clock.nanos()));
+    freePlace(flight, dispatch);
   }
 
   /** Ends a fetch whose backend has asked not to get the key again for a time. */
@@ -443,17 +440,12 @@ public final class Fetcher {
     long untilNanos = clock.nanos() + forNanos;
     limit.putOff(batch.keys().get(0), untilNanos);
     failWaiters(flight, failure, dispatch);
-    if (barred.size() < MAX_QUEUED) {
-      bar(flight, Stage.PUT_OFF, untilNanos, dispatch);
+    if (flights.size() < MAX_QUEUED) {
+      flight.bar(Stage.PUT_OFF, untilNanos);
+      freePlace(flight, dispatch);
     } else {
       endFetch(flight, dispatch);
     }
-  }
-
-  private void bar(Flight flight, Stage stage, long untilNanos, Dispatch dispatch) {
-    flight.stage = stage;
-    barred.put(flight.key, untilNanos);
-    freePlace(flight, dispatch);
   }
 
   /** Ends a fetch, and starts another if any waiter is left. */

@@ -47,6 +47,9 @@ final class Flight {
   /** Until then it keeps its place in the queue, though nobody waits for it. */
   long wantedUntilNanos = Long.MIN_VALUE;
 
+  /** When its key may be fetched again, if it is barred and in no batch. */
+  long barEndsNanos = Long.MAX_VALUE;
+
   /** Its neighbours in a {@link FlightQueue}. */
   @Nullable Flight older;
 
@@ -62,6 +65,11 @@ final class Flight {
     sentNanos = going.beganNanos;
     secondAskNanos = 0;
     wantedUntilNanos = Long.MIN_VALUE;
+  }
+
+  void bar(Stage why, long endsNanos) {
+    stage = why;
+    barEndsNanos = endsNanos;
   }
 
   /** Lets go of the waiters that have ended, each of which holds on to its whole page. */
