@@ -70,7 +70,6 @@ class Postgres(Server):
     change_table = "tailblame.c"
     stop_replicating = "SELECT pg_wal_replay_pause();"
     replicate = "SELECT pg_wal_replay_resume();"
-    promote = "SELECT pg_promote();"
 
     def program(self, name):
         initdb = shutil.which("initdb") or max(glob.glob("/usr/lib/postgresql/*/bin/initdb"))
@@ -93,6 +92,11 @@ class Postgres(Server):
         (self.data / "postgresql.auto.conf").write_text(upstream)
         self.start()
 
+    def promote(self):
+        self.sql("SELECT pg_promote(false);")  # A session that waited would hold up the replay.
+        while self.sql("SELECT pg_is_in_recovery();") == "t":
+            time.sleep(0.1)
+
 
 class Mysql(Server):
     type = "mysql"
@@ -105,7 +109,6 @@ class Mysql(Server):
     change_table = "tailblame_c"
     stop_replicating = "STOP REPLICA;"
     replicate = "START REPLICA;"
-    promote = "STOP REPLICA; RESET REPLICA ALL; SET GLOBAL read_only = 0;"
     follow = """CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {},
         SOURCE_USER = 'root', SOURCE_AUTO_POSITION = 1, SOURCE_CONNECT_RETRY = 1;"""
     program = TOOLS / "mysql-8/bin/mysqld"
@@ -138,6 +141,9 @@ class Mysql(Server):
         (self.data / "auto.cnf").unlink(missing_ok=True)
         self.start()
         self.sql(self.follow.format(port) + "SET GLOBAL read_only = 1;" + self.replicate)
+
+    def promote(self):
+        self.sql("STOP REPLICA; RESET REPLICA ALL; SET GLOBAL read_only = 0;")
 
 
 class Mariadb(Mysql):

@@ -294,7 +294,7 @@ class Faults:
 
     def promote(self):
         rig = self.rig
-        rig.replica.sql(rig.replica.promote)
+        rig.replica.promote()
         rig.primary, rig.replica = rig.replica, rig.primary
         rig.addresses[0].target, rig.addresses[1].target = rig.primary.port, rig.replica.port
 

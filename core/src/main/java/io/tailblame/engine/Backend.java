@@ -7,6 +7,7 @@ import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.FeedFollower;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.KeptEntries;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.lookup.CatchUp;
 import io.tailblame.internal.memory.LogWindow;
@@ -16,6 +17,7 @@ import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.source.ImmutableSource;
 import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.policy.Reach;
@@ -48,6 +50,7 @@ public final class Backend {
   final Refetcher refetcher;
   private final long addedNanos;
   private final @Nullable FeedFollower follower;
+  private volatile boolean hasChangeTable;
 
   Backend(
       BackendSettings settings,
@@ -186,7 +189,19 @@ public final class Backend {
     Tasks.runLogged(this::tickFetches);
   }
 
+  /** Says that it has a change table, so that the operator is told whenever that goes unread. */
+  public void noteChangeTable() {
+    hasChangeTable = true;
+  }
+
   private void tickFeed() {
+    if (hasChangeTable && (follower == null || feedAgeNanos() > Lease.USUAL_BOUND_NANOS)) {
+      recorder.begin(
+          Condition.CHANGE_TABLE_GROWING,
+          "its feed is not being read, and only readers delete its rows");
+    } else if (hasChangeTable) {
+      recorder.end(Condition.CHANGE_TABLE_GROWING);
+    }
     if (follower != null) {
       catchUp.tick(scheduler.nanos());
       follower.noteAge(feedAgeNanos());

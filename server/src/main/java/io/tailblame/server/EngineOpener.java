@@ -45,6 +45,9 @@ record EngineOpener(Engine engine, BackendOpener opener, @Nullable FeedClient re
     var ready = wiring.own(opener.open(plan.config().settings(source).withFeed(feed)));
     Backend backend = add.apply(ready.settings());
     wiring.own(() -> removeUnlessReplaced(backend));
+    if (plan.connector().feedGrowsUnread()) {
+      backend.noteChangeTable();
+    }
     if (feed == null && !ready.settings().hasLongerBound()) {
       LOG.warn("Opened backend {}. It has no feed, so nothing of it stays cached for 2 s", name);
     } else {

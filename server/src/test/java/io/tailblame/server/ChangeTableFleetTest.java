@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.server.Daemon.Running;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.ScratchMysql;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +99,31 @@ class ChangeTableFleetTest {
     assertThat(client.call("GET", "catalog:1")).isEqualTo("new");
   }
 
+  @Test
+  void statusSaysThatAChangeTableGrowsOnlyWhileItIsNotRead() throws Exception {
+    ScratchPostgres db = running.own(new ScratchPostgres());
+    db.sql(
+        "CREATE TABLE p (id int, v text); CREATE ROLE cache;"
+            + sqlFor(TABLE.formatted("postgres", db.url())));
+    EmbeddedServer server =
+        running.own(EmbeddedServer.builder(directory.resolve("fleet.yaml"), "app").open());
+    Callable<Boolean> isGrowing =
+        () ->
+            server
+                .cache()
+                .engine()
+                .measure()
+                .backends()
+                .get("catalog")
+                .conditions()
+                .containsKey(Condition.CHANGE_TABLE_GROWING);
+    eventually().until(isGrowing);
+
+    db.sql("ALTER ROLE cache LOGIN");
+
+    eventually().until(() -> !isGrowing.call());
+  }
+
   @ParameterizedTest
   @CsvSource({"mysql, jdbc:mysql://localhost/shop", "postgres, jdbc:postgresql://localhost/shop"})
   void aSourcesSqlCoversItsTableAndReplicasAndAMistakeIsNamed(String type, String url)
@@ -107,6 +134,7 @@ class ChangeTableFleetTest {
     assertThat(sqlFor(fleet + "      replicas: ['" + url + "']\n"))
         .contains("TRIGGER", "heartbeat");
     assertThat(sqlFor(fleet + "      columns: [v]\n")).contains("either columns");
+    assertThat(sqlFor(fleet + "      watch: {p: v}\n")).contains("by its key already");
     assertThat(sqlFor(fleet + "      query: SELECT 1\n")).contains("source.query");
     assertThat(sqlFor(fleet.replace("column: v", "column: v + 1"))).contains("no expression");
   }

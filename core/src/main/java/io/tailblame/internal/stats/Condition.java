@@ -22,7 +22,10 @@ public enum Condition {
   /** The server is stopping, and is giving its entries to their next homes. */
   HANDING_OVER("is being handed over to peers"),
   /** Its owner has chosen a longer bound on staleness than the usual 2 s. */
-  LONGER_BOUND("may be over 2 s stale");
+  LONGER_BOUND("may be over 2 s stale"),
+
+  /** Its feed is a change table, and is silent. */
+  CHANGE_TABLE_GROWING("may have a growing change table");
 
   /** A longer reason is cut short. */
   static final int MAX_REASON_CHARS = 300;

@@ -8,7 +8,7 @@ public final class Example {
   private Example() {}
 
   public static void main(String[] args) throws Exception {
-    if (List.of(args).equals(List.of("time"))) {
+    if (args.length > 0 && args[0].equals("time")) {
       // A failure would otherwise leave the callers' and the servers' threads running.
       Thread.currentThread()
           .setUncaughtExceptionHandler(
@@ -16,7 +16,7 @@ public final class Example {
                 failure.printStackTrace();
                 System.exit(1);
               });
-      Timing.run();
+      Timing.run(List.of(args).subList(1, args.length));
       System.exit(0);
     }
     if (!String.join(" ", args).matches("(check( [1-9]\\d{0,2})?)?")) {

@@ -6,14 +6,19 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tailblame.source.Position;
 import io.tailblame.sources.http.HttpBackend;
+import io.tailblame.sources.mysql.MysqlBackend;
 import io.tailblame.sources.postgres.PostgresBackend;
 import io.tailblame.sources.redis.RedisBackend;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.TableColumns;
 import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.ScratchRedis;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -23,6 +28,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -31,6 +37,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 
@@ -41,6 +48,7 @@ import redis.clients.jedis.Jedis;
 final class Timing {
   private static final int KEYS = 1000;
   private static final long RUN_NANOS = 1_500_000_000;
+  private static final ExecutorService CALLERS = Executors.newFixedThreadPool(16);
   private static final Position POSITION = new Position(1, 1);
   private static final String QUERY = "SELECT id, v FROM t WHERE id = ANY(?)";
 
@@ -53,15 +61,23 @@ final class Timing {
 
   private Timing() {}
 
-  static void run() throws Exception {
+  /** Times the backends with these names, or all if there is none. */
+  static void run(List<String> only) throws Exception {
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.out.println("| backend | value | keys | callers | source, keys/s | bare, keys/s |");
+    System.out.println(
+        "| backend | value | keys | callers | source, keys/s | bare, keys/s | source, CPU µs/key | bare, CPU µs/key |");
     for (int sizeBytes : new int[] {100, 100_000}) {
       byte[] value = new byte[sizeBytes];
       new Random(1).nextBytes(value);
-      timeRedis(value);
-      timePostgres(value);
-      timeHttp(value);
+      for (String name : only.isEmpty() ? List.of("redis", "postgres", "mysql", "http") : only) {
+        switch (name) {
+          case "redis" -> timeRedis(value);
+          case "postgres" -> timePostgres(value);
+          case "mysql" -> timeMariaDb(value);
+          case "http" -> timeHttp(value);
+          default -> throw new IllegalArgumentException("there is no backend " + name);
+        }
+      }
     }
   }
 
@@ -102,17 +118,54 @@ final class Timing {
             return new Caller(
                 keys -> {
                   query.setArray(1, connection.createArrayOf("int4", keys));
-                  long bytes = 0;
-                  for (ResultSet rows = query.executeQuery(); rows.next(); ) {
-                    bytes += rows.getBytes(2).length;
-                  }
-                  return bytes;
+                  return bytesFrom(query);
                 },
                 connection);
           };
       PostgresBackend backend = PostgresBackend.at(server.url()).user(ScratchPostgres.USER);
       compare("PostgreSQL", value.length, backend.query(QUERY).openSource(), bare);
     }
+  }
+
+  private static void timeMariaDb(byte[] value) throws Exception {
+    try (ScratchMysql server = new ScratchMysql(ScratchMysql.Flavour.MARIADB);
+        Connection loader = server.connect()) {
+      server.sql("CREATE TABLE t (id INT PRIMARY KEY, v LONGBLOB)");
+      PreparedStatement insert =
+          loader.prepareStatement("INSERT INTO t SELECT seq, ? FROM seq_0_to_" + KEYS);
+      insert.setBytes(1, value);
+      insert.execute();
+      server.sql("ANALYZE TABLE t");
+      Callable<Caller> bare =
+          () -> {
+            Connection connection = server.connect();
+            return new Caller(keys -> selectIn(connection, keys), connection);
+          };
+      MysqlBackend backend = MysqlBackend.at(server.url()).user(ScratchMysql.USER);
+      compare(
+          "MariaDB",
+          value.length,
+          backend.table(TableColumns.column("t", "id", "v")).openSource(),
+          bare);
+    }
+  }
+
+  private static long selectIn(Connection connection, String[] keys) throws SQLException {
+    String sql = "SELECT id, v FROM t WHERE id IN (?" + ",?".repeat(keys.length - 1) + ")";
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
+      for (int i = 0; i < keys.length; i++) {
+        query.setString(i + 1, keys[i]);
+      }
+      return bytesFrom(query);
+    }
+  }
+
+  private static long bytesFrom(PreparedStatement query) throws SQLException {
+    long bytes = 0;
+    for (ResultSet rows = query.executeQuery(); rows.next(); ) {
+      bytes += rows.getBytes(2).length;
+    }
+    return bytes;
   }
 
   private static void timeHttp(byte[] value) throws Exception {
@@ -172,15 +225,26 @@ final class Timing {
       Callable<Caller> ours = () -> new Caller(fetcher, () -> {});
       for (int[] shape : new int[][] {{1, 16}, {16, 16}, {1, 1}}) {
         double[] rates = new double[2];
-        for (int pass = 0; pass < 4; pass++) { // The first two passes warm up.
+        double[] micros = new double[2];
+        for (int pass = 0; pass < 6; pass++) { // All but the last two passes warm up.
+          long beforeNanos = processorNanos();
           rates[pass % 2] =
               keysPerSecond(pass % 2 == 0 ? ours : bare, shape[0], shape[1], sizeBytes);
+          micros[pass % 2] = 1e6 * (processorNanos() - beforeNanos) / RUN_NANOS / rates[pass % 2];
         }
         System.out.printf(
-            "| %s | %,d B | %d | %d | %,.0f | %,.0f |%n",
-            name, sizeBytes, shape[0], shape[1], rates[0], rates[1]);
+            "| %s | %,d B | %d | %d | %,.0f | %,.0f | %.1f | %.1f |%n",
+            name, sizeBytes, shape[0], shape[1], rates[0], rates[1], micros[0], micros[1]);
       }
     }
+  }
+
+  /**
+   * Counts this process's threads, and so leaves out the compiler, the collector and the backend.
+   */
+  private static long processorNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return LongStream.of(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
   }
 
   private static double keysPerSecond(Callable<Caller> callers, int batch, int count, int sizeBytes)
@@ -206,12 +270,10 @@ final class Timing {
             return fetched * 1e9 / (System.nanoTime() - startNanos);
           }
         };
-    ExecutorService threads = Executors.newFixedThreadPool(count);
     double total = 0;
-    for (Future<Double> rate : threads.invokeAll(Collections.nCopies(count, loop))) {
+    for (Future<Double> rate : CALLERS.invokeAll(Collections.nCopies(count, loop))) {
       total += rate.get();
     }
-    threads.shutdown();
     return total;
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.sources.support;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.source.Fault;
 import io.tailblame.time.Clock;
@@ -30,6 +31,12 @@ public final class PrimaryWatch<T> {
   private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
   private static final long KNOCK_EVERY_NANOS = MILLISECONDS.toNanos(300);
   private static final long KNOCK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * Each check holds a port for a minute after it has closed, so more would use up a machine's
+   * ports.
+   */
+  private static final long FRESH_CHECK_EVERY_NANOS = MILLISECONDS.toNanos(5);
 
   /** A proxy may pass no knock on, so after one that is not heard, fresh reads log in this long. */
   private static final long DEAF_NANOS = MINUTES.toNanos(1);
@@ -77,7 +84,8 @@ public final class PrimaryWatch<T> {
     private long nextWarningNanos = Long.MIN_VALUE;
     private boolean warned;
 
-    /** When a knock last went unheard. Guarded by {@link #checking}. */
+    // These are guarded by checking.
+    private long freshCheckNanos = Lookout.LONG_AGO;
     private long unheardNanos = Lookout.LONG_AGO;
 
     private Sightings(Login<T> login) {
@@ -198,6 +206,11 @@ public final class PrimaryWatch<T> {
   private void checkForFreshRead(T own, long sinceNanos, Knock knock) throws InterruptedException {
     Lookout<T> lookout = sightings.forFetches;
     synchronized (sightings.checking) {
+      if (lookout.checkedNanos() >= sinceNanos) {
+        return;
+      }
+      NANOSECONDS.sleep(sightings.freshCheckNanos + FRESH_CHECK_EVERY_NANOS - Clock.SYSTEM.nanos());
+      sightings.freshCheckNanos = Clock.SYSTEM.nanos();
       if (login.knocksCheaply() && lookout.failure() == null) {
         knockUnlessChecked(lookout, sinceNanos, DEAF_NANOS, own, knock);
       }

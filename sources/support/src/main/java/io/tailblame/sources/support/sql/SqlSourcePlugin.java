@@ -83,6 +83,11 @@ public abstract class SqlSourcePlugin<B extends SqlBackend> implements SourcePlu
   }
 
   private static ChangeTable changeTable(SqlBackend backend, Setting source) {
-    return ChangeTablePlugin.watching(source.get(CHANGE_TABLE).parse(backend::changeTable), source);
+    ChangeTable changes = source.get(CHANGE_TABLE).parse(backend::changeTable);
+    Setting own = source.get("watch").entries().get(source.get("table").text());
+    if (own != null && !own.text().equals(ChangeTable.EVERY_KEY)) {
+      throw own.error("the source's own table is watched by its key already; remove this");
+    }
+    return ChangeTablePlugin.watching(changes, source);
   }
 }
