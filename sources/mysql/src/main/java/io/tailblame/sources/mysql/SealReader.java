@@ -9,6 +9,7 @@ import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.ServerRun;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.KeyTemplate;
 import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -133,7 +134,7 @@ final class SealReader implements Follower.Session {
   private void publish(Position batch, int count, byte[] packed) {
     List<Key> keys = unpack(packed);
     if (keys.size() == count) {
-      log.append(batch.offset(), keys);
+      log.append(batch.offset(), keys.stream().map(KeyTemplate::changeFor).toList());
     } else {
       log.restartAt(
           batch,

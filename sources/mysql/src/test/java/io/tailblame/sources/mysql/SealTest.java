@@ -143,6 +143,7 @@ class SealTest extends EachFlavour {
           exact $id:'é\\$v # UPDATE p SET v = NULL WHERE id = 1 # 1:'é\\old
           exact v         # UPDATE p SET v = 'OLD' WHERE id = 1 # OLD old
           {$id}*          # DELETE FROM p WHERE id = 2         # {2}*
+          exact {$v}*     # INSERT INTO p VALUES (4, '{guid}') # {{guid}*
           *               # INSERT INTO p VALUES (4, '')       # {}*
           id              # INSERT INTO p VALUES (1, '') ON DUPLICATE KEY UPDATE v = '' # 1
           """)

@@ -103,7 +103,9 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
 
       DO $$ BEGIN PERFORM %4$s FROM %1$s watched LIMIT 0; END $$;
       CREATE OR REPLACE FUNCTION tailblame.%2$s() RETURNS trigger
-      LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$%3$s$$;
+      LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+      SET DateStyle = ISO SET TimeZone = UTC SET IntervalStyle = postgres SET bytea_output = hex
+      SET extra_float_digits = 1 AS $$%3$s$$;
       REVOKE ALL ON FUNCTION tailblame.%2$s FROM PUBLIC;
       CREATE OR REPLACE TRIGGER %5$s AFTER INSERT OR UPDATE OR DELETE ON %1$s
       FOR EACH ROW EXECUTE FUNCTION tailblame.%2$s();
@@ -130,15 +132,29 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
       END""";
 
   /**
-   * A row for each table and partition: its name as it was given, the versions of its catalog rows,
-   * whether it is sound, and its trigger's body if that runs after every write of a row.
+   * A row for each table and partition: its name as it was given, the versions of its catalog rows
+   * and of the views, policies and enums around it, whether it is sound, and its trigger's body if
+   * that runs after every write of a row.
    */
   private static final String CATALOG =
       """
+      SELECT set_config('jit', 'off', true);
       WITH RECURSIVE family(given, id) AS (
         SELECT given, to_regclass(given)::oid FROM unnest(?::text[]) given
-        UNION ALL SELECT given, inhrelid FROM pg_inherits JOIN family ON inhparent = id)
-      SELECT given, (c.oid, c.xmin, t.oid, t.xmin, p.xmin,
+        UNION ALL SELECT given, inhrelid FROM pg_inherits JOIN family ON inhparent = id),
+      shown(id) AS (SELECT id FROM family
+        UNION SELECT (SELECT ev_class FROM pg_rewrite WHERE oid = rule) FROM shown, unnest(ARRAY(
+          SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = id
+            AND classid = 'pg_rewrite'::regclass)) rule),
+      typed(id) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = ANY(ARRAY(SELECT id FROM family))
+        UNION SELECT (SELECT greatest(typelem, typbasetype) FROM pg_type WHERE oid = id) FROM typed),
+      around(versions) AS MATERIALIZED (SELECT md5((
+        ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = ANY(ARRAY(TABLE shown)) ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_policy WHERE polrelid = ANY(ARRAY(TABLE shown)) ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY(ARRAY(TABLE typed)) ORDER BY oid),
+        (SELECT xmin FROM pg_database WHERE datname = current_database()))::text))
+      SELECT given, (c.oid, c.xmin, t.oid, t.xmin, p.xmin, (TABLE around),
+          (SELECT xmin FROM pg_namespace WHERE oid = relnamespace AND nspname <> 'tailblame'),
           ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id ORDER BY attnum))::text,
         relpersistence = 'p' AND relkind <> 'f' AND (given <> ? OR NOT relrowsecurity
           AND id NOT IN (SELECT srrelid FROM pg_subscription_rel)),
@@ -208,7 +224,12 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         Stream.concat(Stream.of(table()), watched.keySet().stream()).toArray(String[]::new);
     StringBuilder versions = new StringBuilder();
     List<String> parents = new ArrayList<>();
-    for (List<String> row : Jdbc.rows(connection, CATALOG, tables, table(), trigger())) {
+    List<List<String>> rows;
+    try (Results results = Results.of(connection, CATALOG, List.of(tables, table(), trigger()))) {
+      results.next(); // JIT is off, since compiling the query takes far longer than running it.
+      rows = Jdbc.rows(results.next());
+    }
+    for (List<String> row : rows) {
       KeyTemplate key = watched.get(row.get(0));
       String found = row.get(4);
       if (found.isEmpty()) {

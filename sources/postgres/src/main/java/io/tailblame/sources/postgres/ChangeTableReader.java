@@ -10,6 +10,7 @@ import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.ServerRun;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.KeyTemplate;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -111,6 +112,11 @@ final class ChangeTableReader implements Follower.Session {
     /** Keeps this feed out of an epoch whose history has been seen to go back. */
     private String rewind = "";
 
+    /**
+     * Whether writes may have gone unlogged since the log started, even if nothing shows that now.
+     */
+    private boolean wasRefused;
+
     Memory(Duration settling) {
       this.settling = settling;
     }
@@ -143,7 +149,7 @@ final class ChangeTableReader implements Follower.Session {
       long beganNanos = Clock.SYSTEM.nanos();
       connection = database.connect();
       reached = primary.identify(connection, beganNanos);
-      catalog = schema.check(connection);
+      catalog = checkCatalog(connection);
       history = Primary.history(connection);
       memory.settleInto(history);
       Snapshot keptSince = keptSince(connection);
@@ -156,6 +162,15 @@ final class ChangeTableReader implements Follower.Session {
       }
     } catch (SQLException e) {
       throw ChangeSchema.refusal(e);
+    }
+  }
+
+  private String checkCatalog(Connection open) throws SQLException, Refusal {
+    try {
+      return schema.check(open);
+    } catch (Refusal e) {
+      memory.wasRefused = true;
+      throw e;
     }
   }
 
@@ -192,7 +207,7 @@ final class ChangeTableReader implements Follower.Session {
         found = read(open, takenBytes);
       }
       // These come after the read, and before it counts. A pooler can hide a restart.
-      if (!schema.check(open).equals(catalog) || !Primary.history(open).equals(history)) {
+      if (!checkCatalog(open).equals(catalog) || !Primary.history(open).equals(history)) {
         throw new Refusal("a table was altered or truncated, or PostgreSQL restarted");
       }
       publish(found);
@@ -225,7 +240,12 @@ final class ChangeTableReader implements Follower.Session {
           Snapshot.parse(row.getString(2)),
           row.getLong(3),
           row.getLong(4),
-          keys == null ? null : Stream.of((String[]) keys.getArray()).map(Key::of).toList(),
+          keys == null
+              ? null
+              : Stream.of((String[]) keys.getArray())
+                  .map(Key::of)
+                  .map(KeyTemplate::changeFor)
+                  .toList(),
           row.getBoolean(6),
           List.of((Integer[]) row.getArray(7).getArray()));
     }
@@ -242,6 +262,8 @@ final class ChangeTableReader implements Follower.Session {
     } else if (last.ended() < found.keptSince().ended()) {
       restartAt(
           now, stamp, "the feed was stopped for over 30 s, and changes were deleted meanwhile");
+    } else if (memory.wasRefused) {
+      restartAt(now, stamp, "a watched table or its trigger was missing for a time");
     } else if (!memory.stamps.leadTo(found.stamps())) {
       restartAt(now, stamp, REWOUND);
     } else if (!position(now, stamp).covers(position(last, 0))) {
@@ -260,6 +282,7 @@ final class ChangeTableReader implements Follower.Session {
   private void restartAt(Snapshot snapshot, int stamp, String reason) {
     log.restartAt(position(snapshot, stamp), reason);
     memory.stamps.clear();
+    memory.wasRefused = false;
     memory.lastRead = snapshot;
   }
 

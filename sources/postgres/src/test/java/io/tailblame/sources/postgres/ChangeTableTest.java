@@ -104,6 +104,7 @@ class ChangeTableTest extends EachVersion {
           id         # UPDATE p SET id = 7 WHERE id = 1                     # 1 7
           $id:'\\$v  # UPDATE p SET v = NULL WHERE id = 1                   # 1:'\\old
           {$id}*     # DELETE FROM p WHERE id = 2                           # {2}*
+          {$v}*      # INSERT INTO p VALUES (4, '{guid}'), (5, '}')         # {{guid}* {}*
           *          # INSERT INTO p VALUES (4)                             # {}*
           id         # SET session_replication_role = replica; DELETE FROM p # 1 2 3
           id         # INSERT INTO tailblame.changes VALUES ('é,"{'), ('NULL') # NULL é,"{
@@ -216,6 +217,65 @@ class ChangeTableTest extends EachVersion {
       db.sql(change);
       assertThat(reader.catchUp()).contains(EVERYTHING);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER SCHEMA public RENAME TO aside; ALTER SCHEMA aside RENAME TO public",
+        "ALTER POLICY shown ON p USING (id > 1)",
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+        "CREATE OR REPLACE VIEW outer_view AS SELECT id FROM inner_view WHERE id > 1"
+      })
+  void ddlAroundAWatchedTableStartsAnEpoch(String change) throws Exception {
+    db.sql(
+        """
+        CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN moods AS mood[]; ALTER TABLE p ADD m moods;
+        CREATE POLICY shown ON p USING (true);
+        CREATE VIEW inner_view AS SELECT id FROM p; CREATE VIEW outer_view AS TABLE inner_view
+        """);
+    try (SteppedReader before = new SteppedReader(changes)) {
+      db.sql(change);
+
+      try (SteppedReader after = new SteppedReader(changes)) {
+        assertThat(after.log.head().epoch()).isNotEqualTo(before.log.head().epoch());
+      }
+    }
+  }
+
+  @Test
+  void aFeedThatWasRefusedResetsThoughItsCatalogIsAsItWas() {
+    try (OpenFeed feed = changes.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("CREATE SCHEMA AUTHORIZATION follower CREATE TABLE p (id int)");
+      FeedReader.awaitRefusal(feed, "is missing");
+      db.sql("DROP SCHEMA follower CASCADE");
+
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void aWritersOwnSettingsDoNotRespellItsKey() throws Exception {
+    db.sql("CREATE TABLE slots (day date, at timestamptz, span interval, tag bytea, x float8)");
+    db.sql(changes.watch("slots", "$day|$at|$span|$tag|$x").sql());
+    try (SteppedReader reader = new SteppedReader(changes)) {
+      db.sql(
+          """
+          BEGIN; SET LOCAL DateStyle = German; SET LOCAL TimeZone = 'Asia/Tokyo';
+          SET LOCAL IntervalStyle = iso_8601; SET LOCAL bytea_output = escape; SET LOCAL extra_float_digits = -14;
+          INSERT INTO slots VALUES ('2024-02-01', '2024-02-01 10:00Z', '1 day', 'a', 1.25); COMMIT
+          """);
+
+      assertThat(reader.round().keys())
+          .containsExactly(Key.of("2024-02-01|2024-02-01 10:00:00+00|1 day|\\x61|1.25"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{$v}:*", "p:{$v}*", "$v:*", "{$v}:{$id}*"})
+  void aKeyWithAStarThatNamesNoGroupIsRefused(String key) {
+    assertThatThrownBy(() -> changes.watch("p", key)).hasMessageContaining("{$sku}*");
   }
 
   @Test

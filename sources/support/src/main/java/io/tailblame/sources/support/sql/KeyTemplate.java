@@ -1,5 +1,8 @@
 package io.tailblame.sources.support.sql;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.tailblame.data.Key;
 import io.tailblame.source.Wildcards;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +34,29 @@ public record KeyTemplate(List<String> texts, List<String> columns) {
       throw new IllegalArgumentException(
           "write the key's column, a key with $ before each column such as $sku:$locale, or \"*\"");
     }
+    String around = String.join("$", parsed.texts);
+    if (around.contains("*") && !around.matches("\\{[^{}*]+}\\*")) {
+      throw new IllegalArgumentException(
+          "a star names only a whole group, so write it as in {$sku}*");
+    }
     return parsed;
+  }
+
+  /**
+   * Returns the change that a logged key stands for. A column may hold a closing brace, and the
+   * group of its keys then ends there.
+   */
+  public static Key changeFor(Key logged) {
+    int last = logged.offset() + logged.length() - 1;
+    byte[] bytes = logged.array();
+    boolean meansGroup =
+        logged.length() > 2
+            && bytes[logged.offset()] == '{'
+            && bytes[last - 1] == '}'
+            && bytes[last] == '*';
+    return meansGroup
+        ? requireNonNullElse(Wildcards.groupOf(logged), Wildcards.EVERYTHING)
+        : logged;
   }
 
   /** Returns the SQL for each piece of a key, in order. */
