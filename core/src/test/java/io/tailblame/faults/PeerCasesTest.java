@@ -256,6 +256,17 @@ class PeerCasesTest {
   }
 
   @Test
+  void aMissDoesNotGoBackToAHomeThatAnswersOnlyPings() {
+    Server asker = start("a");
+    Stream.of("b", "c", "d").forEach(this::start);
+    cell.join();
+    answerFetchesAfter(200 * MS);
+    asker.lostFrames.add(MessageKind.ASK);
+
+    assertThat(missFor(asker, "k", 2 * SECOND)).allMatch(read -> read.content.equals("v0"));
+  }
+
+  @Test
   void aHomeThatIsCutOffFromTheBackendCostsNoErrors() {
     Server asker = start("a");
     Server home = start("b");

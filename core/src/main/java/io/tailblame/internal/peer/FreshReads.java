@@ -21,7 +21,7 @@ final class FreshReads {
   /** Asks the first peer that has not declined the search. */
   void askNext(Search search, long nowNanos) {
     peersFor(search).stream()
-        .filter(peer -> search.waiting(nowNanos) && !search.decliners().contains(peer.name))
+        .filter(peer -> search.waiting(nowNanos) && !search.tried().contains(peer.name))
         .findFirst()
         .ifPresent(peer -> client.ask(MessageKind.SECOND_ASK, peer, search, nowNanos));
   }
@@ -29,7 +29,7 @@ final class FreshReads {
   /** Only a decline moves it on. Whatever else befalls a peer, its own fetch is still to come. */
   void after(Setback setback, Search search, Peer peer, long nowNanos) {
     if (setback == Setback.DECLINED) {
-      search.declinedBy(peer.name);
+      search.leave(peer.name);
       askNext(search, nowNanos);
     }
   }
@@ -37,7 +37,7 @@ final class FreshReads {
   /** Asks them all once more if all declined, since one may by now be making a new enough fetch. */
   void askAgain(Search search, long nowNanos) {
     List<Peer> peers = peersFor(search);
-    if (search.waiting(nowNanos) && search.decliners().size() >= peers.size()) {
+    if (search.waiting(nowNanos) && search.tried().size() >= peers.size()) {
       peers.forEach(peer -> client.ask(MessageKind.SECOND_ASK, peer, search, nowNanos));
     }
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * are put on those that will <em>receive</em> them. The two differ while a server fills or leaves.
  */
 final class Members {
-  /** A miss that this many homes have declined asks no more. */
+  /** A miss goes no further than this down the prompt homes of its key. */
   private static final int HOMES_TRIED = 3;
 
   final Peer self;
@@ -76,13 +76,13 @@ final class Members {
     return home == self ? null : home;
   }
 
-  /** Does the same, but passes over those that have declined. */
-  @Nullable Peer homeOf(Key key, List<String> decliners) {
-    if (decliners.isEmpty()) {
+  /** Does the same, but passes over those that a miss has left. */
+  @Nullable Peer homeOf(Key key, List<String> tried) {
+    if (tried.isEmpty()) {
       return homeOf(key);
     }
     return holders.homes(key, HOMES_TRIED).stream()
-        .filter(home -> !decliners.contains(home.name))
+        .filter(home -> !tried.contains(home.name))
         .findFirst()
         .filter(home -> home != self)
         .orElse(null);

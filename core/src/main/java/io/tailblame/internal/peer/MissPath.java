@@ -40,7 +40,7 @@ final class MissPath implements Setback.Listener {
     this.freshReads = new FreshReads(cell, this.client);
   }
 
-  /** Sends a search to the first place on its list that is prompt and has not declined it. */
+  /** Sends a search to the first place on its list that is prompt, and that it has not left. */
   void seek(Search search, long nowNanos, Dispatch dispatch) {
     Peer home = search.asksOwnCell() ? homeFor(search, nowNanos) : null;
     if (home != null) {
@@ -49,7 +49,7 @@ final class MissPath implements Setback.Listener {
     }
     Peer owner =
         search.asksOtherCells()
-            ? fleet.get().cellToAsk(search.pooled, search.key, search.decliners())
+            ? fleet.get().cellToAsk(search.pooled, search.key, search.tried())
             : null;
     if (owner != null) {
       fleet.get().client.askHome(owner, search, nowNanos);
@@ -70,13 +70,9 @@ final class MissPath implements Setback.Listener {
     Fetcher here = search.pooled.fetcher();
     switch (setback) {
       case REROUTED -> seek(search, nowNanos, dispatch);
-      case SILENT -> {
+      case SILENT, DECLINED -> {
         search.bypassed();
-        seek(search, nowNanos, dispatch);
-      }
-      case DECLINED -> {
-        search.bypassed();
-        search.declinedBy(peer.name);
+        search.leave(peer.name);
         if (here.isFetchingFor(search)) {
           search.fetchHere(dispatch);
         } else {
@@ -103,14 +99,15 @@ final class MissPath implements Setback.Listener {
         != null;
   }
 
+  /** This server is a place too, and declines a search that its own fetch cannot serve. */
   private @Nullable Peer homeFor(Search search, long nowNanos) {
     if (cell.hasSilentHome(search.key)) {
       search.bypassed();
     }
-    Peer home = cell.homeOf(search.key, search.decliners());
+    Peer home = cell.homeOf(search.key, search.tried());
     if (home == null && !search.isOptional() && search.pooled.isTooLateFor(search, nowNanos)) {
-      search.declinedBy(cell.self.name);
-      return cell.homeOf(search.key, search.decliners());
+      search.leave(cell.self.name);
+      return cell.homeOf(search.key, search.tried());
     }
     return home;
   }

@@ -98,11 +98,11 @@ final class OtherCells {
     return Arrays.binarySearch(cell.backendIds, backend.id) >= 0;
   }
 
-  /** Returns the first cell that should be asked for a key and has not declined, if any. */
-  @Nullable Peer cellToAsk(PooledBackend backend, Key key, List<String> decliners) {
+  /** Returns the first cell that should be asked for a key, of those that a miss has not left. */
+  @Nullable Peer cellToAsk(PooledBackend backend, Key key, List<String> tried) {
     Peer cell = ownerOf(backend, key);
-    if (cell != null && !decliners.isEmpty()) {
-      cell = cells.homeOf(key, decliners);
+    if (cell != null && !tried.isEmpty()) {
+      cell = cells.homeOf(key, tried);
     }
     return cell != null && has(cell, backend) && !cell.isBehindOnDrops(backend.id) ? cell : null;
   }

@@ -30,7 +30,7 @@ public abstract class Search extends Waiter {
   boolean retried;
   @Nullable Failure homesError;
 
-  private List<String> decliners = List.of();
+  private List<String> tried = List.of();
   private boolean bypassed;
 
   protected Search(PooledBackend pooled, Key key, long oldestNanos, long expiresNanos) {
@@ -82,13 +82,13 @@ public abstract class Search extends Waiter {
     return pooled.deadlineNanos() / 5;
   }
 
-  /** Returns the names of the servers and cells that have declined it. */
-  final List<String> decliners() {
-    return decliners;
+  /** Returns the names of the servers and cells that it has left. */
+  final List<String> tried() {
+    return tried;
   }
 
-  final void declinedBy(String name) {
-    decliners = Stream.concat(decliners.stream(), Stream.of(name)).toList();
+  final void leave(String name) {
+    tried = Stream.concat(tried.stream(), Stream.of(name)).toList();
   }
 
   /** Counts it, once, as a miss that went past a home. */
