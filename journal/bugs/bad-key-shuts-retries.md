@@ -11,3 +11,5 @@
 **Cost.** A bad key may be fetched twice, at most once a second by each asker.
 
 **Test.** `SickHomeTest.itIsRefusedWhileSomeKeysFailEverywhere`.
+
+**Since then** this rule has been [replaced](../miss-path.md). The test stands.

@@ -11,3 +11,5 @@
 **Cost.** A real cut can be noticed up to 200 ms later for keys in flight.
 
 **Test.** `SickHomeTest.aHerdOnASlowKeyIsNotTakenForALostBackend`.
+
+**Since then** this rule has been [replaced](../miss-path.md). The test stands.

@@ -9,10 +9,11 @@ asker's.
 server has lost its way. When the backend itself hangs, the next home declines too, and the asker then fetches. In virtual time each of the
 three makes one fetch, so promise 5 holds. The audit cannot tell servers apart.
 
-**Open.** The audit's limit is unchanged. An asker could stop once two homes have the key in flight, which was not built: its lookups would
-then fail when both had lost their way and it had not.
+**Fix.** After a timeout the asker fetches, and not the next home. From then on it says that it is ailing too, so the home does not decline. See [the list of places](../miss-path.md).
+
+**Cost.** A server that has lost its own way to a backend waits for a home that has too.
 
 **Tried and failed.** Having the asker fetch a declined key. That kept the limit, but [overloaded a backend](cut-home-multiplies-fetches.md) when one
 server lost its route.
 
-**Test.** `SickHomeTest.aBackendThatHangsIsAskedForAKeyByTwoServersAtMost` is expected to fail.
+**Test.** `SickHomeTest.aBackendThatHangsIsAskedForAKeyByTwoServersAtMost`.

@@ -12,7 +12,20 @@ that a 0.6.0 home offers on the old terms: the asker refuses it. The judge of th
 
 **Cost.** Such a lookup fails. That needs a fetch of over about 0.92 s, and so a deadline of over 1 s, and a key that no feed vouches for. With a
 deadline of 1.5 s and no feed, no lookup of a hot key fails at a 900 ms backend, and a third do at a 1.1 s one (51 of 150 on a real server). That is the earlier bug, open again. With a feed, none
-fails at either. Promise 5 rules out a second fetch beside the first on one server. A peer could make it, as for a fresh read, but that is not built.
+fails at either. Promise 5 rules out a second fetch beside the first on one server.
 
-**Test.** `SlowBackendTest.aLateJoinerFailsRatherThanTakeAValueThatEndsBeforeItsDeadline`, alone and pooled, and
+**Test.** `SlowBackendTest.aLateJoinerTakesNoValueThatEndsBeforeItsDeadline`, alone and pooled, and
 `LateJoinTest.anAppThatIsAlreadyWaitingGetsTheNextFetchsValue`. `aLookupThatJoinsAFetchLateIsServedIfTheFeedVouchesOrASecondFetchFits` bounds the cost.
+
+**Since then** a home declines such a lookup, and [the key's next home fetches](../miss-path.md). On three real servers, failures fell from 94 of 300 to none, and fetches rose from 19 to 30.
+The homes' fetches can still fall into step and leave a gap. In virtual time three servers failed none of 900 lookups at 1.1 s, 6 at 1.2 s and 57 at 1.3 s.
+
+**One server cannot do it.** Take a fetch of 1.1 s and a deadline of 1.5 s.
+
+1. A reply to a lookup made at *t* may reach its client as late as *t* + 1.5 s, and the server cannot tell when it does.
+2. With no feed, a write may have been acknowledged just after any fetch began. So the lookup needs a fetch that began after *t* − 0.5 s.
+3. To end by the deadline, that fetch must begin before *t* + 0.4 s.
+4. Promise 5 puts 1.1 s between the beginnings of a key's fetches. So for 0.2 s in every 1.1 s, no fetch begins in that 0.9 s.
+
+At least 18% of evenly spread lookups must therefore fail, whenever the server fetches. The margin that lets a failure arrive in time makes that 33%. Only giving up the first step would help, and that is this bug.
+A feed, a peer or a `max_staleness` of 3 s avoids the failures.

@@ -17,3 +17,5 @@ answers within a tenth of the deadline.
 
 **Test.** `SickHomeTest.someOfItsAnswersAreLostOnTheWay`, which failed about 380 of 6,000 lookups before.
 `aBackendWithALongTailIsSeldomAskedTwice` holds the other side.
+
+**Since then** this rule has been [replaced](../miss-path.md). The test stands.

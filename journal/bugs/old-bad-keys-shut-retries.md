@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `SickHomeTest.orLongAfterManyKeysDid`.
+
+**Since then** this rule has been [replaced](../miss-path.md). The test stands.

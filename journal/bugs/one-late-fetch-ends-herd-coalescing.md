@@ -13,3 +13,5 @@ vain thus ends the doubt.
 **Cost.** At a backend with some slow keys, a lost fetch is made again only [at the last moment](slow-tail-unshields-lossy-home.md).
 
 **Test.** `SickHomeTest.aHerdOnASlowKeyIsNotTakenForALostBackend`, with nearly late keys first.
+
+**Since then** this rule has been [replaced](../miss-path.md). The test stands.

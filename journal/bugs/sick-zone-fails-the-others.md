@@ -10,3 +10,5 @@ On six real servers, in one run each, the healthy zones' failures from 3 to 8 s 
 While a cell was not asked, each key was fetched 1.6 to 2.2 times.
 
 Test: `FleetHomesTest.aCellWhoseFetchesFailSlowlyOrComeLateSoonStopsFailingOthersLookups`. Only its case of errors failed before the fix.
+
+Since then that rule has been [replaced](../miss-path.md). A sick zone declines for as long as it is sick, so only the lookups of its first half second fail. Those [have no cure](home-lost-during-slow-fetch.md).

@@ -11,3 +11,5 @@
 **Cost.** If the next home loses that fetch unawares, the asker turns to the backend later than it did.
 
 **Test.** `SickHomeTest.andEachKeyOfAHerdAtASlowBackend`.
+
+**Since then** this rule has been [replaced](../miss-path.md). The test stands.
