@@ -73,7 +73,7 @@ These count the classes that decide where a miss goes, and leave out `RoundTrips
 | --- | --- | --- |
 | Mechanisms | 11: silence, the next home, repeats, a repeat's place in the queue, a lost backend, the slowest recent key, a home that is always late, one that was late lately, a shunned cell, the retry gate, a fresh read's second ask | 7: silence, the list, the timeout with its probe, an ailing server, the budget, a fresh read's second ask, a late joiner's decline |
 | Named constants, less sentinels and reply sizes | 12 | 9 |
-| Unnamed fractions and factors | 17 | 7 |
+| Unnamed fractions and factors | 16 | 8 |
 | Classes that hold a view of a peer's health | 5 | `PeerHealth` |
 | Lines of `PeerClient` | 410 | 272 |
 | Lines of all those classes | 1,813 | 1,958 |

@@ -56,7 +56,7 @@ public enum Counter {
   /** Those of {@link #PEER_ASKS} that the home answered from memory. */
   PEER_HITS,
 
-  /** Keys fetched directly because no home answered. */
+  /** Misses that went past a home, because it was silent, declined, failed or was overdue. */
   PEER_BYPASSES,
 
   FAILED_LOOKUPS,
