@@ -280,6 +280,11 @@ public final class Engine implements AutoCloseable {
     return recorder.measure(store, scheduler.nanos());
   }
 
+  /** See {@link Recorder#longPagesLessShort}. */
+  public long longPagesLessShort(long nanos) {
+    return recorder.longPagesLessShort(nanos);
+  }
+
   /**
    * Starts to pool memory with other servers, under a name that is unique in the cell.
    *

@@ -36,7 +36,8 @@ public final class Ticker {
   private long tickNanos;
   private long untilNanos;
   private long wokeNanos;
-  private int promptReplies;
+  private long dueNanos;
+  private long workedNanos;
 
   Ticker(EventLoop loop) {
     this.loop = loop;
@@ -52,6 +53,7 @@ public final class Ticker {
     untilNanos = Clock.SYSTEM.nanos() + LEASE_NANOS;
     if (!ticking) {
       ticking = true;
+      dueNanos = Clock.SYSTEM.nanos();
       loop.execute(endTurn);
     }
   }
@@ -65,18 +67,14 @@ public final class Ticker {
     }
   }
 
-  /** Notes that the calling thread has answered a client who had to wait for nothing else. */
-  public void repliedPromptly() {
-    if (loop.inEventLoop()) {
-      promptReplies++;
-    }
-  }
-
-  /** Returns how many such replies the loop has made since the last call. Call it on the loop. */
-  public int takePromptReplies() {
-    int replies = promptReplies;
-    promptReplies = 0;
-    return replies;
+  /**
+   * Returns how much of its ticks the loop has spent working, or waiting for a core, since the last
+   * call. Call it on the loop.
+   */
+  public long takeWorkedNanos() {
+    long nanos = workedNanos;
+    workedNanos = 0;
+    return nanos;
   }
 
   private void endTurn() {
@@ -88,7 +86,10 @@ public final class Ticker {
       loop.execute(endTurn);
       return;
     }
-    LockSupport.parkNanos(wokeNanos + tickNanos - Clock.SYSTEM.nanos());
+    long nowNanos = Clock.SYSTEM.nanos();
+    workedNanos += Math.max(0, nowNanos - dueNanos);
+    dueNanos = Math.max(nowNanos, wokeNanos + tickNanos);
+    LockSupport.parkNanos(dueNanos - nowNanos);
     wokeNanos = Clock.SYSTEM.nanos();
     if (wokeNanos < untilNanos && !loop.isShuttingDown()) {
       // A timer that is due runs after the sockets have been read, and keeps the loop from

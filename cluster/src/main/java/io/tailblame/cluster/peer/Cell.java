@@ -74,7 +74,9 @@ public final class Cell implements AutoCloseable {
     this.self = self;
     this.engine = engine;
     this.peerPolicies = peerPolicies;
-    this.router = new Router(self, network.ticker(), Clock.SYSTEM);
+    this.router =
+        new Router(
+            self, network.ticker(), new TickChoice(engine::longPagesLessShort), Clock.SYSTEM);
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * longest. One link can fail alone, so the value of a slow fetch goes both ways, and a peer that
  * does not answer through the hub is asked direct for a while.
  *
- * <p>A busy hub works in {@linkplain Ticker ticks}. So does any busy server that is short of cores.
+ * <p>A busy server works in {@linkplain Ticker ticks}, so that a write to it wakes nobody.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Its timers are never cancelled.
 final class Router implements PeerNetwork {
@@ -41,13 +41,11 @@ final class Router implements PeerNetwork {
 
   private static final long DIRECT_FOR_NANOS = SECONDS.toNanos(5);
 
-  /** A hub ticks if it has this many messages to pass on in each review: four a millisecond. */
-  private static final int BUSY_HUB_FORWARDS = 1000;
-
-  /** Ticks delay pages that need no peer too, so there must be this many requests for each. */
-  private static final int REQUESTS_A_PROMPT_REPLY = 4;
+  /** A loop that works for this part of its ticks has no time to spare. */
+  private static final double FULL = 0.92;
 
   private final Ticker ticker;
+  private final TickChoice ticks;
   private final Clock clock;
   private final Neighbour self;
   private final HubChoice hubs;
@@ -55,17 +53,17 @@ final class Router implements PeerNetwork {
   private final LongObjectHashMap<Neighbour> byId = new LongObjectHashMap<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
   private final Runnable flush = this::flush;
-  private final LoopMeter meter = new LoopMeter();
-  private LoopLoad load = LoopLoad.IDLE;
   private Predicate<String> ofThisCell = name -> true;
   private boolean reviewing;
+  private boolean full;
   private long requests;
   private long forwards;
   private long sentBytes;
 
   /** Takes the ticker of the loop that all its links are on. */
-  Router(String name, Ticker ticker, Clock clock) {
+  Router(String name, Ticker ticker, TickChoice ticks, Clock clock) {
     this.ticker = ticker;
+    this.ticks = ticks;
     this.clock = clock;
     this.self = new Neighbour(name);
     this.hubs = new HubChoice(self, new SplittableRandom());
@@ -250,11 +248,11 @@ final class Router implements PeerNetwork {
   }
 
   synchronized void probed(PeerLink link, long number) {
-    soon(link, load.isFull() ? Records.FULL_ECHO : Records.ECHO, number, 0);
+    soon(link, full ? Records.FULL_ECHO : Records.ECHO, number, 0);
   }
 
-  synchronized void echoed(PeerLink link, long number, boolean full) {
-    hubs.echoed(link.peer, number, full, clock.nanos());
+  synchronized void echoed(PeerLink link, long number, boolean peerIsFull) {
+    hubs.echoed(link.peer, number, peerIsFull, clock.nanos());
   }
 
   @Override
@@ -298,15 +296,10 @@ final class Router implements PeerNetwork {
   /** Decides from the traffic since the last review. */
   private void chooseHubAndTicks() {
     long nowNanos = clock.nanos();
-    load = meter.read(nowNanos);
-    long promptReplies = ticker.takePromptReplies();
-    boolean mayTick =
-        requests >= Math.max(HubChoice.MIN_REQUESTS, REQUESTS_A_PROMPT_REPLY * promptReplies);
-    long tickNanos = mayTick ? load.tickNanos() : 0;
+    full = ticker.takeWorkedNanos() >= FULL * HubChoice.REVIEW_NANOS;
     hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
-    if (forwards >= BUSY_HUB_FORWARDS) {
-      ticker.tickEvery(HubChoice.HUB_TICK_NANOS);
-    } else if (tickNanos > 0) {
+    long tickNanos = ticks.review(requests, forwards);
+    if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }
   }

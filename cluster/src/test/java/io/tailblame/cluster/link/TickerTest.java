@@ -61,6 +61,26 @@ class TickerTest {
   }
 
   @Test
+  void itCountsALongTurnAsWorkAndTheSleepAfterItAsNone() {
+    long startNanos = System.nanoTime();
+    ticker
+        .loop()
+        .submit(
+            () -> {
+              ticker.tickEvery(10 * TICK_NANOS);
+              new CompletableFuture<Boolean>().completeOnTimeout(true, 30, MILLISECONDS).join();
+            })
+        .syncUninterruptibly();
+    while (System.nanoTime() - startNanos < 10 * TICK_NANOS) {
+      endOfTurn();
+    }
+
+    long workedNanos = ticker.loop().submit(ticker::takeWorkedNanos).syncUninterruptibly().getNow();
+
+    assertThat(workedNanos).isBetween(TICK_NANOS, System.nanoTime() - startNanos - TICK_NANOS);
+  }
+
+  @Test
   void aTaskThatThrowsStrandsNoOther() {
     ticker.loop().submit(() -> ticker.tickEvery(TICK_NANOS)).syncUninterruptibly();
     ticker.atEndOfTurn(

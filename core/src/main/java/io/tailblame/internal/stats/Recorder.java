@@ -90,6 +90,17 @@ public final class Recorder {
         measured);
   }
 
+  /**
+   * Returns how many pages so far have taken about this long or longer, less those that have not.
+   */
+  public synchronized long longPagesLessShort(long nanos) {
+    for (Stripe stripe : stripes) {
+      stripe.movePagesTo(pages);
+    }
+    int first = LatencyScale.bucket(nanos);
+    return Arrays.stream(pages, first, pages.length).sum() - Arrays.stream(pages, 0, first).sum();
+  }
+
   Stripe stripe() {
     return stripes[threadNumber() & (STRIPES - 1)];
   }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Network;
-import io.tailblame.cluster.link.Ticker;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -28,14 +27,14 @@ final class LoopPlacement {
   /** The share of a core past which pages would queue for one loop. */
   private static final double BUSY = 0.6;
 
-  private final Ticker first;
+  private final EventLoop first;
   private final LongSupplier cpuNanos;
   private volatile long sampledNanos;
   private volatile int quietSamples;
   private long sampledCpuNanos;
 
   /** Takes what tells the processor time that all the loops have used. */
-  LoopPlacement(Ticker first, LongSupplier cpuNanos, long nowNanos) {
+  LoopPlacement(EventLoop first, LongSupplier cpuNanos, long nowNanos) {
     this.first = first;
     this.cpuNanos = cpuNanos;
     this.sampledNanos = nowNanos;
@@ -50,17 +49,14 @@ final class LoopPlacement {
             .mapToLong(id -> id.syncUninterruptibly().getNow())
             .toArray();
     return new LoopPlacement(
-        network.ticker(), () -> Arrays.stream(threads).map(bean::getThreadCpuTime).sum(), nowNanos);
+        network.firstLoop(),
+        () -> Arrays.stream(threads).map(bean::getThreadCpuTime).sum(),
+        nowNanos);
   }
 
   /** Returns where a connection belongs, given its loop for when they are spread. */
   EventLoop loopFor(EventLoop own) {
-    return quietSamples == QUIET_SAMPLES ? first.loop() : own;
-  }
-
-  /** See {@link Ticker#repliedPromptly}. */
-  void repliedPromptly() {
-    first.repliedPromptly();
+    return quietSamples == QUIET_SAMPLES ? first : own;
   }
 
   void requested(long nowNanos) {

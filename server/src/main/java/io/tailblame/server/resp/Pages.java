@@ -110,7 +110,6 @@ final class Pages {
       round.send(() -> answered.accept(reply));
     } else {
       round.send(() -> {});
-      sidecar.placement().repliedPromptly();
       lookups.answered(sidecar.now());
     }
   }

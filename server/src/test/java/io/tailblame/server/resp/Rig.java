@@ -67,7 +67,7 @@ final class Rig implements AutoCloseable {
             engine,
             security,
             limits,
-            new LoopPlacement(network.ticker(), this::cpuAfterASample, time.nanos()),
+            new LoopPlacement(network.firstLoop(), this::cpuAfterASample, time.nanos()),
             unused -> "role:master\r\nloading:0\r\n",
             unused -> unread.toNanos());
     server = new RespServer(network, Address.loopback(0), sidecar);

@@ -1,0 +1,39 @@
+package io.tailblame.cluster.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Chooses how long a server's ticks are. Not thread-safe.
+ *
+ * <p>Ticks save up to a quarter of a busy server's processor time, and add 1 to 3 ms to a page. So
+ * a server ticks only while most of its pages take longer than ticks alone could make them, as when
+ * they wait for backends. A busy hub always ticks. See journal/ticks.md.
+ */
+final class TickChoice {
+  static final long TICK_NANOS = MILLISECONDS.toNanos(1);
+  private static final long LONG_PAGE_NANOS = 4 * TICK_NANOS;
+
+  /** A hub is busy if it has this many messages to pass on in each review: four a millisecond. */
+  private static final int BUSY_HUB_FORWARDS = 1000;
+
+  private final LongUnaryOperator longPagesLessShort;
+  private long lastBalance;
+
+  /** Takes {@code Engine.longPagesLessShort}. */
+  TickChoice(LongUnaryOperator longPagesLessShort) {
+    this.longPagesLessShort = longPagesLessShort;
+  }
+
+  /** Takes the traffic since the last review, and returns the tick, or 0 for none. */
+  long review(long requests, long forwards) {
+    long balance = longPagesLessShort.applyAsLong(LONG_PAGE_NANOS);
+    boolean mostlyLong = balance > lastBalance;
+    lastBalance = balance;
+    if (forwards >= BUSY_HUB_FORWARDS) {
+      return HubChoice.HUB_TICK_NANOS;
+    }
+    return requests >= HubChoice.MIN_REQUESTS && mostlyLong ? TICK_NANOS : 0;
+  }
+}

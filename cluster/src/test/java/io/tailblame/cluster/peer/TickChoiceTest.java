@@ -1,0 +1,40 @@
+package io.tailblame.cluster.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.internal.stats.Recorder;
+import org.junit.jupiter.api.Test;
+
+class TickChoiceTest {
+  private final Recorder recorder = new Recorder(1);
+  private final TickChoice ticks = new TickChoice(recorder::longPagesLessShort);
+
+  @Test
+  void aBusyServerTicksOnlyWhileMostOfItsLatestPagesAreLong() {
+    finishPages(10_000, 6);
+    assertThat(ticks.review(1000, 0)).isEqualTo(TickChoice.TICK_NANOS);
+
+    finishPages(40, 6);
+    finishPages(60, 3);
+    assertThat(ticks.review(1000, 0)).isZero();
+  }
+
+  @Test
+  void aQuietServerAnswersEachEventAsItComes() {
+    finishPages(10, 50);
+
+    assertThat(ticks.review(100, 100)).isZero();
+  }
+
+  @Test
+  void aBusyHubTicksThoughItHasNoPages() {
+    assertThat(ticks.review(0, 10_000)).isEqualTo(HubChoice.HUB_TICK_NANOS);
+  }
+
+  private void finishPages(int count, long millis) {
+    for (int i = 0; i < count; i++) {
+      recorder.startPage().finish(MILLISECONDS.toNanos(millis), false);
+    }
+  }
+}
