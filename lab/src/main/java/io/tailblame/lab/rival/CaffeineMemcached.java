@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.spotify.folsom.MemcacheClient;
 import com.spotify.folsom.MemcacheClientBuilder;
+import com.spotify.folsom.transcoder.ByteArrayTranscoder;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.lab.fleet.AppPlan;
@@ -94,7 +95,7 @@ final class CaffeineMemcached implements AppCache {
 
   private MemcacheClient<byte[]> connect(AppPlan plan) {
     MemcacheClientBuilder<byte[]> builder =
-        MemcacheClientBuilder.newByteArrayClient()
+        new MemcacheClientBuilder<>(Boolean.getBoolean("rival.zstd") ? new ZstdTranscoder() : ByteArrayTranscoder.INSTANCE)
             .withEventLoopGroup(backends.network().loops())
             .withChannelClass(backends.network().channelType())
             .withReplyExecutor(null)

@@ -19,6 +19,8 @@ public enum Rival {
       0.6,
       "-Drival.protocol=ascii",
       "-Drival.tickMicros=0",
+      // Fewer misses where memory is scarce and values compress, for more processor time.
+      "-Drival.zstd=false",
       "-XX:-UseG1GC",
       "-XX:+UseParallelGC",
       "-XX:MaxGCPauseMillis=200"),
