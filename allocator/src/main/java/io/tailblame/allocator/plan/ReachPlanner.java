@@ -34,7 +34,7 @@ final class ReachPlanner {
   private static final double MEMORY_SECONDS = 8;
 
   /** A backend that takes this many times as long as usual gets its hops back. */
-  private static final double STRAINED_SLOWDOWN = 1.5;
+  private static final double STRAINED_SLOWDOWN = 1.75;
 
   /** If it was strained while some were skipped, it keeps them for this long. */
   private static final double WARY_SECONDS = 3600;
@@ -63,12 +63,10 @@ final class ReachPlanner {
       saved = saved * kept + newSaved;
     }
 
-    void move(double poor, boolean wanted, boolean calm, double seconds) {
-      if (!wanted || saved >= asks * poor * (skipped > 0 ? HYSTERESIS : 1)) {
-        skipped = Math.max(0, skipped - KEYS_A_SECOND * seconds);
-      } else if (calm) {
-        skipped = Math.min(MOST_SKIPPED, skipped + KEYS_A_SECOND * seconds);
-      }
+    void move(double poor, boolean allowed, double seconds) {
+      boolean leaving = allowed && saved < asks * poor * (skipped > 0 ? HYSTERESIS : 1);
+      double step = KEYS_A_SECOND * seconds;
+      skipped = leaving ? Math.min(MOST_SKIPPED, skipped + step) : Math.max(0, skipped - step);
     }
   }
 
@@ -143,10 +141,10 @@ final class ReachPlanner {
         .forEach(
             (name, backend) -> {
               Hops hops = requireNonNull(backends.get(name));
-              boolean wanted =
+              boolean allowed = calm &&
                   busy && hops.warySeconds <= 0 && hasRoom(backend, fleet.of(name).speed());
-              hops.toHome.move(POOR_IN_CELL, wanted, calm, seconds);
-              hops.toFleetHome.move(POOR_BETWEEN_CELLS, wanted, calm, seconds);
+              hops.toHome.move(POOR_IN_CELL, allowed, seconds);
+              hops.toFleetHome.move(POOR_BETWEEN_CELLS, allowed, seconds);
               reaches.put(name, hops.reach());
             });
     reaches.values().removeIf(Reach.FLEET::equals);

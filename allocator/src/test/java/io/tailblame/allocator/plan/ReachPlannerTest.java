@@ -121,11 +121,12 @@ class ReachPlannerTest {
   }
 
   @Test
-  void noHopIsGivenUpWhileAnotherBackendIsSlow() {
-    run(30);
+  void keysReturnGraduallyWhileAnotherBackendIsSlow() {
+    run(100);
     prices.serviceSeconds *= 3;
 
-    assertThat(run(60)).isEmpty();
+    assertThat(run(14)).isEqualTo(Map.of("ads", new Reach(0.5f, 0.5f)));
+    assertThat(run(16)).isEmpty();
   }
 
   private Map<String, Reach> run(int seconds) {
