@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class HubChoice {
   static final long REVIEW_NANOS = MILLISECONDS.toNanos(250);
-  static final long HUB_TICK_NANOS = MILLISECONDS.toNanos(3);
 
   /** In a smaller cell, a page's few messages cost less than a hub's ticks. */
   private static final int MIN_MEMBERS = 8;
@@ -41,7 +40,7 @@ final class HubChoice {
    * How much slower than the best a hub may be. A probe waits for a sound hub's tick and then for
    * its turn, and for neither at a candidate that nobody uses.
    */
-  private static final long SLACK_NANOS = 2 * HUB_TICK_NANOS;
+  private static final long SLACK_NANOS = MILLISECONDS.toNanos(6);
 
   /** A hub with no time to spare still echoes promptly, while its own pages queue. */
   private static final long FULL_PENALTY_NANOS = MILLISECONDS.toNanos(10);

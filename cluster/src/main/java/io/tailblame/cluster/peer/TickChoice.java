@@ -13,6 +13,7 @@ import java.util.function.LongUnaryOperator;
  */
 final class TickChoice {
   static final long TICK_NANOS = MILLISECONDS.toNanos(1);
+  static final long HUB_TICK_NANOS = TICK_NANOS * 3 / 2;
   private static final long LONG_PAGE_NANOS = 4 * TICK_NANOS;
 
   /** A hub is busy if it has this many messages to pass on in each review: four a millisecond. */
@@ -32,7 +33,7 @@ final class TickChoice {
     boolean mostlyLong = balance > lastBalance;
     lastBalance = balance;
     if (forwards >= BUSY_HUB_FORWARDS) {
-      return HubChoice.HUB_TICK_NANOS;
+      return HUB_TICK_NANOS;
     }
     return requests >= HubChoice.MIN_REQUESTS && mostlyLong ? TICK_NANOS : 0;
   }

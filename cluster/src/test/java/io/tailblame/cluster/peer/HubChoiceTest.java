@@ -100,7 +100,7 @@ class HubChoiceTest {
   @Test
   void usersStayWithAHubWhoseProbesWaitAWholeTickAndATurn() {
     assertThat(after(20, BUSY)).isEqualTo(ranked.get(0));
-    lagNanos.merge(ranked.get(0), HubChoice.HUB_TICK_NANOS * 3 / 2, Long::sum);
+    lagNanos.merge(ranked.get(0), TickChoice.HUB_TICK_NANOS * 3, Long::sum);
     assertThat(after(100, BUSY)).isEqualTo(ranked.get(0));
   }
 

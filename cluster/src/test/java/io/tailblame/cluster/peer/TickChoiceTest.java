@@ -29,7 +29,7 @@ class TickChoiceTest {
 
   @Test
   void aBusyHubTicksThoughItHasNoPages() {
-    assertThat(ticks.review(0, 10_000)).isEqualTo(HubChoice.HUB_TICK_NANOS);
+    assertThat(ticks.review(0, 10_000)).isEqualTo(TickChoice.HUB_TICK_NANOS);
   }
 
   private void finishPages(int count, long millis) {
