@@ -141,8 +141,8 @@ final class ReachPlanner {
         .forEach(
             (name, backend) -> {
               Hops hops = requireNonNull(backends.get(name));
-              boolean allowed = calm &&
-                  busy && hops.warySeconds <= 0 && hasRoom(backend, fleet.of(name).speed());
+              boolean allowed =
+                  calm && busy && hops.warySeconds <= 0 && hasRoom(backend, fleet.of(name).speed());
               hops.toHome.move(POOR_IN_CELL, allowed, seconds);
               hops.toFleetHome.move(POOR_BETWEEN_CELLS, allowed, seconds);
               reaches.put(name, hops.reach());

@@ -51,7 +51,10 @@ public final class Freshness {
   /** Changed entries are found this many at a time, so that their waits for memory overlap. */
   private static final int KEYS_A_STEP = 32;
 
-  /** A full store is offered one new copy in this many. */
+  /** A copy up to this size costs far less to store than the hop that it may save. */
+  private static final int SMALL_COPY_BYTES = 512;
+
+  /** A full store is offered one larger new copy in this many. */
   private static final int COPIES_AN_OFFER = 8;
 
   private final Source source;
@@ -302,7 +305,7 @@ public final class Freshness {
    * hot key is soon offered all the same, and most others would only be evicted unread.
    */
   public boolean passesOverCopy(Key key, Value value) {
-    if (!partition.isFull() || ++copies % COPIES_AN_OFFER == 0) {
+    if (!isDearToCopy(value) || ++copies % COPIES_AN_OFFER == 0) {
       return false;
     }
     recorder.filled(key.hash(), Tier.COPY, value.sizeBytes());
@@ -452,9 +455,13 @@ public final class Freshness {
         : FetchCause.CHANGE;
   }
 
-  /** Returns whether the key has no entry, and could get one only in the place of another. */
-  public boolean wouldDisplaceFor(Key key) {
-    return partition.isFull() && partition.stamp(key) == Partition.ABSENT;
+  /** Returns whether the key has no entry, and this value would push out a good deal to get one. */
+  public boolean wouldDisplaceFor(Key key, Value value) {
+    return isDearToCopy(value) && partition.stamp(key) == Partition.ABSENT;
+  }
+
+  private boolean isDearToCopy(Value value) {
+    return value.sizeBytes() > SMALL_COPY_BYTES && partition.isFull();
   }
 
   /** See {@link Partition#holdsCopy}. */

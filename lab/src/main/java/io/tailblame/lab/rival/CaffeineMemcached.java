@@ -95,7 +95,10 @@ final class CaffeineMemcached implements AppCache {
 
   private MemcacheClient<byte[]> connect(AppPlan plan) {
     MemcacheClientBuilder<byte[]> builder =
-        new MemcacheClientBuilder<>(Boolean.getBoolean("rival.zstd") ? new ZstdTranscoder() : ByteArrayTranscoder.INSTANCE)
+        new MemcacheClientBuilder<>(
+                Boolean.getBoolean("rival.zstd")
+                    ? new ZstdTranscoder()
+                    : ByteArrayTranscoder.INSTANCE)
             .withEventLoopGroup(backends.network().loops())
             .withChannelClass(backends.network().channelType())
             .withReplyExecutor(null)
