@@ -296,9 +296,10 @@ final class Router implements PeerNetwork {
   /** Decides from the traffic since the last review. */
   private void chooseHubAndTicks() {
     long nowNanos = clock.nanos();
-    full = ticker.takeWorkedNanos() >= FULL * HubChoice.REVIEW_NANOS;
+    double worked = ticker.takeWorkedNanos() / (double) HubChoice.REVIEW_NANOS;
+    full = worked >= FULL;
     hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
-    long tickNanos = ticks.review(requests, forwards);
+    long tickNanos = ticks.review(requests, forwards, worked);
     if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }

@@ -14,6 +14,12 @@ import java.util.function.LongUnaryOperator;
 final class TickChoice {
   static final long TICK_NANOS = MILLISECONDS.toNanos(1);
   static final long HUB_TICK_NANOS = TICK_NANOS * 3 / 2;
+
+  /** Each turn costs a hub a write to every server, so a hub of many servers takes fewer turns. */
+  private static final long LONGEST_HUB_TICK_NANOS = 2 * HUB_TICK_NANOS;
+
+  private static final double HUB_WORKS = 0.85;
+
   private static final long LONG_PAGE_NANOS = 4 * TICK_NANOS;
 
   /** A hub is busy if it has this many messages to pass on in each review: four a millisecond. */
@@ -21,19 +27,26 @@ final class TickChoice {
 
   private final LongUnaryOperator longPagesLessShort;
   private long lastBalance;
+  private long hubTickNanos = HUB_TICK_NANOS;
 
   /** Takes {@code Engine.longPagesLessShort}. */
   TickChoice(LongUnaryOperator longPagesLessShort) {
     this.longPagesLessShort = longPagesLessShort;
   }
 
-  /** Takes the traffic since the last review, and returns the tick, or 0 for none. */
-  long review(long requests, long forwards) {
+  /**
+   * Takes the traffic since the last review, and returns the tick, or 0 for none.
+   *
+   * @param worked the part of that time for which the loop worked, if it was ticking
+   */
+  long review(long requests, long forwards, double worked) {
     long balance = longPagesLessShort.applyAsLong(LONG_PAGE_NANOS);
     boolean mostlyLong = balance > lastBalance;
     lastBalance = balance;
     if (forwards >= BUSY_HUB_FORWARDS) {
-      return HUB_TICK_NANOS;
+      long fittingNanos = (long) (hubTickNanos * worked / HUB_WORKS);
+      hubTickNanos = Math.max(HUB_TICK_NANOS, Math.min(LONGEST_HUB_TICK_NANOS, fittingNanos));
+      return hubTickNanos;
     }
     return requests >= HubChoice.MIN_REQUESTS && mostlyLong ? TICK_NANOS : 0;
   }

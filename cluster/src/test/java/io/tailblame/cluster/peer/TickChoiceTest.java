@@ -13,23 +13,33 @@ class TickChoiceTest {
   @Test
   void aBusyServerTicksOnlyWhileMostOfItsLatestPagesAreLong() {
     finishPages(10_000, 6);
-    assertThat(ticks.review(1000, 0)).isEqualTo(TickChoice.TICK_NANOS);
+    assertThat(ticks.review(1000, 0, 0.3)).isEqualTo(TickChoice.TICK_NANOS);
 
     finishPages(40, 6);
     finishPages(60, 3);
-    assertThat(ticks.review(1000, 0)).isZero();
+    assertThat(ticks.review(1000, 0, 0.3)).isZero();
   }
 
   @Test
   void aQuietServerAnswersEachEventAsItComes() {
     finishPages(10, 50);
 
-    assertThat(ticks.review(100, 100)).isZero();
+    assertThat(ticks.review(100, 100, 0.3)).isZero();
   }
 
   @Test
   void aBusyHubTicksThoughItHasNoPages() {
-    assertThat(ticks.review(0, 10_000)).isEqualTo(TickChoice.HUB_TICK_NANOS);
+    assertThat(ticks.review(0, 10_000, 0.3)).isEqualTo(TickChoice.HUB_TICK_NANOS);
+  }
+
+  @Test
+  void aHubThatGetsNoRestLengthensItsTicksToALimit() {
+    for (int i = 0; i < 10; i++) {
+      var unused = ticks.review(0, 10_000, 1);
+    }
+
+    assertThat(ticks.review(0, 10_000, 1)).isEqualTo(MILLISECONDS.toNanos(3));
+    assertThat(ticks.review(0, 10_000, 0.3)).isEqualTo(TickChoice.HUB_TICK_NANOS);
   }
 
   private void finishPages(int count, long millis) {
