@@ -305,7 +305,8 @@ public final class Freshness {
    * hot key is soon offered all the same, and most others would only be evicted unread.
    */
   public boolean passesOverCopy(Key key, Value value) {
-    if (!isDearToCopy(value) || ++copies % COPIES_AN_OFFER == 0) {
+    boolean cheap = value.sizeBytes() <= SMALL_COPY_BYTES || !partition.isFull();
+    if (cheap || ++copies % COPIES_AN_OFFER == 0) {
       return false;
     }
     recorder.filled(key.hash(), Tier.COPY, value.sizeBytes());
@@ -455,13 +456,9 @@ public final class Freshness {
         : FetchCause.CHANGE;
   }
 
-  /** Returns whether the key has no entry, and this value would push out a good deal to get one. */
-  public boolean wouldDisplaceFor(Key key, Value value) {
-    return isDearToCopy(value) && partition.stamp(key) == Partition.ABSENT;
-  }
-
-  private boolean isDearToCopy(Value value) {
-    return value.sizeBytes() > SMALL_COPY_BYTES && partition.isFull();
+  /** Returns whether the key has no entry, and could get one only in the place of another. */
+  public boolean wouldDisplaceFor(Key key) {
+    return partition.isFull() && partition.stamp(key) == Partition.ABSENT;
   }
 
   /** See {@link Partition#holdsCopy}. */

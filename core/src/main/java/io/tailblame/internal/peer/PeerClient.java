@@ -163,9 +163,7 @@ final class PeerClient {
         search.pooled.freshness.isFromBeforeWaking(ask.sentNanos) ? ask.sentNanos : nowNanos;
     Evidenced arrival = ask.arrival(value, outcome, latestNanos);
     boolean passedOver =
-        ask.peer.isCell()
-            && search.takes(arrival)
-            && search.pooled.passesOverCellCopy(search.key, value);
+        ask.peer.isCell() && search.takes(arrival) && search.pooled.passesOverCellCopy(search.key);
     Evidenced answer = passedOver ? arrival : search.keep(arrival);
     if (!search.takes(answer)) {
       return false;

@@ -3,7 +3,6 @@ package io.tailblame.internal.peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
-import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.fetch.KeyHomes;
 import io.tailblame.internal.fetch.Waiter;
@@ -146,8 +145,8 @@ public final class PooledBackend implements KeyHomes {
   /**
    * Returns whether a value from another cell should be passed on and forgotten, for that reason.
    */
-  boolean passesOverCellCopy(Key key, Value value) {
-    return freshness.wouldDisplaceFor(key, value) && overlooksUse();
+  boolean passesOverCellCopy(Key key) {
+    return freshness.wouldDisplaceFor(key) && overlooksUse();
   }
 
   /** Forgets a key here, and soon on every server of the cell. */
