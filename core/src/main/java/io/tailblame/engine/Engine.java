@@ -205,6 +205,9 @@ public final class Engine implements AutoCloseable {
       boolean vetoed = share != null && !share.pooled() && !unpooledHere.contains(backend.name());
       boolean pooled = backend.settings.pooled() && !vetoed;
       backend.pooled.poolThrough(pooled ? current : null);
+      backend.packer.describe(
+          backend.settings.feed() != null || backend.settings.hasLongerBound(),
+          pooled && current != null);
       backend.refetcher.prefetch(share != null && share.prefetched());
     }
     longestDeadlineNanos = longestNanos;

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 /** When values are packed, and what must not notice. Every reply is checked byte for byte. */
 class PackingTest {
   private static final int CAPACITY_BYTES = 8 << 20;
-  private static final int VALUE_BYTES = 3000;
+  private static final int VALUE_BYTES = 10_000;
+  private static final int SMALL_BYTES = 3000;
 
   private final Cell cell = new Cell(1);
   private final Time time = cell.time;
@@ -80,7 +81,7 @@ class PackingTest {
   void aStoreWithRoomToSparePacksNothing() {
     Server server = start("a");
 
-    readKeys(server, 0, 2000);
+    readKeys(server, 0, 600);
     time.pass(SECOND);
 
     assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isZero();
@@ -93,6 +94,30 @@ class PackingTest {
 
     readKeys(server, 0, keys);
 
+    assertThat(usage(server).entries()).isEqualTo(keys);
+  }
+
+  @Test
+  void valuesThatNoFeedRenewsAndNoPeerGetsAreNotPacked() {
+    Server server = cell.start("a", each -> each.withFeed(null).withPooled(false));
+    tighten(server);
+
+    readKeys(server, 0, 100);
+    time.pass(SECOND);
+
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isZero();
+  }
+
+  @Test
+  void smallValuesArePackedOnlyOnceEvictedKeysComeBack() {
+    origin.paddingBytes = key -> SMALL_BYTES;
+    Server server = start("a");
+    int keys = 3 * CAPACITY_BYTES / 2 / SMALL_BYTES;
+
+    readKeys(server, 0, keys);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isZero();
+
+    IntStream.range(0, 3).forEach(pass -> readKeys(server, 0, keys));
     assertThat(usage(server).entries()).isEqualTo(keys);
   }
 
@@ -192,8 +217,12 @@ class PackingTest {
   @Test
   void aCarriedValueTakesAPackedEntrysPlaceAndARepeatOfItsOwnLeavesIt() {
     origin.carriesValues = true;
+    origin.paddingBytes = key -> SMALL_BYTES;
     Server server = startTight("a");
+    showShortage(server);
+    int fetches = server.fetches;
     readKeys(server, 0, 2);
+    assertThat(bytesAnEntry(server)).isLessThan(SMALL_BYTES / 2);
     time.pass(SECOND);
 
     origin.write("k0");
@@ -201,7 +230,16 @@ class PackingTest {
     time.pass(3 * SECOND);
 
     assertThat(server.peek(origin, "k0", "k1")).containsExactly("v1", "v0");
-    assertThat(server.fetches).isEqualTo(2);
+    assertThat(server.fetches - fetches).isEqualTo(2);
+  }
+
+  /** The store remembers a dropped key as it does an evicted one. */
+  private void showShortage(Server server) {
+    for (int fetch = 0; fetch < 130; fetch++) {
+      server.read(origin, "gone");
+      server.drop(origin, "gone");
+      time.pass(10 * SECOND);
+    }
   }
 
   @Test

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the form of one backend's values. Any thread may call it.
  *
- * <p>While the store is {@linkplain Partition#isTight tight}, a value is packed as it is fetched. A
- * plain home entry is packed in the background, when a peer asks for it or the store's {@linkplain
- * Partition#nextPlain hand} comes round to it.
+ * <p>While the store is {@linkplain Partition#isTight tight}, a large value is packed as it is
+ * fetched. So is a small one, during a {@link Shortage}. A plain home entry is packed in the
+ * background, when a peer asks for it or the store's {@linkplain Partition#nextPlain hand} comes
+ * round to it.
  *
  * <p>Now and then, a hit that had to unpack its entry leaves it plain. So an entry is mostly plain
  * if this server's pages read it many times between two visits of a peer or the hand.
@@ -31,16 +32,23 @@ public final class Packer {
   /** A copy is never packed again, but takes more space. */
   private static final int HITS_TO_UNPACK_A_COPY = 4;
 
+  /** A shorter value takes up to six times as long for each byte that it saves. */
+  private static final int LARGE_BYTES = 8 << 10;
+
   private static final int MAX_WAITING = 1024;
 
   private final Compressor compressor;
   private final Repacker repacker;
   private final Partition partition;
   private final BackendRecorder recorder;
+  private final Shortage shortage;
   private final PackingOdds odds = new PackingOdds();
 
   /** Keys to pack ahead of the hand. */
   private final Queue<Key> waiting = new LinkedBlockingQueue<>(MAX_WAITING);
+
+  private volatile boolean lasting;
+  private volatile boolean pooled;
 
   /** Races on it are harmless. */
   private long dice;
@@ -50,11 +58,25 @@ public final class Packer {
     this.repacker = repacker;
     this.partition = partition;
     this.recorder = recorder;
+    this.shortage = new Shortage(recorder);
+  }
+
+  /**
+   * Says what packing can save.
+   *
+   * @param lasting whether an entry can be served for over 2 s, and so can make use of more space
+   * @param pooled whether values go to peers
+   */
+  public void describe(boolean lasting, boolean pooled) {
+    this.lasting = lasting;
+    this.pooled = pooled;
   }
 
   /** Returns the form in which to store and send a value that has just been fetched. */
   public Value fetched(Key key, Value plain) {
-    if (!partition.isTight() || !odds.worthTrying(plain.sizeBytes())) {
+    if (!partition.isTight()
+        || !odds.worthTrying(plain.sizeBytes())
+        || !wouldGain(key, plain.sizeBytes())) {
       return plain;
     }
     if (plain.sizeBytes() > MAX_AT_ONCE_BYTES) {
@@ -65,9 +87,29 @@ public final class Packer {
     return packed == null ? plain : packed;
   }
 
+  private boolean wouldGain(Key key, int sizeBytes) {
+    return savesTraffic(sizeBytes)
+        || (savesSpace(sizeBytes) && !partition.wouldDecline(key, odds.expectedBytes(sizeBytes)));
+  }
+
+  private boolean savesTraffic(int sizeBytes) {
+    return pooled && sizeBytes >= LARGE_BYTES;
+  }
+
+  private boolean savesSpace(int sizeBytes) {
+    return lasting && (sizeBytes >= LARGE_BYTES || repacker.isShortOfSpace());
+  }
+
+  /** See {@link Shortage#hasShownAgain}. */
+  boolean showsShortage() {
+    return lasting && shortage.hasShownAgain();
+  }
+
   /** Notes that a peer was sent a plain entry. */
   public void sentPlain(Key key, int sizeBytes) {
-    if (odds.areGood(sizeBytes) && partition.isTight()) {
+    if ((savesSpace(sizeBytes) || savesTraffic(sizeBytes))
+        && odds.areGood(sizeBytes)
+        && partition.isTight()) {
       packSoon(key);
     }
   }
@@ -80,10 +122,10 @@ public final class Packer {
   private @Nullable Value tryToPack(Value plain) {
     Value packed = compressor.pack(plain);
     if (packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes()) {
-      odds.tried(plain.sizeBytes(), false);
+      odds.failed(plain.sizeBytes());
       return null;
     }
-    odds.tried(plain.sizeBytes(), true);
+    odds.packed(plain.sizeBytes(), packed.sizeBytes());
     recorder.add(Counter.BYTES_BEFORE_PACKING, plain.sizeBytes());
     recorder.add(Counter.BYTES_AFTER_PACKING, packed.sizeBytes());
     return packed;
@@ -123,7 +165,9 @@ public final class Packer {
   /** Packs an entry that is due, and returns how many bytes it worked on, or -1 if none is due. */
   int packNext() {
     Key key = waiting.poll();
-    key = key != null ? key : partition.nextPlain(odds::areGood);
+    if (key == null && lasting) {
+      key = partition.nextPlain(size -> savesSpace(size) && odds.areGood(size));
+    }
     if (key == null) {
       return -1;
     }

@@ -1,5 +1,7 @@
 package io.tailblame.internal.pack;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -17,6 +19,9 @@ public final class Repacker {
 
   private static final int REST_NANOS_A_BYTE = 10;
 
+  /** Packing may end a shortage, which would come back if packing stopped. */
+  private static final long SHORTAGE_LASTS_NANOS = MINUTES.toNanos(30);
+
   final Compressor compressor;
   private final Scheduler scheduler;
 
@@ -24,7 +29,9 @@ public final class Repacker {
   private final Queue<Packer> turns = new ArrayDeque<>();
 
   private boolean resting;
+  private long shortUntilNanos = Long.MIN_VALUE;
   private volatile boolean behind;
+  private volatile boolean shortOfSpace;
 
   public Repacker(Compressor compressor, Scheduler scheduler) {
     this.compressor = compressor;
@@ -34,6 +41,13 @@ public final class Repacker {
   /** Starts on whatever has come due for these backends. */
   public synchronized void tick(Collection<Packer> packers) {
     behind = resting;
+    long nowNanos = scheduler.nanos();
+    for (Packer packer : packers) {
+      if (packer.showsShortage()) {
+        shortUntilNanos = nowNanos + SHORTAGE_LASTS_NANOS;
+      }
+    }
+    shortOfSpace = nowNanos < shortUntilNanos;
     packers.stream().filter(packer -> !turns.contains(packer)).forEach(turns::add);
     if (!resting) {
       slice();
@@ -43,6 +57,11 @@ public final class Repacker {
   /** Returns whether the last tick found the one before it unfinished. */
   boolean isBehind() {
     return behind;
+  }
+
+  /** Returns whether any backend has lately shown a {@link Shortage}. */
+  boolean isShortOfSpace() {
+    return shortOfSpace;
   }
 
   private synchronized void slice() {

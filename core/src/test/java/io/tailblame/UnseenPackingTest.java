@@ -22,9 +22,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Neither an app nor a source ever sees the packed form. */
-class PackedValuesTest {
+class UnseenPackingTest {
   private static final Key KEY = Key.of("k");
-  private static final Value VALUE = Value.wrap("in stock ".repeat(500).getBytes(UTF_8));
+  private static final Value VALUE = Value.wrap("in stock ".repeat(1000).getBytes(UTF_8));
   private static final Duration BOUND = Duration.ofHours(1);
 
   private final Tailblame cache = Tailblame.builder().capacityBytes(8 << 20).build();
@@ -68,7 +68,9 @@ class PackedValuesTest {
           held.add(batch.held(0));
           batch.answer(0, VALUE);
         };
-    Backend backend = engine.addBackend(BackendSettings.of("stock", source));
+    Backend backend =
+        engine.addBackend(
+            BackendSettings.of("stock", source).withMaxStalenessNanos(BOUND.toNanos()));
 
     for (int fetch = 0; fetch < 2; fetch++) {
       Round round = engine.openPage().round();
