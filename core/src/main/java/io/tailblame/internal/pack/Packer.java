@@ -75,8 +75,8 @@ public final class Packer {
   /** Returns the form in which to store and send a value that has just been fetched. */
   public Value fetched(Key key, Value plain) {
     if (!partition.isTight()
-        || !odds.worthTrying(plain.sizeBytes())
-        || !wouldGain(key, plain.sizeBytes())) {
+        || !wouldGain(plain.sizeBytes())
+        || !odds.worthTrying(plain.sizeBytes())) {
       return plain;
     }
     if (plain.sizeBytes() > MAX_AT_ONCE_BYTES) {
@@ -87,17 +87,12 @@ public final class Packer {
     return packed == null ? plain : packed;
   }
 
-  private boolean wouldGain(Key key, int sizeBytes) {
-    return savesTraffic(sizeBytes)
-        || (savesSpace(sizeBytes) && !partition.wouldDecline(key, odds.expectedBytes(sizeBytes)));
+  private boolean wouldGain(int sizeBytes) {
+    return sizeBytes >= LARGE_BYTES ? lasting || pooled : lasting && repacker.isShortOfSpace();
   }
 
-  private boolean savesTraffic(int sizeBytes) {
-    return pooled && sizeBytes >= LARGE_BYTES;
-  }
-
-  private boolean savesSpace(int sizeBytes) {
-    return lasting && (sizeBytes >= LARGE_BYTES || repacker.isShortOfSpace());
+  private boolean isPromising(int sizeBytes) {
+    return wouldGain(sizeBytes) && odds.areGood(sizeBytes);
   }
 
   /** See {@link Shortage#hasShownAgain}. */
@@ -107,9 +102,7 @@ public final class Packer {
 
   /** Notes that a peer was sent a plain entry. */
   public void sentPlain(Key key, int sizeBytes) {
-    if ((savesSpace(sizeBytes) || savesTraffic(sizeBytes))
-        && odds.areGood(sizeBytes)
-        && partition.isTight()) {
+    if (isPromising(sizeBytes) && partition.isTight()) {
       packSoon(key);
     }
   }
@@ -122,10 +115,10 @@ public final class Packer {
   private @Nullable Value tryToPack(Value plain) {
     Value packed = compressor.pack(plain);
     if (packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes()) {
-      odds.failed(plain.sizeBytes());
+      odds.tried(plain.sizeBytes(), false);
       return null;
     }
-    odds.packed(plain.sizeBytes(), packed.sizeBytes());
+    odds.tried(plain.sizeBytes(), true);
     recorder.add(Counter.BYTES_BEFORE_PACKING, plain.sizeBytes());
     recorder.add(Counter.BYTES_AFTER_PACKING, packed.sizeBytes());
     return packed;
@@ -166,7 +159,7 @@ public final class Packer {
   int packNext() {
     Key key = waiting.poll();
     if (key == null && lasting) {
-      key = partition.nextPlain(size -> savesSpace(size) && odds.areGood(size));
+      key = partition.nextPlain(this::isPromising);
     }
     if (key == null) {
       return -1;

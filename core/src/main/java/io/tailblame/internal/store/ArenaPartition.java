@@ -111,21 +111,6 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
-  public boolean wouldDecline(Key key, int sizeBytes) {
-    if (sizeBytes > Slab.MAX_VALUE_BYTES) {
-      return true;
-    }
-    int sizeClass = SizeClass.of(Slab.HEADER_BYTES + key.length() + sizeBytes);
-    float price = ledger.price(accounts[0], SizeClass.bytes(sizeClass), /* handedOver= */ false);
-    if (price == 0) {
-      return false;
-    }
-    synchronized (this) {
-      return !closed() && index.buckets() > 0 && table.wouldDecline(key, sizeClass, price);
-    }
-  }
-
-  @Override
   public boolean isTight() {
     return ledger.isTight(accounts[0]);
   }

@@ -52,11 +52,6 @@ public interface Partition {
     return false;
   }
 
-  /** Returns whether a home entry of this size would be declined, in a store that can tell. */
-  default boolean wouldDecline(Key key, int sizeBytes) {
-    return false;
-  }
-
   /** Returns whether space is so nearly gone that values are worth packing. */
   default boolean isTight() {
     return false;

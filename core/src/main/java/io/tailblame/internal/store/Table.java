@@ -65,7 +65,7 @@ final class Table {
     long hash = key.hash();
     long live = index.find(key);
     long known = live != Index.NONE ? live : index.findGhost(hash);
-    int history = historyAt(known);
+    int history = known == Index.NONE ? History.FIRST_USE : Slot.history(index.get(known));
     if (live == Index.NONE && ranking.worth(tier, sizeClass, history) < price) {
       if (known == Index.NONE) {
         overwrite(ranking.vacancy(index.firstBucket(hash)), Slot.ghost(hash, tier, history));
@@ -90,16 +90,6 @@ final class Table {
       pickVictims(tier);
     }
     return Outcome.STORED;
-  }
-
-  /** Returns whether {@link #offer} would decline a home entry. */
-  boolean wouldDecline(Key key, int sizeClass, float price) {
-    return index.find(key) == Index.NONE
-        && ranking.worth(0, sizeClass, historyAt(index.findGhost(key.hash()))) < price;
-  }
-
-  private int historyAt(long position) {
-    return position == Index.NONE ? History.FIRST_USE : Slot.history(index.get(position));
   }
 
   /** See {@link Partition#recast}. */
