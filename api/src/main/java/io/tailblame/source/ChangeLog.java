@@ -84,8 +84,11 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   private final List<Entry> entries = new ArrayList<>();
   private final List<EarlyPoll> earlyPolls = new ArrayList<>();
 
-  /** The latest entry for each hash. A collision only lets a repeat through. */
-  private final @Nullable One[] recent = new One[RECENT_SLOTS];
+  /**
+   * The latest entry for each hash. A collision only lets a repeat through. It is made at the first
+   * use, since a feed may have a thousand logs that take only sets.
+   */
+  private @Nullable One[] recent = {};
 
   /** By the offset of the change that carried each. */
   private final RecentValues<CarriedValue> values = new RecentValues<>(CarriedValue::weight);
@@ -322,6 +325,9 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   }
 
   private void addOne(long offset, Key key, long stamp) {
+    if (recent.length == 0) {
+      recent = new One[RECENT_SLOTS];
+    }
     One earlier = recent[slot(key)];
     One entry =
         earlier != null && earlier.key().equals(key)
