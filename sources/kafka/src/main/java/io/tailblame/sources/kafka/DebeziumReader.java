@@ -43,8 +43,15 @@ final class DebeziumReader implements TopicReader {
   /** Once so many prompt probes wait behind a transaction, its missing events are not coming. */
   private static final int MAX_PROBES_HELD_UP = 300;
 
+  /**
+   * Only a missing probe shows a skip, so a longer time with no probe written cannot be vouched
+   * for.
+   */
+  private static final long MAX_UNPROBED_NANOS = SECONDS.toNanos(30);
+
   /** The first and the latest looks at the database, which have the same history. */
-  private record Views(DatabaseView first, long firstNanos, DatabaseView latest) {}
+  private record Views(
+      DatabaseView first, long firstNanos, DatabaseView latest, long latestNanos) {}
 
   private final DebeziumPipeline pipeline;
   private final List<TopicFacts> topics;
@@ -109,12 +116,19 @@ final class DebeziumReader implements TopicReader {
 
   /** Takes a prober's look at the database. No probe is evidence until a look has followed it. */
   synchronized void see(DatabaseView view) throws LostChanges {
-    Views before = Objects.requireNonNullElseGet(views, () -> new Views(view, clock.nanos(), view));
+    long nowNanos = clock.nanos();
+    Views before =
+        Objects.requireNonNullElseGet(views, () -> new Views(view, nowNanos, view, nowNanos));
+    if (nowNanos - before.latestNanos() > MAX_UNPROBED_NANOS
+        || before.latestNanos() < clock.wokeNanos()) {
+      throw new LostChanges(
+          "it wrote no probe for 30 s, so it cannot tell whether the connector skipped changes meanwhile");
+    }
     if (!before.first().history().equals(view.history())) {
       throw new LostChanges(
           "PostgreSQL has restarted or failed over, or a watched table or a publication was altered or truncated");
     }
-    views = new Views(before.first(), before.firstNanos(), view);
+    views = new Views(before.first(), before.firstNanos(), view, nowNanos);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tailblame.sources.kafka;
 import static io.tailblame.sources.kafka.ScratchKafka.delivered;
 import static io.tailblame.sources.kafka.ScratchKafka.record;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,6 +162,30 @@ class DebeziumSimulationTest {
     }
     assertThat(world.server.resets).isZero();
     assertThat(world.server.renewals).isGreaterThan(500);
+  }
+
+  @Test
+  void aSkipWhileNoProbeCouldBeWrittenResetsTheFeed() throws LostChanges {
+    World world = new World(1);
+    world.probe(0);
+    world.nowNanos += SECONDS.toNanos(31);
+
+    assertThatThrownBy(() -> world.probe(0)).hasMessageContaining("wrote no probe for 30 s");
+  }
+
+  @Test
+  void anEventThatNeverComesResetsTheFeedInTheEnd() throws LostChanges {
+    World world = new World(1);
+    world.probe(0);
+    world.log(0, END.formatted(Integer.toUnsignedString(world.nextXid++), 1, "public.t"));
+
+    assertThatThrownBy(
+            () -> {
+              for (int step = 0; step < 50_000; step++) {
+                world.step(true);
+              }
+            })
+        .hasMessageContaining("some events of a transaction have not come");
   }
 
   @Test

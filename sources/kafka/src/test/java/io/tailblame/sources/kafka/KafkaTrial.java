@@ -69,7 +69,13 @@ class KafkaTrial {
   @AutoClose
   private final Producer<byte[], byte[]> bulk =
       rig.controller.producer(
-          Map.of("linger.ms", 20, "batch.size", 1 << 18, "compression.type", "lz4"));
+          Map.of(
+              "linger.ms",
+              20,
+              "batch.size",
+              (3 << 20) / TrialRig.PARTITIONS,
+              "compression.type",
+              "lz4"));
 
   private final TrialHistory history = new TrialHistory();
   private final List<Double> ages = new ArrayList<>();
