@@ -9,6 +9,8 @@ module tailblame.core {
   requires com.github.luben.zstd_jni;
   requires jdk.management;
   requires org.slf4j;
+  requires static io.opentelemetry.api;
+  requires static io.opentelemetry.context;
   requires static micrometer.core;
   requires static org.jspecify;
 

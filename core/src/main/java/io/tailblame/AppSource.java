@@ -33,10 +33,11 @@ final class AppSource extends ForwardingSource {
         };
     Runnable cancel =
         calls.<Batch>start(
-            () -> {
-              inner.fetch(lent);
-              return completedFuture(batch);
-            },
+            batch.inTrace(
+                () -> {
+                  inner.fetch(lent);
+                  return completedFuture(batch);
+                }),
             fetched -> {},
             cause -> {
               for (int index = 0; index < batch.keys().size(); index++) {

@@ -80,7 +80,7 @@ final class LoaderSource<V> implements Source {
     Set<String> texts = new LinkedHashSet<>();
     items.forEach(item -> texts.add(item.text()));
     return calls.<Map<String, ? extends V>>start(
-        () -> load.start(Collections.unmodifiableSet(texts)),
+        batch.inTrace(() -> load.start(Collections.unmodifiableSet(texts))),
         values -> items.forEach(item -> answer(batch, item, values)),
         cause -> items.forEach(item -> fail(batch, item.index(), "the loader failed", cause)));
   }

@@ -1,8 +1,10 @@
 package io.tailblame.source;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,16 @@ public interface Batch {
    */
   default @Nullable Value held(int index) {
     return null;
+  }
+
+  /** Returns the fetch's span, if it is being traced. Pass it on if the backend can be told. */
+  default @Nullable TraceParent traceParent() {
+    return null;
+  }
+
+  /** Returns a call whose spans, on whatever thread it runs, belong to this fetch's trace. */
+  default <T> Callable<T> inTrace(Callable<T> call) {
+    return call;
   }
 
   /** Gives the current value for the key at {@code index}. */

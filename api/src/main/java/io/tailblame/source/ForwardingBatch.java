@@ -1,8 +1,10 @@
 package io.tailblame.source;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,16 @@ public abstract class ForwardingBatch implements Batch {
   @Override
   public boolean hasFreshRead() {
     return batch.hasFreshRead();
+  }
+
+  @Override
+  public @Nullable TraceParent traceParent() {
+    return batch.traceParent();
+  }
+
+  @Override
+  public <T> Callable<T> inTrace(Callable<T> call) {
+    return batch.inTrace(call);
   }
 
   @Override

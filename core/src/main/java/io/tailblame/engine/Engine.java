@@ -15,6 +15,7 @@ import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.internal.stats.Recorder;
+import io.tailblame.internal.stats.Tracing;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.policy.Policy;
@@ -226,6 +227,11 @@ public final class Engine implements AutoCloseable {
   /** Returns the backends in the order in which they were added. Any change makes a new list. */
   public Collection<Backend> backends() {
     return listed;
+  }
+
+  /** Gives pages and fetches spans. Apps call {@code CacheTracing.install} instead. */
+  public void traceWith(Tracing tracing) {
+    recorder.traceWith(tracing);
   }
 
   /** Opens a page that starts now. */

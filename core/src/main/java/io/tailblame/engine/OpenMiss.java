@@ -1,6 +1,7 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Dispatch;
@@ -116,6 +117,11 @@ final class OpenMiss extends Search implements Miss {
     boolean passedOver =
         newCopy && takes(arrival) && backend.freshness.passesOverCopy(key, arrival.value());
     return passedOver ? arrival : super.keep(arrival);
+  }
+
+  @Override
+  public @Nullable TraceParent traceParent() {
+    return round.traceParent;
   }
 
   @Override

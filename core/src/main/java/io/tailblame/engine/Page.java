@@ -1,10 +1,12 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.internal.stats.PageTrace;
 import io.tailblame.internal.store.Tier;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lookups behind one response, in one or more rounds. Closing it records how long it took and
@@ -15,6 +17,7 @@ public final class Page implements AutoCloseable {
   private final long startedNanos;
   private final List<Round> unattributed = new ArrayList<>(1);
   private PageTrace trace;
+  private @Nullable TraceParent parent;
   private boolean hasRound;
   private boolean timed = true;
   private boolean failed;
@@ -41,7 +44,7 @@ public final class Page implements AutoCloseable {
   public Round round(long longestDeadlineNanos) {
     checkOpen();
     settle();
-    hasRound = true;
+    noteRound();
     Round round =
         new Round(
             engine.scheduler(),
@@ -51,6 +54,20 @@ public final class Page implements AutoCloseable {
             longestDeadlineNanos);
     unattributed.add(round);
     return round;
+  }
+
+  private void noteRound() {
+    if (!hasRound && timed) {
+      trace.beginSpan(parent, startedNanos, engine.scheduler());
+    }
+    hasRound = true;
+  }
+
+  /**
+   * Puts its span under this one, in place of the span of the thread that makes its first round.
+   */
+  public void traceUnder(@Nullable TraceParent parent) {
+    this.parent = parent;
   }
 
   /** Takes note of the rounds that have been sent and have ended, and lets go of their misses. */
@@ -80,7 +97,7 @@ public final class Page implements AutoCloseable {
     if (closed) {
       return;
     }
-    hasRound = true;
+    noteRound();
     trace.lookup(backend.recorder, key.hash(), Tier.HOME, hitSizeBytes);
     if (hitSizeBytes < 0) {
       trace.waited(backend.recorder, waitNanos, /* onPeer= */ false);

@@ -3,6 +3,7 @@ package io.tailblame.engine;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Failure;
@@ -34,6 +35,7 @@ public final class Round {
   private final Scheduler scheduler;
   private final ProcessorGate gate;
   private final PageTrace trace;
+  final @Nullable TraceParent traceParent;
   private final long beganNanos;
   private final long endsNanos;
   private final long wokeNanos;
@@ -59,6 +61,7 @@ public final class Round {
     this.scheduler = scheduler;
     this.gate = gate;
     this.trace = trace;
+    this.traceParent = trace.traceParent();
     this.beganNanos = beganNanos;
     this.endsNanos = beganNanos + longestDeadlineNanos;
     this.wokeNanos = scheduler.wokeNanos();

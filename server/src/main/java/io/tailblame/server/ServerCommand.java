@@ -69,6 +69,9 @@ final class ServerCommand extends Daemon {
       description = "Where they should dial, if that is not --peer-listen.")
   private @Nullable Address advertise;
 
+  @Option(names = "--trace", description = "Gives spans to OpenTelemetry's Java agent.")
+  private boolean trace;
+
   static final class Capacity implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) throws Exception {
@@ -88,7 +91,7 @@ final class ServerCommand extends Daemon {
 
   @Override
   Role start(Node node) {
-    return new ServerRole(node, options(), listen);
+    return new ServerRole(node, options(), listen, trace);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.metrics.CacheMetrics;
+import io.tailblame.metrics.CacheTracing;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.resp.Clients;
 import io.tailblame.server.resp.RespServer;
@@ -19,9 +20,12 @@ final class ServerRole implements Role {
   private final FleetServer server;
   private final RespServer resp;
 
-  ServerRole(Node node, ServerOptions options, Address listen) {
+  ServerRole(Node node, ServerOptions options, Address listen, boolean trace) {
     this.node = node;
     server = new FleetServer(node, options, this::newEngine);
+    if (trace) {
+      CacheTracing.install(server.engine());
+    }
     resp =
         node.own(
             new RespServer(

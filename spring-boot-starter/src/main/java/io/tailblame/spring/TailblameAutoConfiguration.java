@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.Optional.ofNullable;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.opentelemetry.api.GlobalOpenTelemetry;
+import io.opentelemetry.api.OpenTelemetry;
 import io.tailblame.Tailblame;
 import io.tailblame.cluster.feed.FeedClient;
+import io.tailblame.metrics.CacheTracing;
 import io.tailblame.server.EmbeddedServer;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
@@ -127,6 +130,17 @@ public class TailblameAutoConfiguration {
     @Bean
     BackendMeters tailblameMetrics(Tailblame cache, ObjectProvider<MeterRegistry> registries) {
       return new BackendMeters(cache.engine(), registries);
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnProperty("tailblame.trace")
+  static class Spans {
+    @Bean
+    SmartInitializingSingleton tailblameTracing(
+        Tailblame cache, ObjectProvider<OpenTelemetry> beans) {
+      return () ->
+          CacheTracing.install(cache.engine(), beans.getIfAvailable(GlobalOpenTelemetry::get));
     }
   }
 

@@ -27,6 +27,7 @@ import org.springframework.util.unit.DataSize;
  * @param tls turns on TLS for every link
  * @param cell turns on pooling
  * @param zone this server's zone, which its cell stays within
+ * @param trace whether pages and fetches have spans in OpenTelemetry
  * @param cacheable how Spring's cache annotations are served
  */
 @ConfigurationProperties(prefix = "tailblame", ignoreUnknownFields = false)
@@ -44,6 +45,7 @@ public record TailblameProperties(
     @Nullable TlsFiles tls,
     @Nullable Cell cell,
     @Nullable String zone,
+    boolean trace,
     @DefaultValue CacheableProperties cacheable) {
 
   public TailblameProperties {

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Tracing;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Dating;
 import io.tailblame.source.Fault;
@@ -16,6 +18,8 @@ import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** Flights that went to their backend together. It lets each end once, whatever the source does. */
@@ -36,6 +40,13 @@ final class SourceBatch implements Batch {
 
   private final boolean hasFreshRead;
   private final long lifetimeNanos;
+  private final @Nullable Tracing tracing;
+
+  /** The first of the pages that wait for it which is being traced. */
+  private final @Nullable TraceParent tracedPage;
+
+  /** Is set before the source has the batch. */
+  private Tracing.@Nullable OpenSpan span;
 
   /** A flight's place is cleared when it ends. Guarded by this. */
   private final @Nullable Flight[] flights;
@@ -70,6 +81,16 @@ final class SourceBatch implements Batch {
     this.lifetimeNanos = fetcher.limits().lifetimeNanos();
     this.beganNanos = clock.nanos();
     this.neededNanos = neededNanos(flights, beganNanos);
+    this.tracing = fetcher.recorder.tracing();
+    this.tracedPage =
+        tracing == null
+            ? null
+            : flights.stream()
+                .flatMap(each -> each.waiters.stream())
+                .map(Waiter::traceParent)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     this.hasFreshRead =
         neededNanos == beganNanos
             && flights.stream()
@@ -94,6 +115,9 @@ final class SourceBatch implements Batch {
   /** Hands it to the source, on behalf of a dispatch that is running. */
   void send(Dispatch running) {
     fetcher.recorder.fetchStarted(keys.size());
+    if (tracing != null && tracedPage != null) {
+      span = tracing.fetch(tracedPage, fetcher.recorder.name, keys.size());
+    }
     sending = running;
     try {
       fetcher.source.fetch(this);
@@ -129,6 +153,17 @@ final class SourceBatch implements Batch {
   @Override
   public boolean hasFreshRead() {
     return hasFreshRead;
+  }
+
+  @Override
+  public @Nullable TraceParent traceParent() {
+    Tracing.OpenSpan open = span;
+    return open == null ? null : open.id();
+  }
+
+  @Override
+  public <T> Callable<T> inTrace(Callable<T> call) {
+    return tracing == null ? call : tracing.under(traceParent(), call);
   }
 
   @Override
@@ -317,6 +352,12 @@ final class SourceBatch implements Batch {
   private long recordEnd(boolean failed) {
     long tookNanos = clock.nanos() - beganNanos;
     fetcher.recorder.fetchEnded(tookNanos, failed);
+    if (span != null && failed) {
+      span.failed();
+    }
+    if (span != null && ended()) {
+      span.end();
+    }
     return tookNanos;
   }
 

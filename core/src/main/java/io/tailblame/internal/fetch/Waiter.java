@@ -1,6 +1,7 @@
 package io.tailblame.internal.fetch;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.stats.FetchCause;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public abstract class Waiter {
   /** Returns why it needs a fetch, or null if it is a plain miss, which the store can explain. */
   public @Nullable FetchCause cause() {
     return skipsCaches() ? FetchCause.FRESH_READ : null;
+  }
+
+  /** Returns the span of its page, if that is being traced. */
+  public @Nullable TraceParent traceParent() {
+    return null;
   }
 
   /** Returns whether a value is new enough for it. */

@@ -125,7 +125,8 @@ final class Ask {
         search.isOptional(),
         !search.asksOtherCells(),
         !ZstdCompressor.AVAILABLE,
-        search.isAskerAiling(sentNanos));
+        search.isAskerAiling(sentNanos),
+        search.traceParent());
   }
 
   /**

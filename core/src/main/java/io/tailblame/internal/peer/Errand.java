@@ -1,10 +1,12 @@
 package io.tailblame.internal.peer;
 
+import io.tailblame.data.TraceParent;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A peer's ask that this server passes on, toward the key's fleet home. See {@link OtherCells}. */
 final class Errand extends Search {
@@ -68,6 +70,11 @@ final class Errand extends Search {
     if (!fetch.test(dispatch)) {
       dispatch.fail(asker, DECLINED);
     }
+  }
+
+  @Override
+  public @Nullable TraceParent traceParent() {
+    return asker.traceParent();
   }
 
   @Override

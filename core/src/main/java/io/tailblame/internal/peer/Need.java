@@ -1,6 +1,8 @@
 package io.tailblame.internal.peer;
 
+import io.tailblame.data.TraceParent;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an ask says of one key. In a frame it takes 8 bytes:
@@ -20,6 +22,7 @@ import java.nio.ByteBuffer;
  * @param plainOnly whether the asker cannot unpack values
  * @param askerAiling whether the backend gives the asker no timely values either. An ailing home
  *     then fetches all the same, so that a backend in trouble is still asked for each key once.
+ * @param page the span of the page that waits, if it is being traced. That takes 24 more bytes.
  */
 record Need(
     long maxAgeNanos,
@@ -27,7 +30,8 @@ record Need(
     boolean background,
     boolean fromOtherCell,
     boolean plainOnly,
-    boolean askerAiling) {
+    boolean askerAiling,
+    @Nullable TraceParent page) {
   static final long UNKNOWN = -1;
 
   private static final long MARK = 0b10;
@@ -39,13 +43,14 @@ record Need(
   private static final long REMAINING_STEP_NANOS = 100_000;
   private static final long BACKGROUND = 1L << 56;
   private static final long FROM_OTHER_CELL = 1L << 57;
+  private static final long TRACED = 1L << 59;
   private static final long ASKER_AILING = 1L << 60;
   private static final long PLAIN_ONLY = 1L << 61;
 
   static Need read(ByteBuffer in) {
     long word = in.getLong();
     if (word >>> MARK_SHIFT != MARK) {
-      return new Need(Math.max(0, word), UNKNOWN, false, false, true, false);
+      return new Need(Math.max(0, word), UNKNOWN, false, false, true, false, null);
     }
     return new Need(
         (word & MAX_AGE_STEPS) * AGE_STEP_NANOS,
@@ -53,7 +58,8 @@ record Need(
         (word & BACKGROUND) != 0,
         (word & FROM_OTHER_CELL) != 0,
         (word & PLAIN_ONLY) != 0,
-        (word & ASKER_AILING) != 0);
+        (word & ASKER_AILING) != 0,
+        (word & TRACED) == 0 ? null : new TraceParent(in.getLong(), in.getLong(), in.getLong()));
   }
 
   /** Returns whether the asker can read a reply in format 3. */
@@ -66,6 +72,17 @@ record Need(
     return inFormatThree() ? remainingNanos : deadlineNanos;
   }
 
+  void writeTo(Frame frame, Peer peer) {
+    frame.room(Long.BYTES).putLong(packFor(peer));
+    if (page != null && peer.knowsFormatThree()) {
+      frame
+          .room(3 * Long.BYTES)
+          .putLong(page.traceHigh())
+          .putLong(page.traceLow())
+          .putLong(page.span());
+    }
+  }
+
   /** Returns its 8 bytes, in a format that the peer knows. */
   long packFor(Peer peer) {
     if (!peer.knowsFormatThree()) {
@@ -74,6 +91,7 @@ record Need(
     return MARK << MARK_SHIFT
         | (background ? BACKGROUND : 0)
         | (fromOtherCell ? FROM_OTHER_CELL : 0)
+        | (page != null ? TRACED : 0)
         | (plainOnly ? PLAIN_ONLY : 0)
         | (askerAiling ? ASKER_AILING : 0)
         | steps(remainingNanos, REMAINING_STEP_NANOS, MAX_REMAINING_STEPS) << AGE_BITS

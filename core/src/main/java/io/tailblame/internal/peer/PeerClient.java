@@ -88,7 +88,8 @@ final class PeerClient {
       frame.setRepeat(ask.isRepeat());
       for (int index = 0; index < ask.size; index++) {
         Search search = requireNonNull(ask.searches[index]);
-        frame.putKey(search.pooled.id, search.key).putLong(ask.needOf(search).packFor(ask.peer));
+        frame.putKey(search.pooled.id, search.key);
+        ask.needOf(search).writeTo(frame, ask.peer);
       }
       network.send(ask.peer.name, frame);
       if (ask.awaited) {

@@ -1,6 +1,7 @@
 package io.tailblame.internal.peer;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Waiter;
@@ -221,6 +222,11 @@ final class PeerServer {
     @Override
     public boolean skipsCaches() {
       return request.kind() == MessageKind.SECOND_ASK;
+    }
+
+    @Override
+    public @Nullable TraceParent traceParent() {
+      return need.page();
     }
 
     @Override

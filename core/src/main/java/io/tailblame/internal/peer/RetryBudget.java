@@ -3,6 +3,7 @@ package io.tailblame.internal.peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
@@ -83,6 +84,11 @@ final class RetryBudget {
     @Override
     public boolean waiting(long nowNanos) {
       return waiter.waiting(nowNanos);
+    }
+
+    @Override
+    public @Nullable TraceParent traceParent() {
+      return waiter.traceParent();
     }
 
     @Override

@@ -24,7 +24,7 @@ public final class BackendRecorder {
   private static final int ALSO_BLOCKED = BLOCKED + BUCKETS;
   private static final int FETCH_LATENCY = ALSO_BLOCKED + BUCKETS;
 
-  final String name;
+  public final String name;
 
   /** Its place in the recorder's tables, which a later backend may take over. */
   final int slot;
@@ -155,6 +155,10 @@ public final class BackendRecorder {
     if (sampling != null) {
       sampling.changed(keyHash);
     }
+  }
+
+  public @Nullable Tracing tracing() {
+    return recorder.tracing;
   }
 
   public void fetchStarted(int keys) {

@@ -1,6 +1,8 @@
 package io.tailblame.internal.stats;
 
+import io.tailblame.data.TraceParent;
 import io.tailblame.internal.store.Tier;
+import io.tailblame.time.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +42,24 @@ public final class PageTrace {
   private long[] lookups;
   private @Nullable Wait waits;
   private long outsideNanos;
+  private Tracing.@Nullable OpenSpan span;
 
   PageTrace(Recorder recorder, int slots) {
     this.recorder = recorder;
     this.lookups = new long[slots];
+  }
+
+  /** Gives the page a span, if its trace is being recorded. The default parent is the thread's. */
+  public void beginSpan(@Nullable TraceParent given, long startedNanos, Clock clock) {
+    Tracing tracing = recorder.tracing;
+    TraceParent parent = tracing == null || given != null ? given : tracing.current();
+    if (tracing != null && parent != null) {
+      span = tracing.page(parent, clock.nanos() - startedNanos);
+    }
+  }
+
+  public @Nullable TraceParent traceParent() {
+    return span == null ? null : span.id();
   }
 
   /** Notes a lookup in this server's memory. The size is negative for a miss. */
@@ -124,6 +140,12 @@ public final class PageTrace {
       endRound();
       blame(failed ? longestFailure() : longestWait(latencyNanos), bucket);
     }
+    if (span != null) {
+      if (failed) {
+        span.failed();
+      }
+      span.end();
+    }
   }
 
   /** Returns a trace for the lookups that the page makes after it has been recorded. */
@@ -159,6 +181,10 @@ public final class PageTrace {
   }
 
   private void blame(@Nullable Wait culprit, int pageBucket) {
+    if (span != null) {
+      span.heldUpBy(
+          culprit == null ? "(app)" : culprit.backend == null ? "(peers)" : culprit.backend.name);
+    }
     if (culprit == null) {
       recorder.blockedOutside.add(pageBucket, 1);
     } else if (culprit.backend == null) {

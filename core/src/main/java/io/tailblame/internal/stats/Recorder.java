@@ -20,6 +20,7 @@ public final class Recorder {
       Integer.highestOneBit(4 * Runtime.getRuntime().availableProcessors() - 1);
 
   final LongAdder failedPages = new LongAdder();
+  volatile @Nullable Tracing tracing;
   final StripedCounts blockedByPeers = new StripedCounts(LatencyScale.BUCKETS);
   final StripedCounts blockedOutside = new StripedCounts(LatencyScale.BUCKETS);
 
@@ -118,5 +119,9 @@ public final class Recorder {
       backend.closeShadow();
       usedSlots.clear(backend.slot);
     }
+  }
+
+  public void traceWith(Tracing tracing) {
+    this.tracing = tracing;
   }
 }

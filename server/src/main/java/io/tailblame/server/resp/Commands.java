@@ -1,5 +1,6 @@
 package io.tailblame.server.resp;
 
+import io.tailblame.data.TraceParent;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -63,8 +64,8 @@ final class Commands {
         }
       }
       case "TB.BEGIN" -> {
-        if (session.takes(0, 0)) {
-          pages.begin();
+        if (session.takes(0, 1)) {
+          pages.begin(request.count() == 1 ? null : TraceParent.parse(request.text(1)));
           out.ok();
         }
       }

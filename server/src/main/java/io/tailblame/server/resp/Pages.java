@@ -1,6 +1,7 @@
 package io.tailblame.server.resp;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.TraceParent;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
@@ -152,9 +153,10 @@ final class Pages {
     return open != null;
   }
 
-  void begin() {
+  void begin(@Nullable TraceParent parent) {
     end(0);
     open = sidecar.engine().openPage(arrivedNanos);
+    open.traceUnder(parent);
     openedNanos = sidecar.now();
   }
 

@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.Authority;
@@ -93,8 +94,15 @@ final class GrpcChannel implements AutoCloseable {
 
   /** Sends one message, and returns the reply. It fails as {@link UnaryCall} describes. */
   CompletableFuture<byte[]> call(
-      MethodDescriptor<byte[], byte[]> method, byte[] request, long timeoutMillis) {
+      MethodDescriptor<byte[], byte[]> method,
+      byte[] request,
+      long timeoutMillis,
+      @Nullable TraceParent span) {
     Metadata metadata = new Metadata();
+    if (span != null) {
+      metadata.put(
+          Metadata.Key.of("traceparent", Metadata.ASCII_STRING_MARSHALLER), span.toString());
+    }
     try {
       for (Map.Entry<Metadata.Key<String>, HeaderValue> header : headers.entrySet()) {
         metadata.put(header.getKey(), header.getValue().get().replace('\t', ' '));

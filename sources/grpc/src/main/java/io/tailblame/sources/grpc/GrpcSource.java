@@ -106,7 +106,11 @@ final class GrpcSource implements OpenSource {
     private void send(List<WantedKey> keys) {
       try {
         CompletableFuture<byte[]> call =
-            channel.call(method, bound.request(keys), job.remainingMillis());
+            channel.call(
+                method,
+                bound.request(keys),
+                job.remainingMillis(),
+                keys.get(0).item().batch().traceParent());
         open.began();
         call.whenComplete((reply, failure) -> end(keys, reply, failure));
       } catch (Refusal e) {

@@ -48,7 +48,7 @@ final class ServerReflection {
       return failedFuture(new Refusal("the server does not give " + name));
     }
     return channel
-        .call(method, request.toByteArray(), TIMEOUT_MILLIS)
+        .call(method, request.toByteArray(), TIMEOUT_MILLIS, null)
         .thenCompose(reply -> read(reply, name));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.source.Dating;
 import io.tailblame.source.Position;
@@ -65,6 +66,10 @@ abstract class FetchExchange extends Exchange {
   @Override
   void onTurn(HttpHeaders headers) throws Refusal {
     headers.setInt(Protocol.TIMEOUT_HEADER, fetch.job.remainingMillis());
+    TraceParent span = fetch.batch.traceParent();
+    if (span != null) {
+      headers.set("traceparent", span.toString());
+    }
     if (fetch.feed != null) {
       headers.set(Protocol.NOT_BEFORE_HEADER, Protocol.print(fetch.floor().in(fetch.feed.epoch())));
     }
