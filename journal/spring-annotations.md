@@ -37,3 +37,14 @@ Processor time of one call through the annotation, in µs, three runs each, on t
 | Miss, 200 records | 43, 23, 21 | 194, 187, 159 |
 
 The worst gap is the large hit, which builds about 2,000 objects where Caffeine returns a reference. Keeping decoded copies of hot values on the heap would close it, at the cost of memory outside the capacity. That was not built.
+
+## What a first model-run test found
+
+Three processes under kills, pauses and a restart of the database gave 114,000 right reads. But four usual kinds of code gave wrong hits for as long as they were watched, and each is now mended and tested:
+
+- Spring commits after a checked exception, and evicts nothing. The inner interceptor now evicts then too.
+- A watched column was trusted for any key that began with a plain value, such as `#id + '-' + #currency`. The key must now begin with the method's own first argument.
+- A copy lost identity: a constant no longer equalled itself, and an object that was held twice became two. Such values now stay on the heap.
+- A deploy that added `watch` sent evictions to a table that the old instances did not read. They now go to both.
+
+A cached call on another thread, to a cache with a longer bound, still cannot be seen. The manual says so.

@@ -24,7 +24,7 @@ final class Announcer {
     this.table = table;
   }
 
-  void announce(Eviction eviction) {
+  void announce(Eviction eviction, boolean onlyAtCommit) {
     eviction.dropHere();
     if (!isSynchronizationActive() || !isActualTransactionActive()) {
       insertApart(List.of(eviction));
@@ -36,6 +36,9 @@ final class Announcer {
       registerSynchronization(pending);
     }
     pending.add(eviction);
+    if (!onlyAtCommit) {
+      pending.evenAtRollback.add(eviction);
+    }
   }
 
   /** Returns whether the thread's transaction has evicted from a cache, and so must not read it. */
@@ -63,6 +66,7 @@ final class Announcer {
   private final class Pending implements TransactionSynchronization {
     private final Set<TailblameCache> caches = new HashSet<>();
     private final Set<Eviction> all = new LinkedHashSet<>();
+    private final Set<Eviction> evenAtRollback = new LinkedHashSet<>();
     private final Set<Eviction> unsent = new LinkedHashSet<>();
 
     void add(Eviction eviction) {
@@ -93,7 +97,7 @@ final class Announcer {
     @Override
     public void afterCompletion(int status) {
       all.forEach(Eviction::dropHere);
-      insertApart(status == STATUS_COMMITTED ? unsent : all);
+      insertApart(status == STATUS_COMMITTED ? unsent : evenAtRollback);
     }
   }
 }

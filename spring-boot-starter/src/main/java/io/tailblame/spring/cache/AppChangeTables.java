@@ -20,6 +20,7 @@ import javax.sql.DataSource;
 import org.springframework.jdbc.CannotGetJdbcConnectionException;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.SingleConnectionDataSource;
+import org.springframework.util.StringUtils;
 
 /**
  * The change tables in the app's own database. A cache that watches tables has one to itself, and
@@ -32,6 +33,7 @@ final class AppChangeTables implements AutoCloseable {
 
   private final DataSource appsPool;
   private final HikariDataSource settings;
+  private final String user;
   private final boolean isInEveryTransaction;
 
   /** A thread that holds one of the app's connections could wait for ever for a second. */
@@ -49,6 +51,13 @@ final class AppChangeTables implements AutoCloseable {
     this.appsPool = appsPool;
     this.settings = appsPool.unwrap(HikariDataSource.class);
     this.isInEveryTransaction = isInEveryTransaction;
+    try (Connection connection = appsPool.getConnection()) {
+      // The user may be in the URL. MySQL's own driver adds the host to the name.
+      user =
+          StringUtils.hasText(settings.getUsername())
+              ? settings.getUsername()
+              : connection.getMetaData().getUserName().replaceFirst("@[^@]*$", "");
+    }
     settings.copyStateTo(ownPool);
     ownPool.setPoolName("tailblame-evictions");
     ownPool.setMaximumPoolSize(OWN_CONNECTIONS);
@@ -75,7 +84,7 @@ final class AppChangeTables implements AutoCloseable {
   private ChangeTable install(String name, Map<String, String> watch) {
     ChangeTable table =
         tableAt(settings.getJdbcUrl(), name)
-            .user(settings.getUsername())
+            .user(user)
             .password(() -> Objects.toString(settings.getPassword(), ""));
     // The column names a group. On MySQL the word "exact" may come before it.
     watch.forEach(
@@ -85,7 +94,7 @@ final class AppChangeTables implements AutoCloseable {
       table.install();
     } catch (SQLException e) {
       throw new IllegalStateException(
-          "the change table could not be made (%s). If the app's user may not make it, run this as the tables' owner:%n%s"
+          "the change table could not be made (%s). Write a watched table with its schema. If the app's user may not make it, run this as the tables' owner:%n%s"
               .formatted(e.getMessage(), table.sql()));
     }
     return table;
@@ -135,8 +144,12 @@ final class AppChangeTables implements AutoCloseable {
   private void insert(DataSource pool, Collection<Eviction> evictions) {
     JdbcTemplate database = new JdbcTemplate(pool);
     for (Eviction eviction : evictions) {
-      Followed table = ofWatchers.getOrDefault(eviction.cache().getName(), shared);
-      database.update(table.insertSql(), eviction.row());
+      // During a deploy, other instances may not watch this cache's tables yet.
+      database.update(shared.insertSql(), eviction.row());
+      Followed own = ofWatchers.get(eviction.cache().getName());
+      if (own != null) {
+        database.update(own.insertSql(), eviction.row());
+      }
     }
   }
 

@@ -31,9 +31,9 @@ import org.springframework.util.ObjectUtils;
  * as {@code 17} and {@code "17"} do, so each entry also holds the key itself.
  *
  * @param change what the change table must say to evict it
- * @param hasId whether its first part is a plain value, as a column's is
+ * @param id its first part, if that is a plain value, as a column's is
  */
-record CacheKey(Object original, String text, String change, boolean hasId) {
+record CacheKey(Object original, String text, String change, @Nullable Object id) {
   static final String EVERY_KEY = "{}*";
 
   /** Other processes could not spell these keys, so evicting one evicts them all. */
@@ -76,10 +76,11 @@ record CacheKey(Object original, String text, String change, boolean hasId) {
     String rest = parts == null || whole ? "" : spell(parts.subList(1, parts.size()));
     if (group == null || rest == null) {
       String braces = group == null ? UNSPELT : braces(group);
-      return new CacheKey(key, braces + '#' + key.hashCode(), braces + '*', isPlain(first));
+      return new CacheKey(
+          key, braces + '#' + key.hashCode(), braces + '*', isPlain(first) ? first : null);
     }
     String text = braces(group) + tidy(group.contains("}") ? group + rest : rest);
-    return new CacheKey(key, text, text, isPlain(first));
+    return new CacheKey(key, text, text, isPlain(first) ? first : null);
   }
 
   /** Returns the change that names each key whose first part is this column's value. */

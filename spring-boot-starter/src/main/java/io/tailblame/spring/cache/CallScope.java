@@ -19,11 +19,14 @@ final class CallScope {
   private final @Nullable CallScope outer = INNERMOST.get();
   private final List<OpenLoad> loads = new ArrayList<>();
   private final List<Eviction> announced = new ArrayList<>();
+  private @Nullable Object firstArgument;
   private boolean inMethod;
+  private boolean threw;
 
   /** Is the outermost advice. */
   static @Nullable Object around(MethodInvocation call) throws Throwable {
     CallScope scope = new CallScope();
+    scope.firstArgument = call.getArguments().length == 0 ? null : call.getArguments()[0];
     INNERMOST.set(scope);
     try {
       return call.proceed();
@@ -42,6 +45,9 @@ final class CallScope {
     scope.inMethod = true;
     try {
       return call.proceed();
+    } catch (Throwable thrown) {
+      scope.threw = true;
+      throw thrown;
     } finally {
       scope.inMethod = false;
     }
@@ -111,6 +117,16 @@ final class CallScope {
     } finally {
       INNERMOST.set(scope.outer);
     }
+  }
+
+  /** Returns whether an annotation's key begins with its method's first argument. */
+  static boolean beginsWithArgument(CacheKey key) {
+    CallScope scope = ofAnnotation();
+    return scope != null && key.id() != null && key.id().equals(scope.firstArgument);
+  }
+
+  boolean threw() {
+    return threw;
   }
 
   void noteAnnounced(Eviction eviction) {

@@ -2,11 +2,14 @@ package io.tailblame.spring.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.reflect.Method;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.cache.Cache;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperation;
+import org.springframework.cache.interceptor.CacheOperationInvoker;
 import org.springframework.cache.interceptor.CacheOperationSource;
 import org.springframework.cache.interceptor.CacheableOperation;
 
@@ -33,6 +36,35 @@ final class EarlyEvictions extends CacheInterceptor {
 
   static boolean evicts(CacheOperation operation) {
     return !(operation instanceof CacheableOperation);
+  }
+
+  /** Spring evicts nothing after an exception, though it commits after a checked one. */
+  @Override
+  protected @Nullable Object execute(
+      CacheOperationInvoker invoker, Object target, Method method, @Nullable Object[] arguments) {
+    try {
+      return super.execute(invoker, target, method, arguments);
+    } catch (CacheOperationInvoker.ThrowableWrapper thrown) {
+      Class<?> type = AopProxyUtils.ultimateTargetClass(target);
+      Collection<CacheOperation> evictions =
+          requireNonNull(
+              requireNonNull(getCacheOperationSource()).getCacheOperations(method, type));
+      // An operation prints its key and its conditions.
+      if (evictions.toString().contains("#result")) {
+        for (CacheOperation each : evictions) {
+          var call = getOperationContext(each, method, arguments, target, type);
+          getCaches(call, requireNonNull(getCacheResolver()))
+              .forEach(cache -> doClear(cache, false));
+        }
+      } else {
+        try {
+          var unused = super.execute(() -> null, target, method, arguments);
+        } catch (RuntimeException noKey) {
+          thrown.getOriginal().addSuppressed(noKey);
+        }
+      }
+      throw thrown;
+    }
   }
 
   @Override

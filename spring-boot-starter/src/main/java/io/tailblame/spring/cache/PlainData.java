@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import static java.util.Objects.requireNonNull;
 import static org.springframework.util.ReflectionUtils.findMethod;
 
 import com.esotericsoftware.kryo.Kryo;
@@ -17,6 +18,7 @@ import com.esotericsoftware.kryo.util.DefaultInstantiatorStrategy;
 import com.esotericsoftware.kryo.util.Pool;
 import io.tailblame.Codec;
 import io.tailblame.data.Value;
+import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -44,6 +46,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.objenesis.instantiator.ObjectInstantiator;
 import org.objenesis.strategy.StdInstantiatorStrategy;
 import org.springframework.util.ClassUtils;
@@ -196,7 +199,24 @@ final class PlainData implements Codec<Object> {
     var everyField = new FieldSerializer.FieldSerializerConfig();
     everyField.setSerializeTransient(true);
     everyField.setIgnoreSyntheticFields(false);
-    return new FieldSerializer<>(kryo, type, everyField);
+    if (requireNonNull(findMethod(type, "equals", Object.class)).getDeclaringClass()
+        != Object.class) {
+      return new FieldSerializer<>(kryo, type, everyField);
+    }
+    if (Stream.of(type.getDeclaredFields())
+        .anyMatch(it -> it.getType() == type && Modifier.isStatic(it.getModifiers()))) {
+      throw new IllegalArgumentException(type.getName() + " has constants that no copy equals");
+    }
+    return new FieldSerializer<Object>(kryo, type, everyField) {
+      @Override
+      @SuppressWarnings("unchecked")
+      public void write(Kryo writer, Output out, Object bean) {
+        if (writer.getGraphContext().put(bean, true) != null) {
+          throw new IllegalArgumentException("it holds one " + type.getName() + " twice");
+        }
+        super.write(writer, out, bean);
+      }
+    };
   }
 
   /** Lazy collections, proxies and singletons are more than their fields. */

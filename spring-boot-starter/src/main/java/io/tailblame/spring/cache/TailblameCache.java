@@ -237,9 +237,9 @@ final class TailblameCache implements Cache {
           "one read " + load.builtFrom() + ". Cache only the inner method, or read the database");
       return 0;
     }
-    if (renewsOnlyIds && !load.key.hasId()) {
+    if (renewsOnlyIds && !CallScope.beginsWithArgument(load.key)) {
       explain(
-          "does not renew keys that begin with no id",
+          "does not renew keys that do not begin with an id that is their method's first argument",
           "its watched column cannot name them. Give them a cache that watches *");
       return 0;
     }
@@ -260,15 +260,15 @@ final class TailblameCache implements Cache {
     Eviction eviction = new Eviction(this, change);
     CallScope scope = CallScope.ofAnnotation();
     if (scope == null || !scope.hasAnnounced(eviction)) {
-      announcer.announce(eviction);
+      announcer.announce(eviction, /* onlyAtCommit= */ false);
     }
   }
 
   /** Announces an eviction that Spring's own interceptor will make again later. */
   void announceEarly(String change) {
     Eviction eviction = new Eviction(this, change);
-    announcer.announce(eviction);
     CallScope scope = CallScope.ofAnnotation();
+    announcer.announce(eviction, /* onlyAtCommit= */ scope != null && scope.threw());
     if (scope != null) {
       scope.noteAnnounced(eviction);
     }

@@ -67,7 +67,7 @@ class CacheableTest {
     postgres.sql(
         "CREATE TABLE products AS SELECT generate_series(1, 99)::bigint id, 'old' AS name");
     readersApp = startInstance(postgres.url(), ScratchPostgres.USER);
-    writersApp = startInstance(postgres.url(), ScratchPostgres.USER);
+    writersApp = startInstance(postgres.url() + "?user=" + ScratchPostgres.USER, "");
     reader = readersApp.getBean(Products.class);
     writer = writersApp.getBean(Products.class);
     eventually().until(() -> lasts(() -> reader.find(1)));
@@ -160,6 +160,25 @@ class CacheableTest {
         assertThat(products.watched(1, Locale.ROOT).name()).isEqualTo("new");
       }
     }
+  }
+
+  @Test
+  void aWriteThatCommitsThoughItsMethodThrowsIsEvicted() {
+    reader.find(id);
+    reader.listed(id);
+
+    assertThatThrownBy(() -> writer.renameAndThrow(id, "new")).hasMessageContaining("commits");
+
+    assertNewAfterTwoSeconds(() -> reader.find(id));
+    assertThat(reader.listed(id).name()).isEqualTo("new");
+  }
+
+  @Test
+  void aWatchedCachesEvictionsAlsoReachInstancesThatDoNotWatchYet() {
+    writersApp.getBean(CacheManager.class).getCache("watched").evict(id);
+
+    assertThat(postgres.sql("SELECT array_agg(key) FROM tailblame.evictions"))
+        .contains("watched::{" + id + "}");
   }
 
   @Test
@@ -286,6 +305,7 @@ class CacheableTest {
                 reader.neverEvicted(id),
                 reader.loose(id),
                 reader.ofRepository(id),
+                reader.watchedByText(id),
                 reader.watchedWithNoId());
     List<Seen> first = lookups.get();
     assertThat(lookups.get()).isEqualTo(first);

@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import jakarta.persistence.Entity;
 import jakarta.persistence.Id;
 import jakarta.persistence.Table;
+import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -117,6 +118,19 @@ class Catalog {
     @Cacheable("watched")
     public Seen watchedWithNoId() {
       return uncached(1);
+    }
+
+    @Cacheable(cacheNames = "watched", key = "'product ' + #p0")
+    public Seen watchedByText(long id) {
+      return uncached(id);
+    }
+
+    @CacheEvict(cacheNames = "products", key = "#p0")
+    @CachePut(cacheNames = "lists", key = "#result.id")
+    @Transactional
+    public Product renameAndThrow(long id, String name) throws IOException {
+      rename(id, name);
+      throw new IOException("Spring commits after a checked exception");
     }
 
     @Cacheable("menu")

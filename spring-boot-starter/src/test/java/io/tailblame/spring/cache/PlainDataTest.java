@@ -80,6 +80,10 @@ class PlainDataTest {
     int total = 7;
   }
 
+  static class Discount {
+    static final Discount NONE = new Discount();
+  }
+
   record Doubled(int amount) {
     Doubled {
       amount *= 2;
@@ -90,8 +94,16 @@ class PlainDataTest {
     List<Object> loop = new ArrayList<>();
     loop.add(loop);
     Runnable code = () -> {};
+    Named twice = new Named("a");
     return Stream.of(
-        new PageOfRows(), new Doubled(1), loop, code, new Object(), List.of(new CountDownLatch(1)));
+        List.of(twice, Map.of(twice, 1)),
+        Discount.NONE,
+        new PageOfRows(),
+        new Doubled(1),
+        loop,
+        code,
+        new Object(),
+        List.of(new CountDownLatch(1)));
   }
 
   @ParameterizedTest
