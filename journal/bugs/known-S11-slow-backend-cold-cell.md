@@ -5,3 +5,5 @@
 **Showed as** 232 of 1,518 of its pages failing in the first 5 s of eight cold servers on three cores. A later run, on cores that were shared, failed 481 of 1,315. On a busier machine 975 of 1,537 failed, and 1,030 of 1,482 with the [mends for surges](known-S6-overloaded-cell.md).
 
 **Open.** It is the [cold server](known-S9-cold-server.md), whose slow first pages use up the 170 ms that this backend leaves of the deadline. The test is there.
+
+**Since the [longer warm-up](../warm-up.md)**: 175 of 1,421 pages failed, because eight servers on three cores reach the warm-up's limit of 20 s. With `TAILBLAME_WARM_UP=70s`, none of 1,442 did.

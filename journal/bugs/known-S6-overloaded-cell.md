@@ -48,3 +48,5 @@ Ten other runs of prototypes, most with several kinds in one fleet, had 322 to 6
 with [known-S5-late-when-short-of-cores](known-S5-late-when-short-of-cores.md). No test shows the wait to be accepted.
 
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 30 pages were late in five surges, the longest taking 635 ms, in one run. The test of failing early went with the forecast.
+
+**Since the [longer warm-up](../warm-up.md)**: no page was late in five surges, and the longest took 520 ms, in one run on eight cores.

@@ -29,3 +29,5 @@ With limits of 30 and 10 ms the second had 695 to 1,498, but one pause of the co
 **Test.** `SheddingTest`. `andOneThatOnlyHasACallback` is expected to fail.
 
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 5,306 of 89,993 pages were late at 8,000 a second, beside 5,510 of 77,623 for 0.6.0, in one run each.
+
+**Since the [longer warm-up](../warm-up.md)**: 2,822 of 107,079 pages were late, and 3,775 of 99,919 in a second run. In that run, a thread of the app that only kept a timer was over 150 ms late ten times, and 382 ms at worst. A timer in another process on the core was 19 ms late at worst. The longest page took 11 s, so most of the wait is still before the cache sees the page. About 99% of pages fail at this rate.

@@ -17,3 +17,5 @@ With no speculative compiling, 2,870 of about 30,000 failed, beside 498 without 
 **Test.** `StartAndStopTest.aServerThatIsReadyHasLittleLeftToCompile`, expected to fail. It shows the compiling, not the failed pages.
 
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: Redis's client is rehearsed too. One of four runs then failed pages, against two of three for 0.6.0.
+
+**Since the [longer warm-up](../warm-up.md)**: fixed. None of 30,106 pages failed. The test passes, now that it gives the server its shipped JVM options and its whole warm-up.

@@ -1,0 +1,63 @@
+# Can a server finish compiling before it is ready?
+
+## The problem
+
+Several faults were traced one by one, and each ended at the compiler: a new server failed pages in its first second, a fleet's first surge had late pages, and
+the highest rate of a fleet moved by a third between runs. So we printed each kind of thread's processor time beside every window.
+
+A server was ready after 1.2 core-seconds of the optimising compiler, and its compilers then used 4.7 more under load. Until then a page cost 2.5 times as much.
+Ten embedded servers on 4 cores were still spending 0.4 to 0.9 cores on compiling after two minutes. [Earlier work](cold-start.md) had tried a longer rehearsal, a rest,
+and no speculation, but never all three at full strength.
+
+## What was tried
+
+One empty sidecar on one core got 1,500 pages a second of 50 keys from Redis, from the moment that it was ready. The machine was an EPYC virtual machine whose other
+cores were busy, which about halved these cores' speed. Each row is one run unless it lists several. "Compiling" is core-seconds in the 15 or 20 s after `ready`.
+
+| | first second's p99, ms | compiling | warm, cores |
+| --- | --- | --- | --- |
+| As it was | 95, 137 | 4.7 | 0.32 |
+| Java 25 | 245, 185 | | |
+| Java 25, with an ahead-of-time cache trained on this load | 83, 56, 31 | still 0.4 to 0.5 cores after 4 s | |
+| Fewer loop optimisations, and shallower inlining | 204 | 4.2 | 0.33 |
+| No profiling of branches and casts | 95 | 4.4 | 0.33 |
+| No optimising compiler | 22 | 0.1 | **0.52** |
+| Twice the rehearsal, with rests, no speculation, and the optimiser's thresholds at a fifth | 68 | 4.7 | 0.35 |
+| Ten times the rehearsal, with rests for the compiler | 48 | 1.4 | 0.32 |
+| That, and no speculation | 8 | 0.4 | 0.34 |
+| Small pages: 1 act | 220 | 4.4 | 0.33 |
+| Small pages: 8 acts, with rests | 145 | 1.9 | 0.35 |
+| **Small pages: 8 acts, with rests, and no speculation** | **15** | 0.6 | 0.37 |
+
+- **Pages are small**, of 1 to 9 keys. The JVM optimises a method after 5,000 calls, and the old rehearsal sent 2,000 requests. So nothing that runs once for a page or a connection was optimised.
+- **It rests between acts.** The compiler runs at a low priority, so on one core a rehearsal that never rests starves it.
+- **No speculation** (`PerMethodTrapLimit=0`) keeps the branches that the rehearsal did not take. Without it, the first real pages throw much of the code away.
+  It costs a warm server about 5%. Two embedded fleets side by side in overload, with it and without, served the same within the noise.
+
+Java 25's cache was not adopted. It holds classes and profiles but no compiled code, so the compiling still happens under load. It also needs a training run for each release.
+It did cut the processor time of a start from about 8 s to 5.7 s in two runs of three. `TAILBLAME_JAVA_OPTS=-XX:AOTCache=FILE` works for anyone who wants that.
+
+## What it costs
+
+A start took 14 s on four cores, and 24 s on one, where it had taken 8 s. So the rehearsal stops at 20 s, and `TAILBLAME_WARM_UP` changes that. Tests, `demo`, the audit and
+`--chaos` run only the first act, as long as the old rehearsal. A restarted server is therefore away about 10 s longer.
+
+An embedded server rehearses as long, but the JVM's options are the app's, so it speculates unless the app copies that option.
+
+## On fleets
+
+Five sidecars on 2 cores, side by side with five of the build before, under a load that rose to 3,500 pages a second in 40 s. This was the prototype with ten times the rehearsal.
+
+| | slow pages in the ten windows | then offered 15,000: longest page |
+| --- | --- | --- |
+| Before | 18, 6, 1, 14, 36, 3, 0, 8, 14, 5% | 548 ms |
+| After | 3, 1, 2, 0, 0, 0, 2, 0, 0, 0% | 331 ms |
+
+In a fleet about a third of the optimised methods are still compiled after `ready`. They are the feeds' client, fleet homes, refreshing, reports and the backend's own client.
+Only the Redis and HTTP clients are rehearsed, and HTTP's only briefly.
+
+Eight servers on 3 cores do not finish in 20 s. With a backend of 280 ms, 175 of its 1,421 pages failed, against 433 before. With a limit of 70 s, none did.
+
+## Found on the way
+
+The Redis stand-in logged a warning for each connection that the client reset, about one a second. It also gave a key a new value each time, which a spot check reported as a broken feed once the rehearsal was long enough.
