@@ -7,9 +7,10 @@
 **Cause.** By reading: the [fix for a gateway's 502s](gateway-errors-starve-good-keys.md) frees a lost fetch's place once a later one is
 answered. The audit counts a lost fetch until its lifetime ends, as 0.5.0 did.
 
-**Open.** No fix was tried, and the audit's limit is unchanged. A server cannot tell a gateway that never passed the fetch on from a backend
-that still works on it. Holding the places fails good keys in the first case, and freeing them passes the cap in the second. Each key is still
-fetched only once at a time.
+**Fix.** The two cases are now told apart. A 502 is the gateway's answer, so it frees its place and bars only its key: `Fault.GATEWAY`. A fetch whose connection broke, or that got a 504, keeps its
+place until its lifetime ends.
 
-**Test.** `SourceConcurrencyTest.norDoesOneThatAnswersAKeyNowAndThen` is expected to fail. It cannot pass together with
-`keysThatAGatewayGivesUpOnCostOtherKeysNothing`.
+**Cost.** With the defaults, 114 broken fetches a second take every place, and other keys then fail. A backend that works on at fetches for which its gateway has answered 502 can have more than
+`max_fetches` of them, even if it answers nothing.
+
+**Test.** `SourceConcurrencyTest.brokenConnectionsKeepToMaxFetchesThoughAKeyIsAnsweredNowAndThen`, and `keysThatAGatewayGivesUpOnCostOtherKeysNothing` for the other side.

@@ -10,7 +10,9 @@ present load, and could now serve a third of it, failed every miss for good. Wit
 can outlast every fetch. And no cut goes below the workers that it has been seen to have, since fewer fetches than that should meet no queue. That suits a backend that has
 slowed, but at one that has lost most of its workers, so many fetches still queue past the deadline.
 
-**Open.** None of these was kept. All but the second were compared in virtual time, on 40 seeded cases each of slowdowns, delays, surges, outages, hung keys and slow shards.
+**Fix.** [The budget is now found by trial alone](../backend-limit.md), and one that gets no answers halves while it is full. That page has the costs.
+
+None of the earlier patches below was kept. All but the second were compared in virtual time, on 40 seeded cases each of slowdowns, delays, surges, outages, hung keys and slow shards.
 
 **Tried and failed.**
 
@@ -21,4 +23,4 @@ slowed, but at one that has lost most of its workers, so many fetches still queu
 | Nor while the mean answer is late. | The budget swung: 80 to 100% failed. | More failed after 3 delays and in 1 slowdown. |
 | They are never believed. | With the first change, 72 to 91% failed. | More failed in 9 cases. One slowdown failed 5,205 lookups in place of 2,929. |
 
-**Test.** `OverloadOrFaultTest.soDoesOneAtABackendThatHasLostMostOfItsWorkers` and `orThatComesBackSoFromAHang` are expected to fail. Both pass with the peak left out.
+**Test.** `OverloadOrFaultTest.soDoesOneAtABackendThatHasLostMostOfItsWorkers` and `orThatComesBackSoFromAHang`.
