@@ -173,9 +173,9 @@ public final class Backend {
     }
   }
 
-  /** Takes the controller's word on how far this backend's misses travel. */
-  public void limitReach(Reach reach) {
-    pooled.limitReach(reach, scheduler.nanos());
+  /** Takes the controller's word. See {@link PooledBackend#limitReach}. */
+  public void limitReach(Reach reach, boolean fleetSavesHops) {
+    pooled.limitReach(reach, fleetSavesHops, scheduler.nanos());
   }
 
   /** Returns how many keys are outstanding at the backend. */

@@ -115,7 +115,10 @@ final class OpenMiss extends Search implements Miss {
   @Override
   protected Evidenced keep(Evidenced arrival) {
     boolean passedOver =
-        newCopy && takes(arrival) && backend.freshness.passesOverCopy(key, arrival.value());
+        newCopy
+            && takes(arrival)
+            && !pooled.wantsEveryCopy(arrival.value().sizeBytes())
+            && backend.freshness.passesOverCopy(key, arrival.value());
     return passedOver ? arrival : super.keep(arrival);
   }
 

@@ -155,7 +155,7 @@ class CellSimulationTest {
     float inCell = random.nextFloat();
     var reach = new Reach(inCell * random.nextFloat(), inCell);
     Origin origin = any(origins);
-    server.host.run(() -> server.backend(origin).limitReach(reach));
+    server.host.run(() -> server.backend(origin).limitReach(reach, true));
   }
 
   @ParameterizedTest(name = "seed {0}")

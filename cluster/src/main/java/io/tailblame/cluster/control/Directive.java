@@ -49,7 +49,7 @@ public record Directive(
     if (leads > 0) {
       for (Backend backend : engine.backends()) {
         backend.grant(grants.get(backend.name()));
-        backend.limitReach(reaches.getOrDefault(backend.name(), Reach.FLEET));
+        backend.limitReach(reaches.getOrDefault(backend.name(), Reach.FLEET), !reaches.isEmpty());
       }
     }
   }

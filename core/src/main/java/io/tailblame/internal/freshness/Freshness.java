@@ -51,10 +51,7 @@ public final class Freshness {
   /** Changed entries are found this many at a time, so that their waits for memory overlap. */
   private static final int KEYS_A_STEP = 32;
 
-  /** A copy up to this size costs far less to store than the hop that it may save. */
-  private static final int SMALL_COPY_BYTES = 512;
-
-  /** A full store is offered one larger new copy in this many. */
+  /** A full store is offered one new copy in this many. */
   private static final int COPIES_AN_OFFER = 8;
 
   private final Source source;
@@ -305,8 +302,7 @@ public final class Freshness {
    * hot key is soon offered all the same, and most others would only be evicted unread.
    */
   public boolean passesOverCopy(Key key, Value value) {
-    boolean cheap = value.sizeBytes() <= SMALL_COPY_BYTES || !partition.isFull();
-    if (cheap || ++copies % COPIES_AN_OFFER == 0) {
+    if (!partition.isFull() || ++copies % COPIES_AN_OFFER == 0) {
       return false;
     }
     recorder.filled(key.hash(), Tier.COPY, value.sizeBytes());

@@ -24,6 +24,9 @@ public final class PooledBackend implements KeyHomes {
   /** Only a controller can tell that a backend needs its peers again. It says so each second. */
   private static final long REACH_LASTS_NANOS = SECONDS.toNanos(3);
 
+  /** A copy up to this size costs far less time to store than the hop that it may save. */
+  private static final int SMALL_COPY_BYTES = 512;
+
   public final Freshness freshness;
   public final BackendRecorder recorder;
   public final Refreshes refreshes;
@@ -55,6 +58,7 @@ public final class PooledBackend implements KeyHomes {
   private final Fetcher fetcher;
   private volatile @Nullable Pooling pool;
   private volatile Reach reach = Reach.FLEET;
+  private volatile boolean savingHops;
   private volatile long reachSetNanos;
 
   private volatile byte[] keptDrops = {};
@@ -100,16 +104,27 @@ public final class PooledBackend implements KeyHomes {
     return reach.leavesCell(key);
   }
 
-  /** Sets how far its misses travel, for the next few seconds. */
-  public void limitReach(Reach next, long nowNanos) {
+  /** Returns whether a full store should be offered every copy of this size, and not a sample. */
+  public boolean wantsEveryCopy(int sizeBytes) {
+    return savingHops && sizeBytes <= SMALL_COPY_BYTES;
+  }
+
+  /**
+   * Sets how far its misses travel, for the next few seconds.
+   *
+   * @param fleetSavesHops whether the fleet is spending fetches, of any backend, to save hops
+   */
+  public void limitReach(Reach next, boolean fleetSavesHops, long nowNanos) {
     reachSetNanos = nowNanos;
     reach = next;
+    savingHops = fleetSavesHops;
   }
 
   /** Lets misses travel all the way again, if no controller has renewed the limit. */
   public void lapseReach(long nowNanos) {
     if (nowNanos - reachSetNanos > REACH_LASTS_NANOS) {
       reach = Reach.FLEET;
+      savingHops = false;
     }
   }
 
