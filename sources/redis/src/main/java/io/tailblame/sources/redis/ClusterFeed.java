@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The changes of every shard of a cluster. It vouches only up to the last survey that every shard
  * answered, since a new primary's writes are in none of their streams. Any thread may call it.
  *
- * <p>A key that moves is named by the shard that it leaves and by the shard that it joins, so
- * resharding keeps the other entries. A change in the set of shards resets the feed.
+ * <p>Any change in where slots are resets the feed. Keys that a move leaves behind vanish, or come
+ * back, and Redis names none of them. Nothing tells such a move from a clean one.
  */
 final class ClusterFeed implements OpenFeed {
   private static final long SURVEY_MILLIS = 100;
@@ -31,8 +31,7 @@ final class ClusterFeed implements OpenFeed {
   private final NamedLogs logs = new NamedLogs(this::byId);
 
   // Guarded by this object's lock.
-  private @Nullable SlotMap followed;
-  private long vouchedNanos;
+  private long layout;
 
   ClusterFeed(RedisLogin seed, Function<RedisLogin, OpenFeed> follow) {
     survey = SlotSurvey.start(seed, SURVEY_MILLIS, SlotMap::hasEveryShard);
@@ -60,23 +59,14 @@ final class ClusterFeed implements OpenFeed {
     if (map.shards().size() > SlotMap.MAX_SHARDS) {
       throw new Refusal("a feed follows at most " + SlotMap.MAX_SHARDS + " shards");
     }
-    if (!map.equals(followed)) {
-      // A node names the keys of a slot that it has lost only once it hears of that.
-      if (followed == null || !map.isStillContested(followed)) {
-        vouchedNanos = map.beganNanos;
-      }
-      followed = map;
-      var unused = shards.keep(map.shards());
-    }
-    if (nowNanos - vouchedNanos > SILENT_NANOS) {
-      throw new Refusal("two primaries claim the same slot; run redis-cli --cluster check");
-    }
-    return nowNanos - vouchedNanos;
+    layout = map.layout();
+    var unused = shards.keep(map.shards());
+    return nowNanos - map.beganNanos;
   }
 
-  private Map<String, OpenFeed> byId() {
+  private synchronized Map<String, OpenFeed> byId() {
     Map<String, OpenFeed> named = new HashMap<>();
-    shards.open().forEach((node, feed) -> named.put(node.id(), feed));
+    shards.open().forEach((node, feed) -> named.put(node.id() + " in layout " + layout, feed));
     return named;
   }
 

@@ -139,8 +139,11 @@ final class ClusterFetch {
 
     @Override
     public void answerExpiring(int index, Value value, long validForNanos) {
+      // A move can be aborted before any survey has seen it.
       whole.answer(
-          indexes.get(index), value, Dating.behind(ageOf(map), null).validFor(validForNanos));
+          indexes.get(index),
+          value,
+          Dating.behind(ageOf(map), null).validFor(asking ? 0 : validForNanos));
     }
 
     @Override

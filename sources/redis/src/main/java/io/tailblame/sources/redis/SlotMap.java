@@ -2,6 +2,7 @@ package io.tailblame.sources.redis;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tailblame.data.Key;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.Refusal;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,13 +39,14 @@ final class SlotMap {
       Pattern.compile(
           "(\\w+) (\\S*):(\\d{1,5})@\\d+,?([^, ]*)\\S* (\\S+) \\S+ \\d+ \\d+ (\\d{1,18}) \\w+(.*)");
   private static final Pattern RANGE = Pattern.compile(" (\\d{1,5})(?:-(\\d{1,5}))?");
-  private static final Pattern MOVE = Pattern.compile("->-(\\w+)]");
+  private static final Pattern MOVE = Pattern.compile("(\\d+)->-(\\w+)]");
 
   /** A node. Its address has its host name, if it announces one. */
   record ClusterNode(String id, Authority address, String ipAndPort) {}
 
   /** A line of {@code CLUSTER NODES}. Only a node's own line lists where it is moving slots to. */
-  record Claim(ClusterNode node, boolean own, long epoch, BitSet slots, List<String> movesTo) {
+  record Claim(
+      ClusterNode node, boolean own, long epoch, BitSet slots, Map<String, String> movesTo) {
     boolean outranks(Claim other) {
       return own != other.own ? own : epoch > other.epoch;
     }
@@ -51,7 +55,7 @@ final class SlotMap {
   final long beganNanos;
   private final Map<String, Claim> claims = new HashMap<>();
   private final @Nullable ClusterNode[] owners = new ClusterNode[SLOTS];
-  private final BitSet contested = new BitSet();
+  private final Set<String> layout = new TreeSet<>();
   private final Set<ClusterNode> voters = new HashSet<>();
   private final Set<ClusterNode> shards = new HashSet<>();
 
@@ -61,14 +65,14 @@ final class SlotMap {
     BitSet taken = new BitSet();
     Comparator<Claim> latestFirst = Comparator.comparingLong(Claim::epoch).reversed();
     for (Claim claim : claims.values().stream().sorted(latestFirst).toList()) {
-      claim.slots().stream().filter(taken::get).forEach(contested::set);
       BitSet won = (BitSet) claim.slots().clone();
       won.andNot(taken);
       taken.or(won);
       won.stream().forEach(slot -> owners[slot] = claim.node());
       if (!won.isEmpty()) {
         voters.add(claim.node());
-        claim.movesTo().stream()
+        layout.add(claim.node().id() + Key.wrap(won.toByteArray()).hash() + claim.movesTo());
+        claim.movesTo().values().stream()
             .map(claims::get)
             .filter(Objects::nonNull)
             .forEach(target -> shards.add(target.node()));
@@ -96,7 +100,8 @@ final class SlotMap {
               line.group(1),
               new Authority(name, Integer.parseInt(line.group(3))),
               line.group(2) + ':' + line.group(3));
-      List<String> movesTo = MOVE.matcher(line.group(7)).results().map(it -> it.group(1)).toList();
+      Map<String, String> movesTo = new TreeMap<>();
+      MOVE.matcher(line.group(7)).results().forEach(it -> movesTo.put(it.group(1), it.group(2)));
       if (!flags.contains("handshake")) {
         lines.add(
             new Claim(
@@ -156,9 +161,9 @@ final class SlotMap {
     return !shards.isEmpty() && shards.stream().allMatch(this::answered);
   }
 
-  /** Returns whether two nodes claim a slot that two claimed in an earlier survey too. */
-  boolean isStillContested(SlotMap earlier) {
-    return contested.intersects(earlier.contested);
+  /** Returns a hash of where each slot is, and where it is moving to. */
+  long layout() {
+    return Key.of(layout.toString()).hash();
   }
 
   private boolean answered(ClusterNode node) {

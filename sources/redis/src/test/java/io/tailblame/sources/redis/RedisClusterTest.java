@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.args.ClusterFailoverOption;
+import redis.clients.jedis.util.JedisClusterCRC16;
 
 class RedisClusterTest implements SourceContract, FeedContract {
   private static final int SPARE = 3;
@@ -100,7 +101,8 @@ class RedisClusterTest implements SourceContract, FeedContract {
     String key = cluster.keyAt(0);
     try (TestCache cache = cacheWithOld(key)) {
       cluster.startMoving(key, to);
-      cache.awaitRenewal(key);
+      letTheBoundPass();
+      assertThat(cache.get(key)).isEqualTo("old");
       cluster.at(to).asking();
       cluster.at(to).set(key, "half moved");
       letTheBoundPass();
@@ -114,14 +116,34 @@ class RedisClusterTest implements SourceContract, FeedContract {
   }
 
   @Test
-  void movingASlotBetweenShardsKeepsOtherEntries() {
-    String stays = cluster.keyAt(1);
-    try (TestCache cache = cacheWithOld(stays)) {
-      cluster.startMoving(cluster.keyAt(0), 1);
-      cluster.giveSlot(cluster.keyAt(0), 1);
+  void aKeyThatIsLeftBehindByItsSlotIsGone() {
+    String key = cluster.keyAt(0);
+    try (TestCache cache = cacheWithOld(key)) {
+      cluster
+          .at(1)
+          .clusterSetSlotImporting(JedisClusterCRC16.getSlot(key), cluster.at(0).clusterMyId());
+      cluster.giveSlot(key, 1);
       letTheBoundPass();
 
-      assertThat(cache.hits(stays)).isTrue();
+      assertThat(cache.get(key)).isNotEqualTo("old");
+    }
+  }
+
+  @Test
+  void aMovedKeyGoesWhenItsMoveIsAbortedAndComesBackWhenThatIsResumed() {
+    String key = cluster.keyAt(0);
+    try (TestCache cache = cacheWithOld(key)) {
+      cluster.startMoving(key, 1);
+      letTheBoundPass();
+      assertThat(cache.get(key)).isEqualTo("old");
+
+      cluster.at(0).clusterSetSlotStable(JedisClusterCRC16.getSlot(key));
+      letTheBoundPass();
+      assertThat(cache.get(key)).isNotEqualTo("old");
+
+      cluster.startMoving(key, 1);
+      letTheBoundPass();
+      assertThat(cache.get(key)).isEqualTo("old");
     }
   }
 
