@@ -11,11 +11,15 @@ import io.tailblame.sources.postgres.PostgresChangeTable;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.sql.ChangeTable;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.springframework.jdbc.CannotGetJdbcConnectionException;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -66,7 +70,7 @@ final class AppChangeTables implements AutoCloseable {
     ownPool.setReadOnly(false);
 
     String name = requireNonNull(properties.changeTable()).strip();
-    ChangeTable common = install(name, Map.of());
+    ChangeTable common = describe(name, Map.of());
     Map<String, ChangeTable> others = new HashMap<>();
     properties
         .caches()
@@ -74,14 +78,15 @@ final class AppChangeTables implements AutoCloseable {
             (cache, one) -> {
               if (!one.watch().isEmpty()) {
                 others.put(
-                    cache, install("%s_%08x".formatted(name, cache.hashCode()), one.watch()));
+                    cache, describe("%s_%08x".formatted(name, cache.hashCode()), one.watch()));
               }
             });
+    install(Stream.concat(Stream.of(common), others.values().stream()).toList());
     shared = follow(common);
     others.forEach((cache, table) -> ofWatchers.put(cache, follow(table)));
   }
 
-  private ChangeTable install(String name, Map<String, String> watch) {
+  private ChangeTable describe(String name, Map<String, String> watch) {
     ChangeTable table =
         tableAt(settings.getJdbcUrl(), name)
             .user(user)
@@ -90,14 +95,26 @@ final class AppChangeTables implements AutoCloseable {
     watch.forEach(
         (watched, column) ->
             table.watch(watched, column.strip().replaceFirst("^(exact )?([^*].*)", "$1{\\$$2}*")));
-    try {
-      table.install();
-    } catch (SQLException e) {
-      throw new IllegalStateException(
-          "the change table could not be made (%s). Write a watched table with its schema. If the app's user may not make it, run this as the tables' owner:%n%s"
-              .formatted(e.getMessage(), table.sql()));
-    }
     return table;
+  }
+
+  private void install(List<ChangeTable> tables) {
+    try (Connection connection = ownPool.getConnection()) {
+      for (ChangeTable table : tables) {
+        table.install();
+        try (PreparedStatement trial = connection.prepareStatement(table.insertSql())) {
+          trial.setString(1, Eviction.prefixOf(""));
+          trial.execute();
+        }
+      }
+    } catch (SQLException e) {
+      ownPool.close();
+      throw new IllegalStateException(
+          "the change tables could not be made or written (%s). Write a watched table with its schema. If the app's user may not make them, run this as the tables' owner, and then GRANT INSERT on each change table to that user:%n%s"
+              .formatted(
+                  e.getMessage(),
+                  tables.stream().map(ChangeTable::sql).collect(Collectors.joining())));
+    }
   }
 
   private static ChangeTable tableAt(String url, String name) {

@@ -182,6 +182,16 @@ class CacheableTest {
   }
 
   @Test
+  void aUserThatMayReadTheChangeTablesButNotWriteThemCannotStart() {
+    postgres.sql(
+        "CREATE ROLE only_reads LOGIN IN ROLE pg_read_all_data; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA tailblame TO only_reads");
+
+    assertThatThrownBy(() -> startInstance(postgres.url(), "only_reads").close())
+        .hasStackTraceContaining("permission denied for table evictions")
+        .hasStackTraceContaining("GRANT INSERT");
+  }
+
+  @Test
   void cachePutEvictsEverywhere() {
     reader.find(id);
     Product product = new Product();
