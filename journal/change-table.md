@@ -12,7 +12,7 @@ that has no batch the next batch number, and readers go by batch.
 Relays must still agree on positions. `xmax` less the number of running transactions is how many have ended, and each commit raises it. So it orders all readers' snapshots, and is the offset.
 A round cannot be spread over several offsets, as a replicated commit is: two relays' rounds cover different spans, so a server that moved in mid-round would miss keys.
 
-MySQL and MariaDB show no snapshot to SQL, so they will need the seal. They can keep the fields, the key templates, `FeedPlugin.setupSql`, `Follower` and `PrimaryWatch`.
+MySQL and MariaDB show no snapshot to SQL, so they [use the seal](mysql.md).
 
 ## What fires no trigger
 
@@ -27,7 +27,7 @@ The first trigger read the key's column directly. After `ALTER ... TYPE bigint`,
 
 ## Measured
 
-`sources/postgres/change-table-load.py`, on version 15 with its default settings. The database, pgbench, two relays, the server and the clients all shared two cores of a busy machine.
+An earlier form of `sources/sql-load/run.py`, on version 15 with its default settings. The database, pgbench, two relays, the server and the clients all shared two cores of a busy machine.
 Clients made 3,000 lookups and 50 writes a second on 100,000 warm keys. One run each, of 90 s unless shown. The age is that of the server's evidence, sampled seven times a second.
 
 | other changes a second | stale reads | hits | median age | oldest |
@@ -43,3 +43,8 @@ The aim was evidence under 0.7 s old at 50,000 changes a second. The median meet
 The earlier runs did not count them. Turning bitmap scans off is a precaution, with no gain shown.
 
 With `--faults`, for 70 s of paused and killed relays and two crashes of the database, none of 209,990 reads was stale, and 34 failed. Restores and failovers are tested in `ChangeTableFaultTest`, and not under load.
+
+A later run of 60 s, with a load of 115 on the machine, had a median of 0.31 s and an oldest of 1.75 s, with 2 of 412 samples over. [Faults under load](replicas.md#faults) have since been run too.
+
+Pruning first stopped at the oldest running transaction, so one that stayed open made the table grow. It now deletes whatever the kept snapshot sees, and goes back for a transaction once that has ended.
+So the table grows only while it is not read, which a server can tell from its feed's silence, and `status` needs no new message from relays.

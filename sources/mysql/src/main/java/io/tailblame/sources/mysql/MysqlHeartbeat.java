@@ -1,5 +1,7 @@
 package io.tailblame.sources.mysql;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Heartbeat;
@@ -7,7 +9,6 @@ import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a process's {@link Heartbeat} to a MySQL primary. For one thread. */
@@ -30,6 +31,28 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
   private static final String WRITE =
       "INSERT INTO %s VALUES (%s, %s, NOW()) ON DUPLICATE KEY UPDATE nanos = %3$s, written_at = NOW()";
 
+  /** Something without which a heartbeat would prove nothing about a replica's other rows. */
+  private record ReplicaNeed(String test, String otherwise) {}
+
+  /**
+   * Only MariaDB runs a comment that starts with M, and only MySQL one that starts with its
+   * version.
+   */
+  private static final List<ReplicaNeed> NEEDS =
+      List.of(
+          new ReplicaNeed(
+              MysqlPrimary.READ_ONLY, "it takes writes of its own; set read_only on it"),
+          new ReplicaNeed(
+              """
+              TRUE /*!80026 AND (@@replica_preserve_commit_order OR @@replica_parallel_workers < 2) */
+              /*M! AND (@@slave_parallel_threads = 0 OR @@gtid_slave_pos NOT LIKE '%,%') */""",
+              "it may commit out of its primary's order; turn replica_preserve_commit_order on, or in MariaDB use one GTID domain"),
+          new ReplicaNeed(
+              """
+              TRUE /*M! AND CONCAT_WS('', @@replicate_do_db, @@replicate_ignore_db, @@replicate_do_table,
+                @@replicate_ignore_table, @@replicate_wild_do_table, @@replicate_wild_ignore_table) = '' */""",
+              "it filters what it replicates; rebuild it as a whole copy"));
+
   static String script(@Nullable String user) {
     return SCRIPT + MysqlText.grants(user, List.of("SELECT, INSERT, UPDATE, DELETE ON " + TABLE));
   }
@@ -39,34 +62,21 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
     return "SELECT nanos FROM " + TABLE + " h" + where(heartbeat);
   }
 
-  /** A replica that takes writes may hold some that the primary never had, so it shows no time. */
+  /** A replica's settings can change while it runs, so each reading of the row checks them. */
   static String where(Heartbeat heartbeat) {
-    return " WHERE h.id = " + heartbeat.id() + " AND " + MysqlPrimary.READ_ONLY;
+    return " WHERE h.id = "
+        + heartbeat.id()
+        + NEEDS.stream().map(need -> " AND (" + need.test() + ")").collect(joining());
   }
 
-  /** Connects, and throws if the replica could show a heartbeat without an earlier write. */
+  /** Connects, and throws with the reason if the replica will show no heartbeat. */
   static Connection connectToReplica(MysqlLogin login) throws SQLException, Refusal {
     Connection connection = login.connect();
     try {
-      if (!Jdbc.ask(connection, "SELECT " + MysqlPrimary.READ_ONLY).equals("1")) {
-        throw new Refusal("it takes writes of its own; set read_only on it");
-      }
-      Map<String, String> order =
-          MysqlLogin.variables(
-              connection, "^((slave|replica)_(preserve|parallel)_|gtid_slave_pos)");
-      boolean severalDomains = order.getOrDefault("gtid_slave_pos", "").contains(",");
-      if ("OFF"
-              .equals(
-                  order.getOrDefault(
-                      "replica_preserve_commit_order", order.get("slave_preserve_commit_order")))
-          || (severalDomains && !"0".equals(order.get("slave_parallel_threads")))) {
-        throw new Refusal(
-            "it may commit out of its primary's order; turn replica_preserve_commit_order on, or in MariaDB use one GTID domain");
-      }
-      Map<String, String> filters =
-          MysqlLogin.variables(connection, "^replicate_(wild_)?(do|ignore)_(db|table)$");
-      if (!String.join("", filters.values()).isEmpty()) {
-        throw new Refusal("it filters what it replicates; use a whole copy");
+      for (ReplicaNeed need : NEEDS) {
+        if (!Jdbc.ask(connection, "SELECT " + need.test()).equals("1")) {
+          throw new Refusal(need.otherwise());
+        }
       }
       return connection;
     } catch (SQLException | Refusal e) {

@@ -11,10 +11,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -132,14 +130,6 @@ final class MysqlLogin {
           return new Driver().connect(dialled, options);
         },
         failure -> failure instanceof SQLException error && "28000".equals(error.getSQLState()));
-  }
-
-  /** Returns those of these settings that the server has. */
-  static Map<String, String> variables(Connection connection, String pattern) throws SQLException {
-    Map<String, String> values = new TreeMap<>();
-    Jdbc.rows(connection, "SHOW GLOBAL VARIABLES WHERE Variable_name REGEXP ?", pattern)
-        .forEach(row -> values.put(row.get(0), row.get(1)));
-    return values;
   }
 
   static boolean isFromServer(SQLException error) {

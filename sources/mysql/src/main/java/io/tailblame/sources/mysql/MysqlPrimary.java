@@ -120,8 +120,9 @@ final class MysqlPrimary implements PrimaryWatch.Login<String> {
 
   /** These are too dear for every look. */
   private static void requireNoUpstream(Connection connection) throws SQLException, Refusal {
-    if (MysqlLogin.variables(connection, "^group_replication_single_primary_mode$")
-        .containsValue("OFF")) {
+    String multiPrimary =
+        "SHOW GLOBAL VARIABLES WHERE Variable_name = 'group_replication_single_primary_mode' AND Value = 'OFF'";
+    if (!Jdbc.rows(connection, multiPrimary).isEmpty()) {
       throw new Refusal(Fault.UNREACHED, MANY_PRIMARIES);
     }
     try {

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowQuery {
   /** What comes before the value's columns. */
-  private static final int OTHER_COLUMNS = 3;
+  private static final int OTHER_COLUMNS = 4;
+
+  /** A key's text may not find its row in these, which would pass for "not found". */
+  private static final Pattern UNFIT_TYPES = Pattern.compile("BIT|FLOAT.*|DOUBLE.*|JSON");
 
   /**
    * A row that the server found.
@@ -66,7 +69,7 @@ final class RowQuery {
         columns.stream().map(each -> "IFNULL(LENGTH(k." + each + "), 0)").collect(joining(" + "));
     String values = columns.stream().map(each -> "v." + each).collect(joining(", "));
     beforeKeys =
-        "h.nanos, %s, %s, %s FROM %s h LEFT JOIN %s k ON k.%s IN (?"
+        "h.nanos, %s, %s, k.%6$s, %s FROM %s h LEFT JOIN %s k ON k.%s IN (?"
             .formatted(
                 MysqlText.bytesOf("k." + key),
                 size,
@@ -80,7 +83,7 @@ final class RowQuery {
 
   /** Returns at most one row more than there are keys, since a whole table could fill the heap. */
   Rows run(Connection connection, Set<Key> keys, int maxValueBytes, int serverMillis)
-      throws SQLException {
+      throws SQLException, Refusal {
     String select =
         MysqlPrimary.isMariaDb(connection)
             ? "SET STATEMENT max_statement_time = " + serverMillis + "e-3 FOR SELECT "
@@ -111,7 +114,12 @@ final class RowQuery {
     }
   }
 
-  private Rows read(ResultSet result, int maxValueBytes) throws SQLException {
+  private Rows read(ResultSet result, int maxValueBytes) throws SQLException, Refusal {
+    String keyType = result.getMetaData().getColumnTypeName(OTHER_COLUMNS);
+    if (UNFIT_TYPES.matcher(keyType).matches()) {
+      throw new Refusal(
+          "the key's column is a " + keyType + "; use a whole number, text, bytes or a date");
+    }
     List<Row> rows = new ArrayList<>();
     long asOfNanos = dated ? Heartbeat.NEVER : Job.CURRENT;
     RowValues values = new RowValues(table, result, OTHER_COLUMNS);

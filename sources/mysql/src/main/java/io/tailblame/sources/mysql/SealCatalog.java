@@ -58,7 +58,7 @@ final class SealCatalog {
       """
         SELECT 'table', '%1$s', CONCAT(CREATE_TIME)
         FROM information_schema.TABLES WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = '%1$s';
-        SELECT 'column', '%1$s', LOWER(COLUMN_NAME), DATA_TYPE, COLLATION_NAME
+        SELECT 'column', '%1$s', LOWER(COLUMN_NAME), DATA_TYPE, COLLATION_NAME, GENERATION_EXPRESSION
         FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = '%1$s';
         SELECT 'cascade', '%1$s', CONSTRAINT_NAME, REFERENCED_TABLE_NAME, UNIQUE_CONSTRAINT_SCHEMA = DATABASE()
         FROM information_schema.REFERENTIAL_CONSTRAINTS WHERE CONSTRAINT_SCHEMA = DATABASE() AND TABLE_NAME = '%1$s'
@@ -68,13 +68,18 @@ final class SealCatalog {
           AND REFERENCED_COLUMN_NAME IS NOT NULL;
       """;
 
-  private static final String DDL_COUNTS =
-      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_alter_table', 'Com_rename_table')";
+  private static final String COUNTS =
+      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_create_view'%s)";
 
   /** Every session prints these alike. */
   private static final Pattern KEY_TYPES =
       Pattern.compile(
           "(tiny|small|medium|big)?int|decimal|(var)?(char|binary)|.*text|enum|uuid|date|year");
+
+  /** The clock and chance, as MariaDB prints them in a virtual column. */
+  private static final Pattern UNSTEADY =
+      Pattern.compile(
+          "\\b(current_timestamp|cur(date|time)|sysdate|utc_\\w+|rand(om_bytes)?|uuid(_short|_v\\d)?|sys_guid)\\(|unix_timestamp\\(\\)");
 
   private final SealSchema schema;
 
@@ -135,12 +140,15 @@ final class SealCatalog {
     catalog.requireSound();
     // MySQL keeps no trace of a table that is renamed and renamed back, and neither server does of
     // a
-    // partition that is exchanged twice. Only their counts of all such statements show those.
+    // partition that is exchanged twice. Only their counts of all such statements show those. A
+    // view that is replaced shows in the same way.
     boolean partitioned =
         catalog.rows.stream().anyMatch(row -> row.get(0).equals("id") && row.get(2).contains("#"));
-    if (partitioned || !MysqlPrimary.isMariaDb(connection)) {
-      catalog.rows.addAll(Jdbc.rows(connection, DDL_COUNTS));
-    }
+    boolean hidesSwaps = partitioned || !MysqlPrimary.isMariaDb(connection);
+    catalog.rows.addAll(
+        Jdbc.rows(
+            connection,
+            COUNTS.formatted(hidesSwaps ? ", 'Com_alter_table', 'Com_rename_table'" : "")));
     return catalog.rows.stream().map(List::toString).sorted().collect(joining());
   }
 
@@ -163,6 +171,7 @@ final class SealCatalog {
     }
     for (Map.Entry<String, WatchedKey> each : schema.watched().entrySet()) {
       requireOneSpelling(each.getKey(), each.getValue());
+      requireSteadyColumns(each.getKey());
       requireCascadesCovered(each.getKey(), each.getValue());
     }
   }
@@ -199,6 +208,19 @@ final class SealCatalog {
             ("%s has the collation %s, which finds sku17 for SKU17, but a change names one spelling."
                     + " Give it a _bin collation or, if lookups spell keys just as rows do, write exact before its key in watch")
                 .formatted(name, column.get(2)));
+      }
+    }
+  }
+
+  private void requireSteadyColumns(String table) throws Refusal {
+    for (List<String> column : rowsOf("column", table)) {
+      if (UNSTEADY.matcher(column.get(3)).find()) {
+        throw new Refusal(
+            "the generated column "
+                + table
+                + "."
+                + column.get(0)
+                + " can change with no write; work it out in the app");
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.tailblame.sources.mysql;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,6 +11,7 @@ import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Child;
+import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
@@ -66,6 +68,7 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     awaitReplica();
     replica.sql(set + (mysql ? "OFF" : "'shop.p'"));
 
+    assertThat(Outcomes.of("1").allowing(Duration.ofHours(1)).from(source)).containsExactly("old");
     assertThatThrownBy(
             () -> MysqlHeartbeat.connectToReplica(new MysqlLogin(replica.url(), "follower", null)))
         .hasMessageContaining(mysql ? "order" : "filters");

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RowFetchTest extends EachFlavour {
   private static final String MISSPELT = "failed: the table spells this key in another way";
@@ -88,6 +90,16 @@ class RowFetchTest extends EachFlavour {
 
     assertThat(fetch(TableColumns.column("t", "k", "v"), batch))
         .containsExactly("a", Outcomes.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BIT(8), 65", "FLOAT, 0.1"})
+  void aKeyColumnThatTextCannotMatchIsAnErrorAndNeverNotFound(String type, String key) {
+    db.sql(
+        "CREATE TABLE t (k %s PRIMARY KEY, v TEXT); INSERT INTO t VALUES (%s, 'a')"
+            .formatted(type, key));
+
+    assertThat(fetchFromT(key).get(0)).startsWith("failed: the key's column is a");
   }
 
   @Test

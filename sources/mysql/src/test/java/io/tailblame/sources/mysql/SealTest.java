@@ -172,6 +172,7 @@ class SealTest extends EachFlavour {
   @ValueSource(
       strings = {
         "TRUNCATE p",
+        "CREATE OR REPLACE VIEW shown AS SELECT id, UPPER(v) AS v FROM p",
         "DO SLEEP(1); ALTER TABLE p DROP v, ADD v TEXT",
         "DO SLEEP(1); CREATE TABLE q LIKE p; RENAME TABLE p TO r, q TO p; RENAME TABLE p TO q, r TO p",
         "UPDATE p SET v = 'new'; TRUNCATE tailblame_changes",
@@ -247,6 +248,17 @@ class SealTest extends EachFlavour {
       db.sql("DELETE FROM p WHERE id = 1");
 
       assertThat(reader.round().keys()).containsExactly(Key.of(named));
+    }
+  }
+
+  @Test
+  void aGeneratedColumnIsRefusedOnlyIfItCanChangeWithNoWrite() throws Exception {
+    db.sql("ALTER TABLE p ADD rand INT, ADD twice INT AS (2 * rand) VIRTUAL");
+    new Sealer().close();
+    if (flavour == ScratchMysql.Flavour.MARIADB) { // MySQL allows no such column.
+      db.sql("ALTER TABLE p ADD age INT AS (DATEDIFF(NOW(), '2020-01-01')) VIRTUAL");
+
+      assertThatThrownBy(Sealer::new).hasMessageContaining("p.age can change with no write");
     }
   }
 

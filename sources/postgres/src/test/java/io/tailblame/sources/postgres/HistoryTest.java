@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -13,12 +14,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One epoch is one history, even for a relay that slept through what was undone. */
 @Execution(ExecutionMode.CONCURRENT)
 class HistoryTest {
   @AutoClose private final ScratchPostgres db = new ScratchPostgres();
   @AutoClose private final SteppedRelay paused = new SteppedRelay(db.url());
+  private Position beforeTheSnapshot;
 
   @BeforeEach
   void followWithALastingSlot() throws Exception {
@@ -66,6 +69,17 @@ class HistoryTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("the reader's position is in both histories, and nothing is left of the other")
+  void aReaderThatHeardNothingSinceTheSnapshotIsToldOfWhatWasUndone() throws Exception {
+    var unused = readWhatASnapshotThenUndoes();
+    try (SteppedRelay fresh = new SteppedRelay(db.url()).connect()) {
+      Changes news = fresh.log.read(beforeTheSnapshot);
+
+      assertThat(news.from() == null || !news.keys().isEmpty()).isTrue();
+    }
+  }
+
   /** A machine's snapshot with its memory is played by a copy whose start time never changes. */
   private Position readWhatASnapshotThenUndoes() throws Exception {
     db.sql(
@@ -74,6 +88,7 @@ class HistoryTest {
         CREATE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz RETURN to_timestamp(0)
         """);
     paused.connect().close();
+    beforeTheSnapshot = paused.log.head();
     db.shutDown();
     db.copy("data", "snapshot");
     db.restart();

@@ -3,6 +3,7 @@ package io.tailblame.sources.support.sql;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
@@ -67,7 +68,11 @@ public final class ReadReplica {
         connection,
         () -> {
           List<List<String>> rows = Jdbc.rows(connection, beatSql);
+          boolean lost = rows.isEmpty() && lag.beatNanos != Heartbeat.NEVER;
           lag.beatNanos = rows.isEmpty() ? Heartbeat.NEVER : Long.parseLong(rows.get(0).get(0));
+          if (lost) {
+            throw new Refusal("it no longer shows the heartbeat"); // A new connection may say why.
+          }
           lag.heardNanos = Clock.SYSTEM.nanos();
         });
   }

@@ -1,0 +1,56 @@
+# How are MySQL and MariaDB read and followed?
+
+They show no snapshot to SQL, so [PostgreSQL's way](change-table.md) to read a change table does not carry over. Their triggers miss cascades and `TRUNCATE`, and their collations blur keys.
+Where an option has no figure, it was reasoned about and not built.
+
+## The seal
+
+| option | verdict |
+| --- | --- |
+| Read by id, and remember the gaps | Unsound. An id can be handed out long before its row exists, so no gap can be proved dead. |
+| Give each committed row a batch number, and delete it later | It writes each row three times, and needs a second index. |
+| **Move committed rows into one batch row** | Chosen. Each change is one insert and one delete, and a reader fetches one row for 2,000 keys. |
+
+The delete joins a list of ids to the primary key. `WHERE id IN (...)` could become a scan, which would wait for an uncommitted row while holding others.
+`SealTest` shows that a writer gets through while a seal is stuck with its rows locked.
+
+A batch's number is its time in microseconds, and it names the batch before it. That takes the place of a random token: a history that was undone shares no number with the next.
+
+## What fires no trigger
+
+Tried on MySQL 8.4 and MariaDB 10.11:
+
+| statement | InnoDB's table id | `CREATE_TIME` |
+| --- | --- | --- |
+| `TRUNCATE`, of a table or a partition | Changes | Stays |
+| An instant `ALTER` | Stays | Changes |
+| `RENAME`, and back | Stays | Changes in MariaDB only |
+
+So the epoch has both. For the last row, and for a partition that is exchanged twice, it also has the server's counts of such statements. That drops entries for other tables' DDL too.
+Resetting only when a count rises by two between seals would spare most of that, but a count rises as its statement starts, so a swap across a seal would be missed.
+
+The ids need `PROCESS`, and the triggers' text needs `TRIGGER`. A procedure with its maker's rights reads them, so the cache's user needs neither.
+
+A cascade is taken only if the parent's trigger names the same keys. A loose collation is refused for a separate feed, which cannot see how lookups spell their keys. Our own source compares the row's bytes with the lookup's, and so needs no refusal.
+
+An independent, model-run test found two more gaps, and both are now refused: a virtual column that reads the clock, and a `BIT` key, which gave a false "not found".
+
+## Fetches
+
+The first plan was `JSON_OBJECT`. But the two servers order and space it differently, and do not give usable JSON for bits and bytes, so the source builds the JSON.
+A size limit in each column's expression would have lost the column's type. So the table is joined to itself, with the limit in the join.
+
+MySQL's own driver is under the GPL. MariaDB's is under the LGPL, and speaks to both.
+
+## Measured
+
+`sources/sql-load/run.py`, with default settings and a synced binary log. The database, the writers, two relays, the server and the clients shared two cores, on a machine with a load of 100 to 150.
+One run each, of 60 s, with 100 rows to a transaction unless shown. None of about 180,000 reads in each was wrong or stale.
+
+| 10,000 changes a second | hits | median age | oldest | samples over 0.7 s |
+| --- | --- | --- | --- | --- |
+| MySQL | 99.1% | 0.29 s | 0.53 s | 0 of 420 |
+| MariaDB | 99.0% | 0.29 s | 0.45 s | 0 of 420 |
+| MySQL, with a snapshot left open | 99.0% | 0.35 s | 0.86 s | 7 of 420 |
+
+The last row is the design's weak point: a seal scans every deleted row that an old snapshot keeps. [The faults](replicas.md#faults) were run with a replica.
