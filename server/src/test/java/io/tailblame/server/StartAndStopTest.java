@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server as a process of its own, under a supervisor that is not on its best behaviour. */
 @EnabledOnOs(OS.LINUX)
@@ -135,13 +136,27 @@ class StartAndStopTest {
             .formatted(redis.port()));
   }
 
+  /** Other tests share the cores, so it gets longer than the usual limit to finish. */
   @Test
-  void aServerThatIsReadyHasLittleLeftToCompile() throws Exception {
+  void aServerThatHasFinishedWarmingUpHasLittleLeftToCompile() throws Exception {
+    assertLittleIsLeftToCompileAfter("45s");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a server that is short of cores reaches the warm-up's limit, and is ready anyway")
+  void aServerWhoseWarmUpReachedItsLimitHasLittleLeftToCompile() throws Exception {
+    assertLittleIsLeftToCompileAfter("1s");
+  }
+
+  private void assertLittleIsLeftToCompileAfter(String limit) throws Exception {
     useRedis();
     Files.copy(Path.of("../jvm/server.options"), place.resolve("options"));
     launch(
         "JDK_JAVA_OPTIONS='@options -Xlog:nmethod+install:file=compiled'"
-            + " TAILBLAME_WARM_UP=45s exec \"$@\"",
+            + " TAILBLAME_WARM_UP="
+            + limit
+            + " exec \"$@\"",
         "--id=s");
     RawClient client = connect();
     int whenReady = Files.readAllLines(place.resolve("compiled")).size();

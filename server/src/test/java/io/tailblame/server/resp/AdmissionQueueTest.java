@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a queue on a model of an event loop, in which serving a page moves the clock. */
 class AdmissionQueueTest {
@@ -105,7 +106,17 @@ class AdmissionQueueTest {
     assertOnlyTheFirstHundredSatThroughAStall();
   }
 
-  /** Nothing foretells the first stall. */
+  @Test
+  @ExpectedToFail("nothing foretells a loop's first stall")
+  void aLoopThatIsRefusingAlreadyLeavesNoPageToSitThroughEvenOneStall() {
+    offer(3000, 1);
+    served.clear();
+
+    offerBetweenStalls();
+
+    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+  }
+
   private void assertOnlyTheFirstHundredSatThroughAStall() {
     long oneTurnNanos = MILLISECONDS.toNanos(10);
     assertThat(served)
