@@ -14,3 +14,4 @@ place until its lifetime ends.
 `max_fetches` of them, even if it answers nothing.
 
 **Test.** `SourceConcurrencyTest.brokenConnectionsKeepToMaxFetchesThoughAKeyIsAnsweredNowAndThen`, and `keysThatAGatewayGivesUpOnCostOtherKeysNothing` for the other side.
+`keysWhoseConnectionsKeepBreakingCostOtherKeysNothing` shows the cost, and is expected to fail.

@@ -65,21 +65,32 @@ class DropNewsTest {
   }
 
   @Test
+  @ExpectedToFail("A server refreshes too late until it has timed a slow answer")
   void aHotKeyStaysAHitThoughItsBackendSlowsWithNoController() {
-    IntStream.range(0, 2000).forEach(i -> dropper.read(origin, "quick" + i));
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(350 * MS, 0));
     assertStaysAHitWhileDropped(cell.servers.get("b"));
+  }
+
+  @Test
+  void aHotKeyStaysAHitWithNoControllerOnceItsBackendIsSeenToHaveSlowed() {
+    IntStream.range(0, 2000).forEach(i -> dropper.read(origin, "quick" + i));
+    slowDownAndAssertStaysAHit(cell.servers.get("b"));
   }
 
   @Test
   void aHotKeyThatIsDroppedOftenStaysAHitElsewhere() {
     cell.servers.values().forEach(server -> server.grant(origin, 0));
-    assertStaysAHitWhileDropped(cell.servers.get("b"));
+    slowDownAndAssertStaysAHit(cell.servers.get("b"));
   }
 
-  private void assertStaysAHitWhileDropped(Server other) {
+  private void slowDownAndAssertStaysAHit(Server other) {
     cell.servers.values().forEach(server -> server.fetchReplies.delay(350 * MS, 0));
     other.send(origin, IntStream.range(0, 60).mapToObj(i -> "timed" + i).toArray(String[]::new));
     time.pass(SECOND); // Each server now knows how slow the backend is.
+    assertStaysAHitWhileDropped(other);
+  }
+
+  private void assertStaysAHitWhileDropped(Server other) {
     for (int step = 0; step < 400; step++) {
       if (step % 10 == 0) {
         origin.write("k1");

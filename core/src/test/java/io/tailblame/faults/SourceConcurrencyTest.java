@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source with few connections, in front of a backend that takes a flat 200 ms. */
 class SourceConcurrencyTest {
@@ -109,7 +110,17 @@ class SourceConcurrencyTest {
 
   @Test
   void keysThatAGatewayGivesUpOnCostOtherKeysNothing() {
-    Server server = cell.start("a", settings -> settings.withSource(this::gateway));
+    assertDeadKeysCostOthersNothing(this::gateway);
+  }
+
+  @Test
+  @ExpectedToFail("they keep their places in max_fetches, since the backend may be at work on them")
+  void keysWhoseConnectionsKeepBreakingCostOtherKeysNothing() {
+    assertDeadKeysCostOthersNothing(this::breaking);
+  }
+
+  private void assertDeadKeysCostOthersNothing(Source source) {
+    Server server = cell.start("a", settings -> settings.withSource(source));
     List<Read> good = new ArrayList<>();
 
     for (int i = 0; i < 1000; i++) {
