@@ -88,3 +88,42 @@ threads would each pay a wake-up to reach it, which costs more than all the lock
 
 Sixteen servers, one pair of runs each, while everything still went through the hub. `wide-pages.yaml` took 10.6 µs a lookup against 0.4.0's 12.3, with p50 up 4.1 ms. `narrow-pages.yaml` took 32 against 66, with p50 up 3.3 ms,
 but 0.4.0's run was disturbed. Neither has been run since.
+
+## Hub or mesh, with forty servers
+
+With twelve servers, a mesh that [skipped poor hops](reach.md) had cost about what the hub did. That would have let the hub be deleted.
+
+`scripts/trial`, at `910a439b`, switches one running fleet between designs every 6 s, and reads the servers' time without their compilers. This is `peak.yaml` on a 32-core EPYC that ran nothing else.
+Each design had two turns, and each cell is µs a lookup and p50 in ms from the second. In one cell the first turns were up to 40% dearer, while the caches were younger and the host took time from the machine. They put hub and mesh in the same order.
+
+| | one cell | and skipping hops | three zones | and skipping hops |
+| --- | --- | --- | --- | --- |
+| Mesh | 31.4, 6.0 | 26.8, 5.6 | 37.5, 9.3 | 31.6, 5.9 |
+| Mesh, with ticks of 1 ms | 28.7, 8.4 | 19.7, 6.8 | 34.8, 13.3 | 26.5, 7.6 |
+| A hub that does not tick | 22.2, 10.0 | 19.6, 7.7 | 35.6, 9.5 | 30.0, 6.2 |
+| Hub at 1.5 ms | 21.4, 9.3 | 19.2, 9.0 | 33.0, 10.0 | 25.8, 6.9 |
+| Hub at 3 ms | 18.9, 10.3 | 17.1, 8.7 | 29.5, 12.6 | 21.7, 9.8 |
+| And ticks while cores are scarce, as in 0.6.0 | 17.9, 10.4 | 16.0, 9.2 | 29.6, 13.4 | 22.0, 9.8 |
+| **Hub at 1.5 ms, with ticks of 1 ms** | 17.7, 10.3 | 16.7, 9.0 | 28.2, 14.5 | 18.1, 9.9 |
+
+**The hub stays.** The best mesh comes within a fifth of it only in one calm cell. A fleet in trouble keeps its hops, and there the mesh takes 1.6 times as long in one cell and 1.2 times in three zones. Two to four milliseconds
+of p50 matter less to a goal of 150 ms than those cores do. Nothing of the mesh can be deleted, since quiet servers and large values use it.
+
+Fleet homes are dear: three zones take 1.6 times the time of one cell. An ask that leaves its cell makes up to five direct messages, and no hub shares them. Relaying from hub to hub is the next thing to try.
+Sending fetched values through the hub saved 6 to 9% in three zones for 0.5 to 0.8 ms, and nothing in one cell. It was not kept.
+
+## Why 0.7 of the time and a p50 of 6.5 ms cannot both be had
+
+Differences between those rows put a waking at about 43 µs on that virtual machine, and a TCP message that wakes nobody at about 25. With free messages, the simulator's p50 is 5.0 ms. An estimate for a page in one cell, skipping hops:
+
+| | µs |
+| --- | --- |
+| The page, peers' values, storing, spares and upkeep: mostly waits for memory | 375 |
+| The reply, and messages to backends and the hub | 130 |
+| 3.3 ticks | 140 |
+| A share of the hub | 80 |
+| All: 14.7 µs a lookup | 725 |
+
+The aim was 13.3. Ticks of 1 ms alone put p50 at 6.8 ms, with no hub, and every design under 6.5 ms took 26 µs or more. Profiles of twelve servers agree that no one thing is left: no method of ours has over 3%.
+The same code takes 5.7 µs a lookup at 1,100 pages a second on each server, with a quarter of the keys, since its turns are then long and warm. What would move the floor is a cheaper message, such as datagrams sent
+many to a call. Those would need their own encryption and flow control.

@@ -7,7 +7,7 @@ A cost per lookup means little until it stands beside what a Java team would run
 
 | | `caffeine+memcached` | `hazelcast` |
 | --- | --- | --- |
-| In the app | An asynchronous Caffeine, bounded by bytes | The near cache, holding objects, local keys included |
+| In the app | A Caffeine, bounded by bytes, and a map of the misses under way | The near cache, holding objects, local keys included |
 | Shared | memcached 1.6.18 beside each app, through Folsom 1.21 | One map on embedded 5.5.0 members, with no backups, metrics or statistics |
 | A miss | Joins any other miss of its key. The rest go in one multi-get, then one request a backend. | `getAsync`, and the owner's `MapLoader` |
 | A change | One app deletes it from memcached. Every app drops its copy 750 ms after hearing. | One app deletes it. Hazelcast tells the near caches each second. |
@@ -48,10 +48,38 @@ so compare only rows of one round, which ran at the same time. None of these is 
 Kept: the first row of each table, with the parallel collector for Caffeine, which saved a tenth in both pairs. Nothing else beat the noise.
 A near share of 0.6 is a judgement: it cost no misses here, and forty servers have more shared memory to spare than four.
 
+## Why Caffeine with memcached collapsed
+
+On `highest-rate.yaml`, about 15% of its pages took over 3 s from the start, and went on doing so with cores to spare. I suspected lost futures, then Netty's task queue. Thread dumps showed two of the ten apps
+inside Caffeine's `evictFromWindow`. An `AsyncCache` gives a pending entry no weight, and that method walks past every such entry each time that one completes. So the work grows with the square of the backlog, and an app that
+fell behind while its code was cold never caught up.
+
+That was our use of Caffeine, and no limit of the design. Pending misses now have a map of their own. The key's record also had a hash code that collided across backends, which had 5% of the profile.
+
+`highest-rate.yaml` on 4 cores of a busy machine, one run each, in pages a second:
+
+| | before two windows in a row are over | after that |
+| --- | --- | --- |
+| As it was | none | |
+| Mended | 6,600 | p50 under 35 ms up to 15,600, where the run ended. 1 to 6% of pages were slow, and the parallel collector's pauses had been 70 to 240 ms. |
+| With G1, and misses gathered for 2 ms | 8,800 | It fell behind at 11,000. |
+
+## Compression, and forty servers
+
+`-Drival.zstd=true` compresses values of 256 B or more on their way to memcached. With `peak.yaml --servers 6` and JSON values, side by side, misses fell from 15.6% to 11.7%, and a lookup took 24.3 µs against 23.9.
+Use it where memory is scarce. It is off by default, since it can only cost time where values do not compress or memcached has room. It was not tried with forty servers.
+
+| JSON values, alternately | `caffeine+memcached` | embedded |
+| --- | --- | --- |
+| 6 servers on 4 cores of a busy machine: µs a lookup | 28.0, 27.7, 30.3, with zstd | 24.2, 29.1, 26.6 |
+| misses | 11.8% | 14.5 to 14.9% |
+| 40 servers on 32 quiet cores: µs a lookup | 35.0; 33.6 with misses gathered for 2 ms | 24.7, 24.6 |
+| misses; p50 | 5.2%; 6.4 and 8.4 ms | 6.9%; 8.0 ms |
+
+Our higher misses are those of [skipped hops](reach.md).
+
 ## What is not known
 
 - Other runs starved, every page failing, and say nothing: a first round of eight fleets at once, and later every Hazelcast run in the busiest minutes.
   So its loads on the partition threads (`-Drival.offload=false`), and its split at 256 MB, are unmeasured. Its partition count and collector were not varied.
-- Nothing ran on forty servers or at a high rate. There a multi-get has about one key a shard, so gathering misses (`-Drival.tickMicros`) may pay,
-  and the parallel collector's full collections may show in p99. Try both before quoting a highest rate.
 - Only one memcached client was tried.

@@ -158,3 +158,36 @@ Sending each both ways would close the gap, for a seventh more bytes at the hub.
 In overload they miss less than half as often as 0.4.0, which gave up its hops, but have late pages where it has next to none.
 
 Caffeine with memcached was seconds behind before scoring began in all three runs, and two were void. It had held over 6,000 on a slower machine, so these runs are no comparison. Why was not traced.
+
+## Scarcity was the wrong signal
+
+[Forty servers](hubs.md#hub-or-mesh-with-forty-servers) showed no clear gain from ticks that follow scarcity. So ten servers were held to 4 cores, and switched between rules within one run of `highest-rate.yaml`'s workload. Each cell is µs a lookup and p50 in ms, for two turns:
+
+| | 8,000 pages a second | 11,000 |
+| --- | --- | --- |
+| Hub 3 ms, no ticks | 7.6, 18; 7.4, 13 | 5.7, 27; 5.8, 20 |
+| Hub 3 ms, ticks by scarcity | 7.4, 24; 7.2, 22 | 5.5, 29; 5.7, 26 |
+| Hub 1.5 ms, ticks of 1 ms | 7.6, 12 | 5.8, 20; 6.1, 24 |
+
+They saved 3%, for about 6 ms. A loop that waits for a core gathers its work by waiting. `cd66357e` deleted them, with the reading of `schedstat`.
+
+Ticks pay where cores are **ample**, since a server is then woken for every message. A fixed tick of 1 ms took six embedded servers from 25.5, 23.9, 22.4 and 20.7 µs to 22.4, 16.1, 19.6 and 17.4, in alternate turns, for 1.4 ms of p50.
+It also makes a hub's writes cheap, so the hub can tick twice as often. Forty servers with JSON values, packing everything and skipping hops, in each design's second turn:
+
+| hub's tick, ms | servers' | one cell | three zones |
+| --- | --- | --- | --- |
+| 3 | none | 21.2, 8.6 | 26.5, 10.6 |
+| 1.5 | none | 25.1, 9.2 | 28.2, 8.3 |
+| 1 | 0.6 | 25.5, 7.0 | 28.5, 8.6 |
+| 1 | 1 | 19.8, 8.0 | 21.8, 9.5 |
+| **1.5** | **1** | 18.3, 7.9 | 21.2, 10.5 |
+| 2 | 1 | 18.5, 8.9 | 20.6, 11.3 |
+| 3 | 1 | 17.7, 11.1 | 19.2, 13.1 |
+| 2 | 2 | 15.6, 10.9 | 17.8, 15.2 |
+| no hub | 1 | 23.0, 7.0 | 28.7, 7.9 |
+
+The chosen row saves 14 and 20% at no more latency. Where hops are not skipped it saves about 5%, and in three zones adds 1 to 2 ms. I did not find why 0.6 ms saves so little.
+
+In one cell, most rows had two hubs, since a hub of forty with a short tick reported itself full. A hub now first lengthens its tick, up to 3 ms. That was not timed by itself.
+
+Ticks must not slow a client whose pages are quick. The sidecar used to count replies that needed no peer, which said nothing of embedded pages or of hits at peers. A server now ticks only while most of its pages take over 4 ms, which ticks alone do not cause.
