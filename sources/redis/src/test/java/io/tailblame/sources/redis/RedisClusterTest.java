@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.args.ClusterFailoverOption;
 import redis.clients.jedis.util.JedisClusterCRC16;
 
@@ -112,6 +113,19 @@ class RedisClusterTest implements SourceContract, FeedContract {
       write(key, "moved");
       letTheBoundPass();
       assertThat(cache.get(key)).isEqualTo("moved");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("no change can name a slot, so every move resets the feed")
+  void movingASlotBetweenShardsKeepsOtherEntries() {
+    String stays = cluster.keyAt(1);
+    try (TestCache cache = cacheWithOld(stays)) {
+      cluster.startMoving(cluster.keyAt(0), 1);
+      cluster.giveSlot(cluster.keyAt(0), 1);
+      letTheBoundPass();
+
+      assertThat(cache.hits(stays)).isTrue();
     }
   }
 
