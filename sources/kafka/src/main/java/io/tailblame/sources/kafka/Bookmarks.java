@@ -76,6 +76,24 @@ final class Bookmarks {
     }
   }
 
+  boolean isEmpty() {
+    return reached.isEmpty();
+  }
+
+  /** Returns whether any of these partitions will give a new record a place that has been read. */
+  boolean areAheadOf(Admin admin, List<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    for (var end :
+        admin.listOffsets(each(partitions, OffsetSpec.latest())).all().get().entrySet()) {
+      Bookmark read = reached.get(end.getKey());
+      Bookmark next = new Bookmark(end.getValue().leaderEpoch().orElse(0), end.getValue().offset());
+      if (read != null && next.inFeed() < read.inFeed()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Notes that these records, of which there is at least one, are read. */
   void pass(TopicPartition partition, List<? extends ConsumerRecord<?, ?>> records)
       throws LostChanges {

@@ -1,9 +1,12 @@
 package io.tailblame.sources.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.ChangeSet;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -76,6 +79,9 @@ final class EventFormat {
     Opened event =
         new Opened(record, ofKey.read("key", record.key()), ofValue.read("value", record.value()));
     Key changed = key.fill(event::partOfKey);
+    if (changed.length() == 0) {
+      throw new LostChanges("the key that it names is empty");
+    }
     long number =
         version == null || record.value() == null ? -1 : Probes.number(event.find(version));
     if (number < 0) {
@@ -91,12 +97,21 @@ final class EventFormat {
       if (text == null) {
         throw new LostChanges(name(field) + " is missing, or is not one string or whole number");
       }
-      for (byte each : text) {
-        if (each == 0) { // Avro or a binary number, which would name a key that nobody looks up.
-          throw new LostChanges(name(field) + " is binary; take the key from a field that is text");
-        }
+      if (!isText(text)) { // Avro or a binary number would name a key that nobody looks up.
+        throw new LostChanges(name(field) + " is binary; take the key from a field that is text");
       }
       return text;
+    }
+
+    private static boolean isText(byte[] bytes) {
+      boolean ascii = true;
+      for (byte each : bytes) {
+        if (each >= 0 && each < ' ') {
+          return false;
+        }
+        ascii &= each >= 0;
+      }
+      return ascii || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
     }
 
     byte @Nullable [] find(List<String> field) {

@@ -59,10 +59,15 @@ final class JsonFields {
     if (json.length > KafkaClients.MAX_RECORD_BYTES) {
       throw new LostChanges("its " + what + " is over the limit of 4 MB for JSON");
     }
-    try (JsonParser wanted =
-        new FilteringParserDelegate(
-            JSON.createParser(json), root, TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH, true)) {
+    try (JsonParser whole = JSON.createParser(json);
+        JsonParser wanted =
+            new FilteringParserDelegate(
+                whole, root, TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH, true)) {
       JsonNode tree = JSON.readTree(wanted);
+      if (whole.getParsingContext().getEntryCount()
+          > 1) { // The filter hides those with no wanted field.
+        throw new LostChanges("its " + what + " has several JSON documents");
+      }
       return tree == null ? MissingNode.getInstance() : tree;
     } catch (IOException e) { // Its message would quote the record.
       throw new LostChanges("its " + what + " is not one JSON document with each field once");

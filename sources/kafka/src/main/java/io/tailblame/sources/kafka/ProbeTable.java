@@ -47,17 +47,25 @@ final class ProbeTable {
    */
   private static final String VIEW =
       """
+      WITH RECURSIVE parts(id) AS (
+        SELECT unnest(ARRAY(SELECT relid FROM pg_partition_tree(to_regclass(name))) || to_regclass(name))::oid
+        FROM unnest(?::text[]) name),
+      shown(id) AS (TABLE parts UNION SELECT ev_class FROM shown, pg_depend, pg_rewrite
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = id AND classid = 'pg_rewrite'::regclass AND oid = objid),
+      types(id) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = ANY(ARRAY(TABLE parts))
+        UNION SELECT greatest(typelem, typbasetype) FROM types, pg_type WHERE oid = id)
       SELECT txid_snapshot_xmax(seen), ARRAY(SELECT txid_snapshot_xip(seen)), md5(concat_ws('/',
         extract(epoch FROM pg_postmaster_start_time()),
         (SELECT extract(epoch FROM stats_reset) FROM pg_stat_bgwriter),
         ARRAY(SELECT concat(oid, ':', xmin) FROM pg_publication ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = ANY(ARRAY(TABLE shown)) ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_policy WHERE polrelid = ANY(ARRAY(TABLE shown)) ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY(ARRAY(TABLE types)) ORDER BY oid),
         ARRAY(
           SELECT concat_ws(':', part.oid, part.relfilenode, part.xmin,
             ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = part.oid ORDER BY attnum),
             ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = part.oid ORDER BY oid))
-          FROM unnest(?::text[]) name, pg_class part
-          WHERE part.oid = ANY(ARRAY(SELECT relid FROM pg_partition_tree(to_regclass(name))) || to_regclass(name))
-          ORDER BY part.oid)))
+          FROM pg_class part WHERE part.oid = ANY(ARRAY(TABLE parts)) ORDER BY part.oid)))
       FROM txid_current_snapshot() seen
       """;
 

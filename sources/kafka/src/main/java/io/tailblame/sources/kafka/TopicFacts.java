@@ -93,6 +93,12 @@ record TopicFacts(
         .toList();
   }
 
+  /** Returns it with another id for each time that a reader has seen the cluster go back. */
+  TopicFacts afterRewinds(int rewinds) {
+    Uuid other = new Uuid(id.getMostSignificantBits() + rewinds, id.getLeastSignificantBits());
+    return new TopicFacts(name, other, partitionCount, keepsRecordsNanos, keepsKeysNanos);
+  }
+
   boolean hasHadRecords(Admin admin) throws ExecutionException, InterruptedException {
     return admin
         .listOffsets(Bookmarks.each(partitions(), OffsetSpec.latest()))

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,12 @@ final class TopicFollower implements OpenFeed {
 
   private static final long LONGEST_RETRY_MILLIS = 1000;
 
-  private record Followed(List<TopicFacts> topics, TopicReader reader, Bookmarks bookmarks) {}
+  private record Followed(List<TopicFacts> topics, TopicReader reader, Bookmarks bookmarks) {
+    List<TopicPartition> partitionsLeftIn(List<TopicFacts> now) {
+      List<Uuid> ids = topics.stream().map(TopicFacts::id).toList();
+      return TopicFacts.partitions(now.stream().filter(topic -> ids.contains(topic.id())).toList());
+    }
+  }
 
   private final KafkaCluster cluster;
   private final Pipeline pipeline;
@@ -54,6 +60,11 @@ final class TopicFollower implements OpenFeed {
 
   // Only the follower's thread touches these.
   private @Nullable Followed reading;
+
+  /** The last reading that lost changes after it had read any. */
+  private @Nullable Followed abandoned;
+
+  private int rewinds;
   private long provenNanos = Probes.NEVER;
   private String lossReason = "";
   private String logged = "";
@@ -98,7 +109,7 @@ final class TopicFollower implements OpenFeed {
     } catch (OffsetOutOfRangeException e) {
       lose(
           e.partitions()
-              + " no longer has the records that were to be read next. Check its retention");
+              + " no longer has the records that were to be read next. Check its retention, unless it was restored or made again");
     } catch (OutOfMemoryError e) { // The client sets no limit on what a record unpacks to.
       lose("a record does not fit in memory");
     } catch (Throwable e) {
@@ -109,11 +120,12 @@ final class TopicFollower implements OpenFeed {
   private void read(KafkaClients clients) throws Exception {
     Followed current = resume(clients.admin());
     TopicReader reader = current.reader();
+    // After a loss, a replay would vouch for positions from the history that was lost.
+    boolean replay = reader.canReplay() && abandoned == null;
     KafkaConsumer<byte[], byte[]> consumer = clients.newConsumer();
     current
         .bookmarks()
-        .resume(
-            consumer, clients.admin(), TopicFacts.partitions(current.topics()), reader.canReplay());
+        .resume(consumer, clients.admin(), TopicFacts.partitions(current.topics()), replay);
     try (var rounds =
         new ProbeRounds(clients.admin(), current.topics(), reader.newProber(clients))) {
       long connectedNanos = Clock.SYSTEM.nanos();
@@ -138,9 +150,15 @@ final class TopicFollower implements OpenFeed {
     if (reading == null) {
       pipeline.prepare();
       List<TopicFacts> topics = TopicFacts.of(admin, pipeline.topics(), pipeline.ifMissing());
+      if (abandoned != null
+          && abandoned.bookmarks().areAheadOf(admin, abandoned.partitionsLeftIn(topics))) {
+        rewinds++; // Positions that servers hold will be used again, so the feed takes another
+        // epoch.
+      }
+      List<TopicFacts> named = topics.stream().map(topic -> topic.afterRewinds(rewinds)).toList();
       reading =
           new Followed(
-              topics, pipeline.newReader(topics, lossReason, Clock.SYSTEM), new Bookmarks());
+              topics, pipeline.newReader(named, lossReason, Clock.SYSTEM), new Bookmarks());
     } else {
       ProbeRounds.checkTopics(admin, reading.topics());
     }
@@ -176,6 +194,9 @@ final class TopicFollower implements OpenFeed {
   }
 
   private void lose(String reason) {
+    if (reading != null && !reading.bookmarks().isEmpty()) {
+      abandoned = reading;
+    }
     reading = null;
     lossReason = reason;
     problem = reason;

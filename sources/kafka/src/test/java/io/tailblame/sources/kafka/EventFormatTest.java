@@ -11,6 +11,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.fuzz.Fuzzer;
 import io.tailblame.source.ChangeSet;
+import java.util.HexFormat;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,9 @@ class EventFormatTest {
       strings = {
         "",
         "17",
+        "{\"id\": \"\"}",
+        "{\"id\": 1}[{\"id\": 7}]",
+        "[{\"id\": 7}]{\"id\": 1}",
         "{}",
         "{\"id\": null}",
         "{\"id\": 1.0}",
@@ -68,6 +72,14 @@ class EventFormatTest {
     assertThatThrownBy(() -> read(EventFormat.parse("$value.id"), "k", value))
         .isInstanceOf(LostChanges.class)
         .hasMessageNotContaining("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0811", "6772f6df65", "c3d5e2f1a9b84c77a1f3e2d4c5b6a798"})
+  void aKeyThatIsEmptyOrNotTextIsNotSkipped(String hex) {
+    var record = new ConsumerRecord<byte[], byte[]>("t", 0, 0, HexFormat.of().parseHex(hex), null);
+    assertThatThrownBy(() -> EventFormat.parse("$key").read(record, new ChangeSet()))
+        .isInstanceOf(LostChanges.class);
   }
 
   @Test

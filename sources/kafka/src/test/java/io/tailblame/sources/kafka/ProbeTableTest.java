@@ -27,7 +27,8 @@ class ProbeTableTest {
         """
         DROP SCHEMA IF EXISTS tailblame, public CASCADE; DROP PUBLICATION IF EXISTS p; DROP USER IF EXISTS cache;
         CREATE SCHEMA public; CREATE USER cache; GRANT USAGE ON SCHEMA public TO cache;
-        CREATE TABLE "Items" (id int PRIMARY KEY, sku text, day date) PARTITION BY RANGE (id);
+        CREATE TYPE mood AS ENUM ('old');
+        CREATE TABLE "Items" (id int PRIMARY KEY, sku text, day date, moods mood[]) PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF "Items" FOR VALUES FROM (0) TO (10)
         """);
     DATABASE.sql(watching("id").sql());
@@ -70,12 +71,16 @@ class ProbeTableTest {
   @ValueSource(
       strings = {
         "TRUNCATE low",
+        "ALTER TYPE mood RENAME VALUE 'old' TO 'new'",
+        "CREATE POLICY hidden ON low USING (false)",
+        "CREATE OR REPLACE VIEW listed AS SELECT id + 1 AS id FROM low",
         "ALTER TABLE \"Items\" ADD colour text DEFAULT 'red'",
         "ALTER TABLE \"Items\" RENAME sku TO code",
         "ALTER TABLE \"Items\" DETACH PARTITION low",
         "ALTER PUBLICATION p DROP TABLE \"Items\"; ALTER PUBLICATION p ADD TABLE \"Items\""
       })
   void aChangeThatLogsNoEventStartsAnotherHistory(String change) throws Exception {
+    DATABASE.sql("CREATE VIEW listed AS SELECT id FROM low");
     String before = history("id");
     DATABASE.sql(change);
     assertThat(history("id")).isNotEqualTo(before);
