@@ -21,7 +21,7 @@ again at 90 s. The run ends at 100 s, before they return. So the caches are empt
 | Pages past their deadline | 38,325; 982; 172 | 429; 69; 354 |
 | Cores for compiling in the sale's first 10 s, in the last two runs | 5.4 to 7.5 | 2.9 to 3.3 |
 
-No value was wrong or stale. In the calm windows of the sale the p50 was 65 ms and the p99 110 to 190 ms. The machine was full, so the sale's start and the loss each put it over:
+No value was wrong or stale. In the sale's best windows the p50 was about 65 ms and the p99 110 to 130 ms. The machine was full, so the sale's start and the loss each put it over:
 
 | cores | at 5,000 pages a second | at 20,000 |
 | --- | --- | --- |
@@ -39,7 +39,15 @@ Our guess was that each server kept the feeds' changes alive. That was wrong: ni
 
 The collector's log had the cause. One pause ran for 15 ms, against a target of 5. G1 answered by shrinking the young generation from 230 MB to one region of 8 MB, so that it collected
 thirty times as often, at 4 ms each time. On a full machine most pauses wait for a core, so it would never grow back. The young generation is now at least half the heap.
+In an overloaded fleet of eight on 3 cores, that took collecting from 0.05 to 0.07 cores down to 0.01. The log is from the small fleet, so for the forty this cause is inferred.
 
 The same profile showed 2.3% of a server's time in zeroing buffers. `bench` gives each of 40 servers a heap of 400 MB, and Netty pools no large buffer in a heap of 512 MB or less. That mode is now off.
 
 The rest of that profile is flat: 28% in socket calls, 7% reading the store and 6% writing it.
+
+## What is not known
+
+The target is **missed** so far. The forty were not run again after those two changes, which should free about 2.5 cores, or after later changes to hubs and hops.
+The whole scenario has not been run on real processes with this code. The load and backends were not made cheaper.
+
+The sale's start and the loss still set off about 3 cores of compiling. Rehearsing fleet homes, refreshes and a lost peer is the next thing to try.

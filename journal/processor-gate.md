@@ -103,7 +103,61 @@ That is 6 mechanisms and 20 constants before, and 4 and 19 now. The rule for `/r
 
 Deleting the forecast has a price: a loop that keeps stalling refuses a queued page one stall later. Two cases in `AdmissionQueueTest` are expected to fail for that. Its effect under `bench --chaos` on few cores was not measured.
 
+## The second attempt at those aims
+
+Most of what was missed was the compiler, which the [longer warm-up](warm-up.md) mends. Some was the [collector](black-friday.md#the-collector). The gate itself changed in two small ways.
+
+### Leniency: mostly a wrong guess
+
+Two warm fleets of eight embedded servers ran side by side, each on 3 cores, with settings switched as they ran.
+
+| one fleet's gate | against the gate as it was, or the other setting named |
+| --- | --- |
+| Shuts only when the loop is 18 ms late | Worse. Just past capacity, 9 to 56% of pages were slow or failed, against 2 to 21%. |
+| None | Near capacity, 0 to 6% of pages were slow, where the gate lost 1 to 20%. In another run, with no gate, the fleet collapsed past capacity. |
+| Never strict | No clear change near capacity. In overload it lost 14%, against 18%. |
+| Limits 1.5 times as high, and twice when strict | Near capacity it lost 0 to 0.4%, against 0 to 7%. In overload it lost 15 to 25%, against 21 to 29%. |
+
+So the limit is now `120 × (6 ms / lateness)²`, the nearest that one constant comes to the last row. That exact setting was not compared by itself.
+
+### Stalls
+
+A backlog that has just sat through a stall is refused if it could not wait through another as long. That takes no new constant and no timer. Nothing foretells a first stall:
+0.6.0's test of that case passed only because it supplied the forecast. The rule's gain was not measured on real processes.
+
+### Results
+
+0.6.0 and `15c9d1fe` ran side by side, three times, and swapped cores each time. The machine's other cores were busy. Each build had its own JVM options.
+
+```sh
+taskset -c 2-3 scripts/overload scenarios/highest-rate.yaml 17000 --servers 5 --cpus 0-1
+taskset -c 3 scripts/overload scenarios/highest-rate.yaml 14000 --servers 8 --cpus 0-2 --embedded
+```
+
+| good pages a second | 0.6.0 | now |
+| --- | --- | --- |
+| Sidecars: highest rate, of a ramp to 8,400 | 7,700, 8,000, 8,000 | 8,000, 8,000, 8,400 |
+| offered 10,600 | 7,100, 6,700, 4,900 | 7,400, 9,700, 8,500 |
+| offered 14,600 | 586, 809, 2,400 | 8,200, 8,100, 8,600 |
+| offered 21,100 | 0, 102, 2 | 7,300, 8,600, 9,200 |
+| Embedded: highest rate, of a ramp to 11,000 | 10,100, 9,100, 10,600 | **7,400**, 9,600, **10,100** |
+| offered 14,000 | 53, 0, 0 | 11,200, 11,500, 12,100 |
+| offered 19,100 | 0, 0, 0 | 12,600, 10,700, 12,200 |
+| offered 27,700 | 0, 0, 0 | 12,400, **6,400, 6,700** |
+| Embedded: pages past their deadline | 598, 1,126, 731 | 0, **54**, 0 |
+
+No sidecar's page was late, and the window after each of their overloads had no slow page. Up to 80% of its highest rate, no window of either fleet had over 0.4% slow or failed pages.
+Five sidecars are too few for a hub, and their last step was 2.5 to 2.6 times their highest rate. Ten sidecars on 4 cores, stepped once from 8,000 to 28,000, served 15,100 with no late page. The window in which that load fell had 4.4% slow pages.
+
+An embedded fleet still **misses** three aims:
+
+- **Its highest rate** was 26% and 5% lower in two runs, and 5% higher in one. Single windows still lose 12 to 24% of their pages at rates that the fleet holds a moment later.
+- **At 2.7 times that rate** it served 66 and 67% in two runs, with 1.6 to 1.7 times the calm fetches for each good lookup. Fewer pages were counted than were offered, so the app's own thread had probably fallen behind, which the gate cannot see.
+- **The window after** had 6 and 11% slow pages in those runs.
+
 ## A server that has just started
+
+This section is from before the [longer warm-up](warm-up.md).
 
 One sidecar on one core, empty, with a Redis backend and pages of 50 keys from the moment that it is ready. At 300 pages a second, which is Larkspur's peak, its first second had a p99 of 14 and 47 ms before any change here.
 At 1,500, the Redis client, which no rehearsal ran, took more time than the loop. It now runs against `RedisStandIn`.
