@@ -390,7 +390,11 @@ class CellSimulationTest {
       // A peer that is still bypassed is pinged on every tick.
       assertThat(server.lastPingNanos).isLessThan(time.now() - SECOND);
       server.peersAsked.clear();
-      assertThat(origins).allMatch(origin -> server.lingeringFetches(origin) == 0);
+      // A tick's granted refetches follow each other for up to 13 ms.
+      for (int waited = 0; waited < 15 && !isIdle(server); waited++) {
+        time.pass(MS);
+      }
+      assertThat(isIdle(server)).isTrue();
     }
     for (Server server : cell.servers.values()) {
       for (Origin origin : origins) {
@@ -402,6 +406,10 @@ class CellSimulationTest {
       }
       assertThat(server.peersAsked).hasSize(inCells ? 1 : names.size() - 1);
     }
+  }
+
+  private boolean isIdle(Server server) {
+    return origins.stream().allMatch(origin -> server.backend(origin).fetchesInFlight() == 0);
   }
 
   private void pause(Server server, boolean on) {

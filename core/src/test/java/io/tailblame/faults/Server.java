@@ -236,15 +236,6 @@ final class Server {
         });
   }
 
-  /** Returns how many fetches it counts as in flight, beyond those of the last millisecond. */
-  long lingeringFetches(Origin origin) {
-    return backend(origin).fetchesInFlight()
-        - outstanding.entrySet().stream()
-            .filter(it -> it.getKey().startsWith(slot(origin, "")))
-            .filter(it -> cell.time.now() - it.getValue().beganNanos() < Time.MS)
-            .count();
-  }
-
   private long lastDropOf(Read read) {
     String group = read.key.replaceFirst("^(\\{[^}]+}).*", "$1*");
     return Stream.of(read.key, group, "{}*")
