@@ -38,13 +38,13 @@ Twenty servers in virtual time read 2,000 skewed keys a second, with a deadline 
 
 | failed lookups, when the backend takes | 4 ms | 60 ms | 140 ms | 280 ms | fetches at 60 ms, against calm |
 | --- | --- | --- | --- | --- | --- |
-| One server's route is cut | 0 → 0 | 0 → 0 | **1 → 7** | 12 → 11 | 1.01 → 1.01 |
-| Seven servers' are | 0 → 0 | 3 → 0 | **17 → 35** | 76 → 54 | 1.06 → 1.08 |
-| One server's fetches take 600 ms | 0 → 0 | 19 → 0 | 59 → 7 | 63 → 11 | 1.04 → 1.01 |
-| A fifth of them are lost | 0 → 0 | 15 → 0 | 33 → 31 | 45 → 39 | 1.01 → 1.01 |
-| They all get errors | 0 → 0 | 0 → 0 | 0 → 0 | 190 → 9 | 1.05 → 1.01 |
+| One server's route is cut | 0 → 0 | 0 → 0 | **1 → 8** | 12 → 10 | 1.01 → 1.01 |
+| Seven servers' are | 0 → 0 | 3 → 0 | **17 → 34** | 76 → 55 | 1.06 → 1.08 |
+| One server's fetches take 600 ms | 0 → 0 | 19 → 0 | 59 → 8 | 63 → 10 | 1.04 → 1.01 |
+| A fifth of them are lost | 0 → 0 | 15 → 0 | 33 → 40 | 45 → 43 | 1.01 → 1.01 |
+| They all get errors | 0 → 0 | 0 → 0 | 0 → 0 | 190 → 8 | 1.05 → 1.01 |
 
-At 140 ms the old repeat came just in time for some of a cut's first lookups, and the late timeout does not. Lost fetches also make more slow pages: 28 against 19 at 4 ms.
+At 140 ms the old repeat came just in time for some of a cut's first lookups, and the late timeout does not. The row for lost fetches moves by a quarter with the random losses.
 
 | fetches against calm, when a 60 ms backend | before | after |
 | --- | --- | --- |
