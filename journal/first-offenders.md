@@ -104,3 +104,7 @@ The price is that one spell may no longer buy a backend lasting headroom. In the
 Simulated `deploys`, seed 1, has 0.15% slow pages (0.25% before fleet homes), in its network split. 0.6.0 had 0.056%, and late refresh alone had none. We guessed that the rule on spares
 was the cause. It is not: with the rule off the figure is also 0.15%. Applying the rule only while the real store misses 10% more than the shadow did no better there, and had 3.2 times
 the slow pages on four pooled scenarios, though on a later build. The new costs, the store's saturated keys and chance remain as suspects.
+
+A trace has since found the backend. Just before the split, `content` holds 7.7% of memory, where 0.6.0 gave it 10.2%. So each half of the cell has fewer of its keys, and it gets 942 fetches a second against 655.
+That is 106% of its workers against 75%. The other overloaded backend, `questions`, is alike in both. The peers are not the cause: with [the list of places](miss-path.md) the run has 0.19% slow pages.
+Why `content` holds less was not found. Nor is 0.6.0 always better: with the split at 250 s and no deploys, its three windows have 27, 6.7 and 2.6% slow pages, against 20, 4.1 and 0.1%.

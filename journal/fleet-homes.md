@@ -91,3 +91,10 @@ In the last run, 103 B a lookup crossed zones, where one cell sends 557 B betwee
 On real processes, the repricing at a quarter of the size, with six servers in three zones, made 7.84 fetches for each 100 lookups, and sent 138 B across zones.
 Its simulation gave 7.83 and 136. The real run shared three very busy cores: one window of 30 was over the goal, and one reply was late.
 Three runs of `bench scenarios/chaos.yaml --chaos --zones 3`, at 100 or 150 pages a second, checked a million reads. None was wrong or stale, and no fetch was a duplicate. The run on two busy cores had five late replies, and the others had none.
+
+## A thousand servers, and faults of whole zones
+
+The same data behind 1,000 servers has 0.097% misses, against 4.01% at 40 and 1.23% at 200. So backends get 0.60 and 1.53 times the fetches of 40 servers. No window was over the goal.
+
+`chaos-zones.yaml` kills, pauses and cuts off whole zones, and has feeds that carry values. Seeds 1 to 3 ran twice each, at 300 pages a second, and checked 5.3 million reads. None was wrong or stale, and no fetch was a duplicate.
+**Every run had late pages**: 15, 19 and 181, and then 4, 45 and 3. Its nine servers had four cores that other work kept full. A run in one cell had 67 there, and an unpooled one had none. It has not been run on idle cores.

@@ -65,6 +65,9 @@ On real processes, one run each, on four cores of a very busy machine:
 
 So a stalling server was cheap already. It failed `/ready` with stalls of 400 and 80 ms, but not 25. In virtual time it adds 1 to 5% in a cell of twenty, 3 to 12% in a cell of four, and up to **21% in a cell of three**, which has no spares.
 
+`scripts/overload` gives fetches for each lookup of a page that was served within the goal. In three runs of sidecars, that was 0.91 to 1.02 times the calm figure at every overload.
+Embedded servers had 0.84 to 0.97 times at the first two steps. At the third they had 0.82, **1.68 and 1.61** times. In those two runs good pages halved. In the one that we read, fetches a second had hardly risen.
+
 ## Mechanisms and constants
 
 These count the classes that decide where a miss goes, and leave out `RoundTrips`, which did not change.
