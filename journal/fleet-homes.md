@@ -96,5 +96,5 @@ Three runs of `bench scenarios/chaos.yaml --chaos --zones 3`, at 100 or 150 page
 
 The same data behind 1,000 servers has 0.097% misses, against 4.01% at 40 and 1.23% at 200. So backends get 0.60 and 1.53 times the fetches of 40 servers. No window was over the goal.
 
-`chaos-zones.yaml` kills, pauses and cuts off whole zones, and has feeds that carry values. Seeds 1 to 3 ran twice each, at 300 pages a second, and checked 5.3 million reads. None was wrong or stale, and no fetch was a duplicate.
+`chaos-zones.yaml` kills, pauses and cuts off whole zones, and has feeds that carry values. Seeds 1 to 3 ran twice each, at 300 pages a second, and checked 5.2 million reads. None was wrong or stale, and no fetch was a duplicate.
 **Every run had late pages**: 15, 19 and 181, and then 4, 45 and 3. Its nine servers had four cores that other work kept full. A run in one cell had 67 there, and an unpooled one had none. It has not been run on idle cores.
