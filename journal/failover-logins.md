@@ -45,13 +45,23 @@ The count left two stale cases: an old primary that refuses others without pause
 | A login before each fresh read | [Tried before](bugs/known-R6-old-primary.md): the median went from 4 to 78 ms with TLS and a password. Redis's logins are cheap, so it does this. |
 | Ask the old primary whether a standby has left it | Not built. A standby that is cut off seems to stay for a minute, and one that never returns would cost a login for every fresh read. |
 | Demand quiet intervals between counted logins | Not built. By arithmetic, 20 intervals are needed for one chance in a million, and a fleet's own trials would leave none. |
-| **PostgreSQL: an open session sleeps, and its address is sent a cancel request** | Chosen. Only the session's own server can wake it. It needs no password and no slot, so a database with no slot left no longer fails lookups. |
+| **PostgreSQL: an open session sleeps, and its address is sent a cancel request** | Chosen. Only the session's own server can wake it. It needs no password and no slot, so a database or PgBouncer with no slot left no longer fails lookups. |
 | **Redis: a burst of 16 refusals, and then as long a silence** | Chosen. It keeps no state, and under a changed password it is one round trip on one connection. |
 
 The trials of growing length are gone, and so is the count of PostgreSQL's index scans. The first knock failed 1 fetch in a few hundred with "canceling statement":
 PostgreSQL signals the process and then its group, and the second signal met the next query. The knock now waits for the request's connection to close, inside a transaction, so that a pooler cannot lend the session meanwhile.
 
+With TLS and a password, on two busy cores, a fetch's median went from 2.0-4.2 ms to 10-12 ms with PostgreSQL's knock, and from 1.2-1.6 ms to 10-16 ms with MySQL's login (three runs of 150). Only fresh reads pay that.
+
 ## A distant primary
 
 At 150 ms a round takes about 600 ms, and a login 900 ms. A round started one look, and vouched only for a look that had ended by its own end. So its evidence was two rounds older than it needed to be.
 Now a reader's poll also starts a look, if none has begun for 150 ms, and takes any that has ended since the round.
+
+| hits at 150 ms, on real processes with keys being written | 0.6.0 | now |
+| --- | --- | --- |
+| Default settings | 96, 96, 92% | 81, 87% |
+| `refresh: false` | 85, 88, 85% | 81, 83, 83% |
+
+That is up from 61%, and still short. Most of the gap goes when neither release refreshes, so it is probably 0.6.0's refetching of changed keys, and not the check. The last few points are not explained.
+In `FailoverTest.aPrimaryThatIs150MillisAwayKeepsItsHits`, an unchanged key hits at least 99 times in 100, and hit 95 times with the change taken out.

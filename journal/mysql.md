@@ -53,4 +53,19 @@ One run each, of 60 s, with 100 rows to a transaction unless shown. None of abou
 | MariaDB | 99.0% | 0.29 s | 0.45 s | 0 of 420 |
 | MySQL, with a snapshot left open | 99.0% | 0.35 s | 0.86 s | 7 of 420 |
 
-The last row is the design's weak point: a seal scans every deleted row that an old snapshot keeps. [The faults](replicas.md#faults) were run with a replica.
+With 10 rows to a transaction, the four writers reached only 5,460 changes a second on MySQL, and the oldest evidence was 0.48 s. What held them back was not traced.
+
+The open snapshot is the design's weak point: a seal scans every deleted row that an old snapshot keeps. [The faults](replicas.md#faults) were run with a replica.
+
+`examples/three-backends/run time mysql` gives the processor time of a fetch beside a bare JDBC query, in µs a key. One run, on MariaDB and two busy cores.
+
+| value | keys in a batch | callers | source | bare | ratio |
+| --- | --- | --- | --- | --- | --- |
+| 100 B | 1 | 16 | 22 | 17 | 1.3 |
+| 100 B | 16 | 16 | 5.0 | 1.1 | 4.5 |
+| 100 B | 1 | 1 | 131 | 33 | 4.0 |
+| 100 KB | 1 | 16 | 192 | 109 | 1.8 |
+| 100 KB | 16 | 16 | 173 | 119 | 1.5 |
+| 100 KB | 1 | 1 | 562 | 360 | 1.6 |
+
+The aim was under twice, and two rows miss it. The source's side includes two hand-offs between threads, and the test batch's futures and timer. No profile was taken.

@@ -15,6 +15,7 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPgBouncer;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
@@ -378,17 +379,26 @@ class FailoverTest {
     }
   }
 
-  @Test
-  void aPrimaryWithNoSlotLeftAtAllIsStillRead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrimaryOrPoolerWithNoSlotLeftAtAllIsStillRead(boolean pooled) throws Exception {
     List<Connection> crowd = new ArrayList<>();
-    assertThat(Outcomes.of("1").from(source)).containsExactly("old");
-    eventually()
-        .pollInterval(Duration.ofMillis(1))
-        .during(Duration.ofSeconds(2))
-        .until(() -> catchThrowable(() -> crowd.add(old.connect())) != null);
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(old)) {
+      String url = pooled ? pooler.url() : old.url();
+      Database full = new Database(url, ScratchPostgres.USER, null);
+      try (OpenSource open =
+          PostgresBackend.at(url).user(ScratchPostgres.USER).query(Shop.QUERY).openSource()) {
+        assertThat(Outcomes.of("1").from(open)).containsExactly("old");
+        eventually()
+            .pollInterval(Duration.ofMillis(1))
+            .during(Duration.ofSeconds(2))
+            .until(() -> catchThrowable(() -> crowd.add(full.connect())) != null);
 
-    assertThat(Outcomes.of("1").from(source)).containsExactly("old");
-    crowd.forEach(Jdbc::closeQuietly);
+        assertThat(Outcomes.of("1").fresh().from(open)).containsExactly("old");
+      }
+    } finally {
+      crowd.forEach(Jdbc::closeQuietly);
+    }
   }
 
   @Test
