@@ -22,8 +22,34 @@ Drops, groups, resets and peers then needed no case of their own. Anything else 
 
 A hit on an entry with a version took 118 to 193 ns in three runs on a busy machine, against 99 to 114.
 
+## Who is sent a value
+
+At first every server was sent every value. At 200,000 changes a second of 200 B, that is over 40 MB/s for each server, which holds perhaps a twentieth of those keys. Two values in five did not even fit their answer.
+
+| option | verdict |
+| --- | --- |
+| Each server keeps a filter of its keys at each relay | Not built. It is megabytes of state for each link, to be aged and sent again. |
+| **A relay holds back a large answer's values, and the server claims those whose keys it holds** | Chosen. It costs a round trip and a second look in the store. A claim that fails only makes plain changes. |
+| **Logs keep their values packed, and two logs share them** | Chosen. A claim then scans an array of hashes, and the 32 MB reach back about three times as far. |
+
+One process ran a relay and made 200,000 changes a second to a million keys. Another ran the servers, each holding a twentieth of the keys. Both shared three cores with other jobs, and the builds took turns.
+The last column is how many held keys needed a fetch after 20 s.
+
+| | servers | runs | relay, % of a core | each server, % | MB/s to each | needed a fetch, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| Every value | 4 | 3 | 24 (one run) | 17, 18, 15 | 25, 26, 26 | 66, 55, 59 |
+| **Claims and packing** | 4 | 3 | 18 (one run) | 16, 17, 17 | 4.1, 4.1, 4.1 | 2, 0, 0 |
+| Every value | 8 | 4 | 23 to 37 | 12 to 21 | 21 to 25 | 74 to 91 |
+| Packing alone | 8 | 2 | 49 (one run) | 20, 25 | 27, 31 | 66, 100 |
+| Claims alone | 8 | 7 | 32 to 40 | 12 to 16 | 2.7 to 3.6 | 30 to 84 |
+| **Claims and packing** | 8 | 8 | 18 to 24 | 13 to 19 | 2.5 to 4.4 | 0 four times, 6, 12, 26, 100 |
+| No values at all | 8 | 1 | 8 | 8 | 2.0 | 100 |
+
+About as many runs again are left out, in which the servers filled late or the relay's process may have ended first. Claims did not save a server any processor time, though it now takes more of the values.
+Without packing the relay's pauses took 5 to 9% of its time in the earlier runs, against 0.4 to 3% with it. In the last runs they were under 1% either way. Forty servers were not tried.
+
 ## Limits
 
-Every server is sent every value. At 50,000 changes a second of 200 B, that is 10 MB/s for each server: 400 MB/s from the relays of 40, and too much for 1,000.
+At 200,000 changes a second of 200 B, a relay's 32 MB hold 0.7 s. A server that is further behind gets plain changes, which may explain the worse runs above. Every server is still sent every key.
 
 A fetch that a change overtakes is not renewed, so it takes no values. A key that is written more often than its fetch takes gains nothing, unless it was held before. For a loader, that is any key written within 2 s of each load.

@@ -58,7 +58,8 @@ The load is that of the whole machine, of 32 cores. One run each. No read was wr
 | service, 256 partitions | 6,498, as the trial's producer ran out of buffers | 154 | 120,040 | 99.2% | 0.38, 0.75 s |
 | service | 462,210, of 2 million asked for | 201 | 120,050 | 49.6% | 11.4, 31.4 s |
 | debezium | 2,001 | 161 | 180,040 | 99.1% | 0.34, 1.1 s |
-MOREROWS
+| outbox | 200,132 | 90 | 180,030 | 95.3% | 0.35, 4.2 s |
+| service, 256 partitions | 200,087 | 106 | 180,040 | 82.6% | 0.79, 10.0 s |
 | service, with faults | 0 | 57 | 669,550 | 90.6% | 0.28, 9.5 s |
 | outbox, with faults | 0 | 99 | 744,430 | 83.5% | 0.36, 25.5 s |
 | debezium, with faults | 0 | 117 | 754,070 | 74.2% | 0.43, 30.7 s |
@@ -68,3 +69,4 @@ No fault reset the server's feed. In Debezium's run the transactions' and probes
 
 At 200,000 changes a second on 256 partitions, a relay took 51% of a core, and its reading thread 29%. So one feed's limit should be near 700,000. The machine could not produce 2 million.
 In the run that tried, the relays' heaps held at most 459 MB after a collection, and 236 MB after a mixed one. `RecordFloodTest` puts a gigabyte of records through a heap of 256 MB, with no broker.
+Whether the lost hits at 256 partitions come from the busy machine or from the feed is not known. No run had its cores to itself.
