@@ -41,7 +41,7 @@ The first attempt timed refreshes by the backend's own deadline. They then came 
 
 ## Formats
 
-- An entry's header had one free bit, above the stamp. It now says that a tag follows the key, with an encoding and perhaps a version. A plain entry is no larger. Nothing packs values yet, so a packed reply counts as declined.
+- An entry's header had one free bit, above the stamp. It now says that a tag follows the key, with an encoding and perhaps a version. A plain entry is no larger. [Compression](compression.md) uses the encoding.
 - No group is stored or sent. It is [read from the key](groups.md), which the entry already holds.
 - An ask's 8 bytes of age now also hold the remaining time and flags. 0.6.0 would read that form as an age of 0, so even a peer that has just been rolled back answers safely.
 - Refusing 0.6.0's peers would have saved about 30 lines. But a kept cache does not survive an upgrade, so the hand-over is all that keeps a fleet warm.

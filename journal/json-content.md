@@ -35,6 +35,8 @@ between the two sets. At 3 KB, zstd alone is 2% better.
 A first catalogue had descriptions of 6 to 13 words, and zstd got 2.50 and 3.44 at the two larger sizes. Descriptions of 10 to 17 words
 brought that down. `ProductJsonTest` keeps zstd's ratios from rising.
 
+`content: random` was letters until [compression](compression.md#when-to-pack) showed that they shrink.
+
 ## What checking costs
 
 Verifying a value of 1,200 B took 370 to 440 ns of processor time, against 130 to 280 ns for letters. That is three runs over 20,000 values, on a busy machine.
