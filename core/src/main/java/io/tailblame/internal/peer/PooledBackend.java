@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class PooledBackend implements KeyHomes {
 
   /** More saves fetches, and less saves bytes between zones. See journal/fleet-homes.md. */
-  private static final int CELL_COPY_DISCOUNT = 8;
+  private static final int CELL_COPY_DISCOUNT = 16;
 
   /** Only a controller can tell that a backend needs its peers again. It says so each second. */
   private static final long REACH_LASTS_NANOS = SECONDS.toNanos(3);
