@@ -76,3 +76,53 @@ zstd-jni wraps the reference decoder, which checks its bounds, and has frequent 
 So there is no Java fallback. A server with no native library says so in its asks, and is sent plain values by the code that serves 0.6.0.
 
 zstd's own checksum can be switched off by one damaged bit, so the header has a CRC-32C of the plain bytes. That adds 2% to unpacking.
+
+On real processes, a cell of this release, of 0.6.0, and of this release with no native library pooled with each other, and answered 12,000 reads exactly.
+
+## Against 0.6.0
+
+Commit `565f7ec1` ran beside 0.6.0, three times, on halves or quarters of one quiet machine of 32 cores that they nearly filled. It has other changes too. Each cell is 0.6.0, then this release. No value was wrong or stale.
+
+| workload | | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- |
+| `true-size.yaml`, JSON, 1,900 MB caches | µs a lookup | 71, 77 | 58, 66 | 61, 71 |
+| | peer bytes a lookup | 8,060, 1,910 | 6,070, 1,640 | 5,080, 2,100 |
+| | p50, ms | 15, 17 | 8.3, 11 | 8.6, 12 |
+| | late pages, with the warm-up | 124, 15 | 25, 5 | 0, 8 |
+| | thousands of entries in one server | 125, 199 | 133, 197 | 131, 196 |
+| `peak.yaml` on 8 servers of 128 MB, JSON | µs a lookup | 25.5, 31.3 | 21.1, 26.0 | 21.8, 26.0 |
+| | misses | 12.3%, 11.2% | 12.2%, 11.2% | 12.3%, 11.1% |
+| The same, random | µs a lookup | 25.2, 25.5 | 21.4, 22.8 | 22.0, 20.4 |
+
+Peer bytes are 0.24, 0.27 and 0.41 of 0.6.0's. **Processor time misses its aim**, at 1.09, 1.14 and 1.16 times. The shrunken `peak.yaml` is short of space, so it packs, and pays a fifth more.
+The whole `peak.yaml` was run only in simulation.
+
+**That fleet holds 1.5 times the entries, not 2.3.** Probably that is because much of each store is copies, which stay plain. With no copies, one embedded server of 64 to 256 MB, whose Zipf keys take four times its capacity, held these after about 12 s:
+
+| values | 1 KB | 3 KB | 20 KB | 20 KB, read evenly |
+| --- | --- | --- | --- | --- |
+| entries, against 0.6.0 | 1.46 | 2.26 | 2.28, and 2.63 in a longer run | 3.15 |
+
+Its misses fell by up to half. But its loader cost nothing, so a lookup took three to five times the processor time, on a busy machine. With 20 KB of random characters it took 5.4 µs against 5.2.
+`micro embedded` was too noisy to tell the releases apart, and `versus` was not run.
+
+Twenty scenarios from `generate --pooled --from 7101`, with `content: json`, were simulated once each. Slow pages were 0.10 of 0.6.0's as a geometric mean, with 0.001% added to both.
+Misses were 0.49 and peer bytes 0.30. One scenario was worse, at 0.015% slow pages against 0.010%. Two of the twenty had been used to judge a rule, and the first version, which had seen none, gave 0.11.
+
+### The roofline
+
+At true size a lookup packs 1.1 KB and unpacks 5.2 KB, nearly all of it values that were fetched or came from a peer. At the first table's speeds that is 8 µs, or 14% of 0.6.0's time, before what fewer bytes save.
+The measured extra was 6 to 10 µs. So little is left outside zstd itself, and only a cheaper codec for values in transit would meet the aim.
+
+## A cell's copies
+
+A simulated sale in three zones fetched 6.16 to 6.19 keys for each 100 lookups on three seeds, where the aim was 6.15. These were tried on seed 1, with random content; see [fleet homes](fleet-homes.md).
+
+| | fetches | bytes across zones |
+| --- | --- | --- |
+| A cell's copy is worth an eighth of the last copy | 6.19 | 132 |
+| **A sixteenth** | 6.08 | 145 |
+| An eighth, for the home's own pages too | 6.10 | 146 |
+| No spares, which a lost server needs | 5.55 | 121 |
+
+A sixteenth gave 6.08 and 6.09 on the other seeds, and took a repricing from 8.34 to 8.24. It was not run on real processes.
