@@ -48,7 +48,7 @@ So there are fewer mechanisms, slightly fewer numbers, and no less code. `Fetche
 ## Results
 
 Seeds 101 to 140. Figures are *failed / failed or over 150 ms*, in percent of the misses in the trouble and the 10 s after it. In the first five rows the excess alone is about 38%.
-Each new half was laid over the same old build, so nothing else differs.
+Each new half was laid over the same old build, so nothing else differs. The server's half lacked the window's slow growth, which was added later.
 
 | trouble | before | the server's half alone | the controller's alone | both |
 | --- | --- | --- | --- | --- |
@@ -68,7 +68,7 @@ Each new half was laid over the same old build, so nothing else differs.
 The gain is modest, and mostly the controller's. Of the 480 cases, slow misses fell by over 5 points in 86 and rose by that in 13. Failures fell so in 38 and rose in 24, at worst from 53 to 65%.
 The five worst had under 100 misses a second, where a round's throughput is too noisy to judge a raise by. A gradual slowdown fails a little more, since each fall in its throughput sets off a raise.
 
-With four other seeds for its fleet, `OverloadOrFaultTest` failed 11 of 144 cases before, and none now. The old rules had been fitted to the one seed.
+With four other seeds for its fleet, `OverloadOrFaultTest` failed 11 of 144 cases before, and none with the new formula, just before its last mend. The old rules had been fitted to the one seed.
 
 In `simulate`, with seed 1, as *windows over the goal / slow pages / failed pages*, in percent. The second build also has other work, such as skipped hops, and lacks the last two mends below.
 
@@ -86,6 +86,18 @@ In `simulate`, with seed 1, as *windows over the goal / slow pages / failed page
 | `lean-sale` and `lean-repricing`, in one zone or three | 0 / 0 / 0 | 0 / 0 / 0 |
 
 That is level: slow pages move both ways, and failed pages rise slightly in all four overloads.
+
+Beside 0.6.0, a build with all the other work (029bba80) had these *windows over / slow pages / miss ratio*. The higher miss ratios were not traced, and probably come from skipped hops.
+`larkspur`, and `crowded` at its full size, were not run to their ends.
+
+| scenario | 0.6.0 | 029bba80 |
+| --- | --- | --- |
+| `rolling` | 0 / 0.0027 / 5.70 | 0 / 0.0028 / 7.22 |
+| `zone-loss` | 2.8 / 0.088 / 5.66 | 0 / 0.001 / 7.24 |
+| `crowded --servers 8` | 50 / 22.8 / 28.7 | 45.8 / 18.1 / 27.2 |
+
+On real processes, one server with a controller asked an HTTP service for 260 fetches a second, of which it could serve about 180. In one run 30% of pages failed, which is the excess. A growing delay failed none,
+and nor did errors for other keys. The old build was not run beside it, so the gain above is shown only in virtual time.
 
 ## What went wrong on the way
 
