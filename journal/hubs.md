@@ -112,6 +112,18 @@ of p50 matter less to a goal of 150 ms than those cores do. Nothing of the mesh 
 Fleet homes are dear: three zones take 1.6 times the time of one cell. An ask that leaves its cell makes up to five direct messages, and no hub shares them. Relaying from hub to hub is the next thing to try.
 Sending fetched values through the hub saved 6 to 9% in three zones for 0.5 to 0.8 ms, and nothing in one cell. It was not kept.
 
+## Against 0.6.0
+
+With reaches and the new ticks, alternately with 0.6.0's jars. No page was slow.
+
+| | µs a lookup: 0.6.0 | now | p50 ms: 0.6.0 | now | misses: 0.6.0 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak.yaml`, 32 quiet cores, one pair | 22.9 | 17.3 | 12.6 | 8.6 | 5.0% | 7.0% |
+| Cut to 12 servers, with JSON values, on 6 cores of a busy machine | 16.1, 16.0 | 18.7, 17.0 | 11.4, 10.6 | 10.1, 9.1 | 4.5% | 4.9% |
+
+The first row flatters us: the host took time from 0.6.0's run, which has taken 17 to 19 µs on other days. **The second row is a loss** of 6 to 16%. Its misses show that few hops were being skipped.
+I did not trace why, or how much of the loss is the hub's shorter tick and how much is other changes. Forty sidecars with JSON values were not run against 0.6.0.
+
 ## Why 0.7 of the time and a p50 of 6.5 ms cannot both be had
 
 Differences between those rows put a waking at about 43 µs on that virtual machine, and a TCP message that wakes nobody at about 25. With free messages, the simulator's p50 is 5.0 ms. An estimate for a page in one cell, skipping hops:

@@ -63,6 +63,7 @@ That was our use of Caffeine, and no limit of the design. Pending misses now hav
 | As it was | none | |
 | Mended | 6,600 | p50 under 35 ms up to 15,600, where the run ended. 1 to 6% of pages were slow, and the parallel collector's pauses had been 70 to 240 ms. |
 | With G1, and misses gathered for 2 ms | 8,800 | It fell behind at 11,000. |
+| Ours, embedded, an hour later | 10,300 | 3 to 17% of pages were slow up to 14,100, where the run was cut off before its verdict. |
 
 ## Compression, and forty servers
 
