@@ -52,6 +52,7 @@ The load is that of the whole machine, of 32 cores. One run each. No read was wr
 
 | proof | other changes a second | load | reads | hits | evidence: median, oldest |
 | --- | --- | --- | --- | --- | --- |
+| outbox, 30 s | 0 | 58 | 90,040 | 99.2% | 0.29, 0.48 s |
 | service | 200,142 | 60 | 180,030 | 98.4% | 0.29, 2.1 s |
 | outbox | 200,143 | 203 | 180,030 | 93.7% | 0.35, 5.2 s |
 | outbox, 256 partitions | 199,639 | 114 | 180,110 | 67.0% | 1.67, 13.9 s |
