@@ -17,7 +17,10 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
 | | [late refresh](late-refresh.md) | When should a key be fetched with no lookup waiting? |
 | | [pacing](pacing.md) | What can be saved when a backend is past its ceiling anyway? |
+| | [backend limit](backend-limit.md) | Can one limit do the work of four? |
 | | [pool](pool.md) | Who fetches, and when is a peer given up on? |
+| | [miss path](miss-path.md) | Where does a miss go when its home lets it down? |
+| | [reach](reach.md) | How far should a miss travel? |
 | | [fleet homes](fleet-homes.md) | How can several cells ask the backends for no more than one cell would? |
 | | [hubs](hubs.md) | How can hops share messages, and how far is that from the floor? |
 | | [ticks](ticks.md) | What does a server gain by waking less, and why is a third of the time out of reach? |
@@ -27,6 +30,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [first version](first-version.md) | The commit that later ones are measured against. |
 | The store | [eviction](eviction.md) | Which entries are kept? |
 | | [store layout](store-layout.md) | How do entries lie in the arena? |
+| | [compression](compression.md) | How should values be compressed? |
 | | [reattach](reattach.md) | How does a cache outlive its process? |
 | | [a cold store](cold-store.md) | What does the store cost with cold processor caches? |
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
@@ -38,6 +42,10 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [carried values](carried-values.md) | When may a change replace an entry with no fetch? |
 | | [private logs](private-logs.md) | What should an app's own change log do in a fleet? |
 | | [change table](change-table.md) | How is a table of changes read, when rows commit out of order? |
+| | [MySQL](mysql.md) | How are MySQL and MariaDB read and followed? |
+| | [replicas](replicas.md) | How does a read replica prove that it is fresh enough? |
+| | [Kafka](kafka.md) | How can a Kafka topic prove that an entry is fresh? |
+| | [Redis Cluster](redis-cluster.md) | How does a reader of a Redis Cluster know that its primary is still the primary? |
 | | [failover logins](failover-logins.md) | What shows that a primary has not moved, when logins fail? |
 | | [PostgreSQL proof](postgres-proof.md) | How is it shown what a query depends on? |
 | | [wrong answers](wrong-answers.md) | Does each test of a wrong answer fail on the code that gave it, and what can still be wrong? |
@@ -55,6 +63,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
 | | [fleet file](fleet-file.md) | How is it read, what may an edit change, and what do its defaults do? |
 | Embedding | [app code](app-code.md) | How is an app's own code kept from hurting other lookups? |
+| | [Spring's annotations](spring-annotations.md) | Can Spring's cache annotations keep the 2 s promise, with no change to the app? |
+| | [tracing](tracing.md) | How does a fetch find the trace that caused it? |
 | | [library versions](library-versions.md) | How does it live with Spring Boot's libraries? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
 | | [page cost](page-cost.md) | What does it add to a page with misses? |
@@ -63,6 +73,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [clients](sidecar-clients.md) | What can a client do to it? |
 | | [deadlines](deadlines.md) | Why were pages late under chaos? |
 | | [cold start](cold-start.md) | What does a just-started server spend its first second on? |
+| | [warm-up](warm-up.md) | Can a server finish compiling before it is ready? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [baselines](baselines.md) | Are the rivals as strong as they should be? |
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
@@ -71,6 +82,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [JSON content](json-content.md) | What should the lab's values be made of? |
 | | [a repricing](repricing-on-real-processes.md) | Why did it pass in virtual time, and fail on real processes? |
 | | [real size](real-size.md) | What happens at true value sizes, and with 1,000 servers? |
+| | [Black Friday](black-friday.md) | What fills the machine on Black Friday? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
 | Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md) | What did earlier releases measure? |
