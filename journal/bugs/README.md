@@ -30,6 +30,7 @@
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
 | [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
 | [budget-outlasts-short-outage](budget-outlasts-short-outage.md) | A short outage started a budget as it ended |
+| [budget-outlasts-stall](budget-outlasts-stall.md) | Lookups went on failing after a slow backend's stall |
 | [budget-outlasts-surge](budget-outlasts-surge.md) | A budget stuck far below a slow backend's capacity |
 | [budget-starves-erring-backend](budget-starves-erring-backend.md) | A budget failed most good lookups of a slow backend that had some errors |
 | [bulk-append-loses-its-repeats](bulk-append-loses-its-repeats.md) | A large append lost its repeats |
@@ -44,6 +45,7 @@
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
 | [ceilings-from-our-own-delay](ceilings-from-our-own-delay.md) | Servers that were short of processor time taught the allocator false ceilings |
+| [change-table-misses-migrations](change-table-misses-migrations.md) | A change table renewed values through some migrations and spellings |
 | [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
 | [changelog-on-connector-serves-late](changelog-on-connector-serves-late.md) | A connector's value was renewed between a ChangeLog's repeats |
 | [changelog-reset-skips-settling](changelog-reset-skips-settling.md) | After a ChangeLog's reset, a value from before a commit was renewed |
@@ -90,6 +92,7 @@
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
 | [fan-out-overflows-stack](fan-out-overflows-stack.md) | A fan-out of blocking lookups overflowed the stack |
 | [fatal-edit-shown-in-force](fatal-edit-shown-in-force.md) | Edits that no server could start from were shown as in force |
+| [feed-keeps-new-server-out](feed-keeps-new-server-out.md) | One backend's deploy kept a new server out of its cell for 5 s |
 | [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
 | [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
 | [free-space-decides-capacity](free-space-decides-capacity.md) | A full tmpfs cost a server its kept cache |
@@ -155,6 +158,8 @@
 | [jdbc-escape-bad-row-fails-all](jdbc-escape-bad-row-fails-all.md) | With a JDBC escape in the query, one bad row failed its batch |
 | [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
 | [joined-view-worked-out-per-key](joined-view-worked-out-per-key.md) | A grouped view that was joined on another column was worked out for each key |
+| [kafka-records-named-no-real-key](kafka-records-named-no-real-key.md) | Some Kafka records named no real key, in silence |
+| [kafka-restore-reuses-positions](kafka-restore-reuses-positions.md) | A restored Kafka used a server's position again |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
 | [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |
@@ -199,6 +204,7 @@
 | [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
+| [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
 | [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
@@ -207,6 +213,7 @@
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
 | [long-import-loses-late-repeats](long-import-loses-late-repeats.md) | A long import's last rows stayed stale for good |
+| [longer-bound-outlives-known-change](longer-bound-outlives-known-change.md) | Under a longer bound, values outlived changes that the server knew of |
 | [loosened-checks](loosened-checks.md) | Checks had been loosened after they failed |
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lost-drops-undone-by-handover](lost-drops-undone-by-handover.md) | What a server hands out before it hears of lost drops stays |
@@ -247,6 +254,7 @@
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
+| [overflowed-age-reads-as-current](overflowed-age-reads-as-current.md) | A mirror with no evidence said that it was current |
 | [overlapping-restarts-undo-drop](overlapping-restarts-undo-drop.md) | Two restarts that overlapped undid a drop |
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
 | [own-cache-header-fails-all](own-cache-header-fails-all.md) | A service that reported its own cache failed every lookup |
@@ -413,6 +421,7 @@
 | [virtual-threads-deadlock](virtual-threads-deadlock.md) | On Java 21, lookups from virtual threads deadlocked the app |
 | [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
 | [watcher-dies](watcher-dies.md) | One edit while the jars were away ended all later edits |
+| [wildcard-is-prefetched](wildcard-is-prefetched.md) | A group's wildcard was prefetched as a key |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
 | [written-slow-key-fails-for-12s](written-slow-key-fails-for-12s.md) | After one write, a slow key's lookups failed for 12 s |
