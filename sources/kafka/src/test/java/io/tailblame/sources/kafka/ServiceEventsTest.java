@@ -62,6 +62,7 @@ class ServiceEventsTest implements FeedContract {
   void aServerMovesToARelayThatStartedLaterAndBackWithNoReset() {
     FeedReader first = FeedReader.caughtUp(feed);
     write("before", "");
+    FeedReader.caughtUp(feed); // Or this relay might rightly name both keys in one set.
     try (OpenFeed later = open(topic)) {
       FeedReader moved = new FeedReader(later, first.position());
       assertThat(moved.catchUp()).containsExactly("before");
