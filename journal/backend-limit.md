@@ -99,6 +99,10 @@ Beside 0.6.0, a build with all the other work (029bba80) had these *windows over
 On real processes, one server with a controller asked an HTTP service for 260 fetches a second, of which it could serve about 180. In one run 30% of pages failed, which is the excess. A growing delay failed none,
 and nor did errors for other keys. The old build was not run beside it, so the gain above is shown only in virtual time.
 
+The flash sale and the repricing also ran on real processes, with `bench --zones 3` on a quiet 32-core machine. The builds from before (`5a15a292`, at full length) and after (`ff8cd044`, with 90 s scored) ran three times each.
+No run had a window over the goal, or a violation. But the later build failed 0.1 to 0.8% of the sale's pages for 15 s, while five servers started. That made 0.12 to 0.14% of its pages slow, against 0.01 to 0.06% in the longer runs.
+The cause was not traced. The longer warm-up, which that build also has, is the suspect.
+
 ## What went wrong on the way
 
 - **Judging a round that straddled a change.** The few answers as an old queue ended looked like lost throughput, and the raise that followed rebuilt the queue. Rounds now count only once the backlog has had time to clear.
