@@ -64,4 +64,5 @@ Now a reader's poll also starts a look, if none has begun for 150 ms, and takes 
 | `refresh: false` | 85, 88, 85% | 81, 83, 83% |
 
 That is up from 61%, and still short. Most of the gap goes when neither release refreshes, so it is probably 0.6.0's refetching of changed keys, and not the check. The last few points are not explained.
-In `FailoverTest.aPrimaryThatIs150MillisAwayKeepsItsHits`, an unchanged key hits at least 99 times in 100, and hit 95 times with the change taken out.
+In a test at 150 ms, an unchanged key hit 95 times in 100 without the change. With it, the key hit at least 99 times in the first runs, and 97 in a later one.
+So the bug is still open. `FailoverTest.aDistantPrimaryKeepsItsHits` now shows it at 250 ms, and is expected to fail. No test guards the gain at 150 ms.
