@@ -14,8 +14,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Chooses each backend's {@link Reach}. A hop that seldom saves a fetch costs processor time and
- * latency for little, so a busy fleet with no sign of trouble gives such hops up.
+ * Chooses each backend's {@link Reach}. Skipping a hop buys processor time with fetches. A busy
+ * fleet whose backends are well makes that trade if the hop saves next to no fetches, or if the hop
+ * saves few and the servers are short of processor time.
  *
  * <p>Skipping a hop spends a backend's headroom, which cannot be seen until it is gone. So keys
  * leave a hop slowly, and all return to it at the first sign of strain. Some keys always make the
@@ -42,7 +43,22 @@ final class ReachPlanner {
   /** A backend that has shown its ceiling gives up hops only below this part of that. */
   private static final double USABLE = 0.5;
 
-  // A hop is given up if it saves a fetch for less than this part of its asks.
+  /**
+   * Ticks and a hub hold a hop up for a few milliseconds. A mean hop that takes longer than this is
+   * waiting for busy servers.
+   */
+  private static final double SLOW_HOP_MICROS = 10_000;
+
+  /** Hops must be slow for this long, since one pause of a server is no shortage. */
+  private static final double SLOW_SECONDS = 5;
+
+  /** Skipped hops hide the shortage that they cure, so a shortage is taken to last this long. */
+  private static final double SHORTAGE_SECONDS = 300;
+
+  /** A hop is given up if it saves a fetch for less than this part of its asks. */
+  private static final double USELESS = 0.05;
+
+  // The same, in a shortage of processor time.
   private static final double POOR_IN_CELL = 0.5;
   private static final double POOR_BETWEEN_CELLS = 0.3;
 
@@ -101,6 +117,8 @@ final class ReachPlanner {
   private final Map<String, Hops> backends = new HashMap<>();
   private double usualPagesPerSecond;
   private double calmSeconds;
+  private double slowHopSeconds;
+  private double shortageLeftSeconds;
 
   /**
    * Takes an observation that {@code fleet} has just learned from.
@@ -135,6 +153,10 @@ final class ReachPlanner {
         });
 
     boolean calm = calmSeconds >= CALM_SECONDS;
+    slowHopSeconds = hasSlowHops(observation) ? slowHopSeconds + seconds : 0;
+    shortageLeftSeconds =
+        calm && slowHopSeconds >= SLOW_SECONDS ? SHORTAGE_SECONDS : shortageLeftSeconds - seconds;
+    boolean shortage = shortageLeftSeconds > 0;
     Map<String, Reach> reaches = new HashMap<>();
     observation
         .backends()
@@ -143,8 +165,8 @@ final class ReachPlanner {
               Hops hops = requireNonNull(backends.get(name));
               boolean allowed =
                   calm && busy && hops.warySeconds <= 0 && hasRoom(backend, fleet.of(name).speed());
-              hops.toHome.move(POOR_IN_CELL, allowed, seconds);
-              hops.toFleetHome.move(POOR_BETWEEN_CELLS, allowed, seconds);
+              hops.toHome.move(shortage ? POOR_IN_CELL : USELESS, allowed, seconds);
+              hops.toFleetHome.move(shortage ? POOR_BETWEEN_CELLS : USELESS, allowed, seconds);
               reaches.put(name, hops.reach());
             });
     reaches.values().removeIf(Reach.FLEET::equals);
@@ -160,10 +182,17 @@ final class ReachPlanner {
         || backend.perSecond(Counter.FETCHES) < USABLE * speed.provenPerSecond();
   }
 
+  private static boolean hasSlowHops(Observation observation) {
+    return total(observation, Counter.HOP_MICROS)
+        > SLOW_HOP_MICROS * total(observation, Counter.HOPS);
+  }
+
   /** Counts the asks that there would be if no hop were skipped. */
   private static double localMisses(Observation observation) {
-    return observation.backends().values().stream()
-        .mapToDouble(it -> it.perSecond(Counter.LOOKUPS) - it.perSecond(Counter.HITS))
-        .sum();
+    return total(observation, Counter.LOOKUPS) - total(observation, Counter.HITS);
+  }
+
+  private static double total(Observation observation, Counter counter) {
+    return observation.backends().values().stream().mapToDouble(it -> it.perSecond(counter)).sum();
   }
 }

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Ten servers, each of whose pages misses locally once on "ads" and once on "prices". */
+/**
+ * Ten servers, each of whose pages misses locally once on "ads" and once on "prices". Unless a test
+ * says otherwise, the servers are short of processor time.
+ */
 class ReachPlannerTest {
   private static final Reach NOWHERE = new Reach(15 / 16f, 15 / 16f);
 
@@ -33,6 +36,7 @@ class ReachPlannerTest {
   private final Hopping prices = new Hopping();
   private double pagesPerSecond = 15_000;
   private double coverage = 1;
+  private double hopMillis = 15;
   private Set<String> paced = Set.of();
 
   ReachPlannerTest() {
@@ -59,6 +63,43 @@ class ReachPlannerTest {
     ads.savedByFleet = 0.6;
 
     assertThat(run(100)).isEmpty();
+  }
+
+  @Test
+  void aFleetWithProcessorTimeToSpareKeepsPoorHops() {
+    hopMillis = 5;
+
+    assertThat(run(600)).isEmpty();
+  }
+
+  @Test
+  void aFleetWithProcessorTimeToSpareSkipsAHopThatSavesNextToNothing() {
+    hopMillis = 5;
+    ads.savedByCell = 0.02;
+    ads.savedByFleet = 0.02;
+
+    assertThat(run(100)).isEqualTo(Map.of("ads", NOWHERE));
+  }
+
+  @Test
+  void neitherASlowStartNorAPauseCountsAsAShortageOfProcessorTime() {
+    run(30);
+    hopMillis = 5;
+    run(60);
+    hopMillis = 200;
+    run(3);
+    hopMillis = 5;
+
+    assertThat(run(10)).isEmpty();
+  }
+
+  @Test
+  void poorHopsReturnFiveMinutesAfterAShortageOfProcessorTime() {
+    run(100);
+    hopMillis = 5;
+
+    assertThat(run(299)).isEqualTo(Map.of("ads", NOWHERE));
+    assertThat(run(31)).isEmpty();
   }
 
   @Test
@@ -165,6 +206,10 @@ class ReachPlannerTest {
             visits,
             Counter.SAVED_BY_FLEET,
             visits - fetches,
+            Counter.HOPS,
+            pagesPerSecond - fetches,
+            Counter.HOP_MICROS,
+            (pagesPerSecond - fetches) * hopMillis * 1000,
             Counter.FETCHES,
             fetches),
         latencies,

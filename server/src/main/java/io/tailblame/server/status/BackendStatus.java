@@ -8,7 +8,9 @@ import io.tailblame.allocator.observe.BackendObservation.Reported;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.allocator.plan.Decision.FetchForecast;
+import io.tailblame.cluster.control.Role;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.policy.Reach;
 import io.tailblame.policy.Share;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param feedAgeSeconds the oldest on any server, or negative if it has no feed
  * @param fetchBudget the mean fetches that one server may have in flight, or 0 for no limit
  * @param cutAtTwiceTheSpace the fetches that twice its space would save, if the allocator can tell
+ * @param reach how far its misses travel
  * @param failingOn the servers on which it fails fetches or pages
  * @param feedSilentOn the servers on which its feed is silent
  * @param perSecond each {@link Counter} that is rising, by its label
@@ -53,6 +56,7 @@ public record BackendStatus(
     double feedAgeSeconds,
     double fetchBudget,
     @Nullable Double cutAtTwiceTheSpace,
+    Reach reach,
     List<String> failingOn,
     List<String> feedSilentOn,
     Map<String, Double> perSecond,
@@ -67,6 +71,7 @@ public record BackendStatus(
 
   public BackendStatus {
     // A controller of an earlier release sends none of these.
+    reach = requireNonNullElse(reach, Reach.FLEET);
     failingOn = requireNonNullElse(failingOn, List.of());
     feedSilentOn = requireNonNullElse(feedSilentOn, List.of());
     perSecond = requireNonNullElse(perSecond, Map.of());
@@ -112,6 +117,9 @@ public record BackendStatus(
         backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
         view.policy().allocation().fetchBudgets().getOrDefault(name, 0f),
         forecast == null ? null : ifItMatters(forecast.cutAtTwiceTheSpace(), hitRatio),
+        view.role() == Role.LEADING
+            ? view.decision().reaches().getOrDefault(name, Reach.FLEET)
+            : Reach.FLEET,
         List.copyOf(backend.failingOn()),
         List.copyOf(backend.feedSilentOn()),
         perSecond,

@@ -236,6 +236,8 @@ public record FleetStatus(
             "tailblame.fleet.shared.fetches.per.second",
             requireNonNullElse(backend.sharedFetchesPerSecond(), Double.NaN))
         .gauge("tailblame.fleet.fetch.budget", backend.fetchBudget())
+        .gauge("tailblame.fleet.skipped.home.ratio", backend.reach().onServer())
+        .gauge("tailblame.fleet.skipped.fleet.home.ratio", backend.reach().inCell())
         .gauge("tailblame.fleet.blame", pagesPerSecond > 0 ? backend.blame() : Double.NaN)
         .gauge(
             "tailblame.fleet.hit.ratio",

@@ -107,6 +107,14 @@ final class FleetText {
                   && !each.conditions().containsKey(Condition.LONGER_BOUND.label())) {
                 text.noteNoFeed(name, each.localHitRatio(), each.expiredRatio());
               }
+              if (each.reach().inCell() > 0) {
+                text.line(
+                    "To save processor time, %s of %s's keys skip their home, and %s their fleet home."
+                        .formatted(
+                            Text.percent(each.reach().onServer()),
+                            name,
+                            Text.percent(each.reach().inCell())));
+              }
             });
   }
 

@@ -4,8 +4,10 @@ import static io.tailblame.server.status.VirtualFleet.metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tailblame.policy.Reach;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,20 @@ class FleetStatusTest {
 
     assertThat(fleet.run(5).describe()).containsPattern("these figures are up to 2\\d s old");
     assertThat(fleet.run(1).describe()).contains("within the goal").doesNotContain("s old");
+  }
+
+  @Test
+  void namesEachBackendWhoseKeysSkipAHop() throws IOException {
+    FleetStatus status = fleet.withReaches(Map.of("reviews", new Reach(0.25f, 0.5f)));
+
+    assertThat(status.describe())
+        .containsPattern("25.*% of reviews's keys skip their home, and 50.*% their fleet home")
+        .doesNotContain("stock's keys");
+    assertThat(metrics(status))
+        .contains(
+            "fleet_skipped_home_ratio{cache=\"reviews\"} 0.25",
+            "fleet_skipped_fleet_home_ratio{cache=\"reviews\"} 0.5");
+    assertThat(Json.read(Json.write(status))).isEqualTo(status);
   }
 
   @Test

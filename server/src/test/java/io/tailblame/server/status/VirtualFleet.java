@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailblame.allocator.Allocators;
 import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.Decision;
 import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.ControllerSettings;
@@ -19,6 +20,7 @@ import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.policy.Reach;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Fault;
@@ -320,6 +322,28 @@ public final class VirtualFleet implements Scheduler {
     }
     nanos = end;
     return FleetStatus.of("c1", SETTINGS, controller.status());
+  }
+
+  /** Returns the status as it would be if the allocator had chosen these reaches. */
+  public FleetStatus withReaches(Map<String, Reach> reaches) {
+    var view = controller.status();
+    var decision =
+        new Decision(
+            view.decision().allocation(), List.of(), Map.of(), Map.of(), Map.of(), reaches);
+    return FleetStatus.of(
+        "c1",
+        SETTINGS,
+        new io.tailblame.cluster.control.Status(
+            view.nanos(),
+            view.role(),
+            view.leader(),
+            view.leaderHttp(),
+            view.policy(),
+            view.observation(),
+            view.recent(),
+            decision,
+            view.servers(),
+            view.changes()));
   }
 
   /** Returns what Prometheus would scrape. */
