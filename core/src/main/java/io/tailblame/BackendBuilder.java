@@ -69,7 +69,11 @@ public final class BackendBuilder<V> {
     return this;
   }
 
-  /** Sets the most keys that this server fetches from the backend at once. The default is 256. */
+  /**
+   * Sets the most keys that this server fetches from the backend at once. A key whose connection
+   * broke counts until its fetch's lifetime ends. The default is 256, which leaves such keys out
+   * while the backend answers over a third of its fetches.
+   */
   public BackendBuilder<V> maxFetches(int maxFetches) {
     settings = settings.withMaxFetches(maxFetches);
     return this;

@@ -115,6 +115,7 @@ public final class Backend {
     return new FetchLimits(
         settings.deadlineNanos(),
         settings.maxFetches(),
+        settings.maxFetchesStated(),
         settings.fetchLifetimeNanos(),
         settings.refresh());
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param feed its changes. Without one, no entry is served once it is 2 s old.
  * @param deadlineNanos a lookup is answered, or fails, within this time
  * @param maxFetches the most keys outstanding at the backend from this server. Further misses wait.
+ * @param maxFetchesStated whether the user chose that number. If not, it leaves out fetches whose
+ *     connections broke, as long as the backend answers over a third of its fetches.
  * @param fetchLifetimeNanos how long the backend may work on a fetch before it is given up
  * @param pooled whether its keys and values may go to other servers. Set it to false unless the
  *     source names its {@linkplain Source#dataset dataset}.
@@ -28,6 +30,7 @@ public record BackendSettings(
     @Nullable ChangeFeed feed,
     long deadlineNanos,
     int maxFetches,
+    boolean maxFetchesStated,
     long fetchLifetimeNanos,
     boolean pooled,
     boolean refresh,
@@ -68,6 +71,7 @@ public record BackendSettings(
         null,
         MILLISECONDS.toNanos(500),
         256,
+        false,
         MILLISECONDS.toNanos(2000),
         true,
         true,
@@ -81,6 +85,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        maxFetchesStated,
         fetchLifetimeNanos,
         pooled,
         refresh,
@@ -94,6 +99,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        maxFetchesStated,
         fetchLifetimeNanos,
         pooled,
         refresh,
@@ -107,6 +113,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        maxFetchesStated,
         fetchLifetimeNanos,
         pooled,
         refresh,
@@ -120,6 +127,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        true,
         fetchLifetimeNanos,
         pooled,
         refresh,
@@ -133,6 +141,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        maxFetchesStated,
         fetchLifetimeNanos,
         pooled,
         refresh,
@@ -146,6 +155,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        maxFetchesStated,
         fetchLifetimeNanos,
         pooled,
         refresh,
@@ -159,6 +169,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        maxFetchesStated,
         fetchLifetimeNanos,
         pooled,
         refresh,
@@ -172,6 +183,7 @@ public record BackendSettings(
         feed,
         deadlineNanos,
         maxFetches,
+        maxFetchesStated,
         fetchLifetimeNanos,
         pooled,
         refresh,
