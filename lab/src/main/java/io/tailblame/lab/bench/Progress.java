@@ -9,6 +9,8 @@ import io.tailblame.lab.load.Run;
 import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.score.Scores;
 import io.tailblame.lab.score.Window;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -37,6 +39,8 @@ final class Progress {
   /** Returns when the last window has been printed. It throws if a process dies. */
   void follow(Runnable afterEach) throws InterruptedException {
     Scores scores = run.scores();
+    Instant origin = Instant.now().minusNanos(run.elapsedNanos());
+    System.out.println("The scenario starts at " + origin.truncatedTo(ChronoUnit.MILLIS) + ".");
     System.out.printf(COLUMNS, Window.HEADER, "largest shares, and backends in trouble");
     for (int window = 0; window < scores.windows(); window++) {
       long completeNanos =

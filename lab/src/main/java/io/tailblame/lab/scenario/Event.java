@@ -77,7 +77,7 @@ public record Event(
   }
 
   /** Returns the event as it is played: the loss of a zone is a restart of its servers. */
-  Event asPlayed() {
+  public Event asPlayed() {
     return effect == Effect.LOSE_ZONE
         ? new Event(
             atNanos, forNanos, everyNanos, backends, Effect.RESTART_SERVERS, 1, 0, servers, atATime)
