@@ -2,6 +2,7 @@
 import contextlib
 import glob
 import os
+import queue
 import shutil
 import signal
 import socket
@@ -18,6 +19,7 @@ class Server:
     """One server's process and data."""
 
     user = None
+    login = {"user": "cache"}
 
     def __init__(self, stack, directory, port):
         self.port = port
@@ -62,10 +64,11 @@ class Postgres(Server):
     type = "postgres"
     url = "jdbc:postgresql://127.0.0.1:{}/postgres"
     user = "nobody" if ROOT else None
+    login = {"user": "cache", "password": "pw"}
     crash_signal = signal.SIGQUIT
     rows = """CREATE TABLE p (id int PRIMARY KEY, v int) WITH (fillfactor = 45);
         INSERT INTO p SELECT generate_series(0, {}), 0; ANALYZE;
-        CREATE ROLE cache LOGIN REPLICATION; GRANT SELECT ON p TO cache;
+        CREATE ROLE cache LOGIN REPLICATION PASSWORD 'pw'; GRANT SELECT ON p TO cache;
         CREATE PUBLICATION tailblame FOR TABLE p;"""
     change_table = "tailblame.c"
     stop_replicating = "SELECT pg_wal_replay_pause();"
@@ -77,6 +80,8 @@ class Postgres(Server):
 
     def create(self):
         self.launch(self.program("initdb"), "-D", self.data, "-U", "postgres", "-N").wait()
+        rules = self.data / "pg_hba.conf"
+        rules.write_text("host all cache 127.0.0.1/32 scram-sha-256\n" + rules.read_text())
 
     def server(self):
         options = f"-p {self.port} -h 127.0.0.1 -c unix_socket_directories= -c wal_level=logical"
@@ -169,6 +174,7 @@ class Address:
     def __init__(self, stack, port, target):
         self.port = port
         self.target = target
+        self.round_trip = 0
         self.passing = threading.Event()
         self.passing.set()
         in_background(self.accept, stack.enter_context(socket.create_server(("127.0.0.1", port))))
@@ -178,18 +184,31 @@ class Address:
             in_background(self.join, listener.accept()[0])
 
     def join(self, caller):
+        time.sleep(self.round_trip)  # For the handshake.
         with caller, socket.create_connection(("127.0.0.1", self.target)) as callee:
             in_background(self.carry, callee, caller)
             self.carry(caller, callee)
 
     def carry(self, source, target):
         target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        on_the_way = queue.Queue(256)
+        in_background(self.take, source, on_the_way)
         try:
-            while data := source.recv(1 << 16):
+            while packet := on_the_way.get():
+                due, data = packet
+                time.sleep(max(0, due - time.monotonic()))
                 self.passing.wait()
                 target.sendall(data)
         finally:
             target.shutdown(socket.SHUT_RDWR)
+
+    def take(self, source, on_the_way):
+        try:
+            while data := source.recv(1 << 16):
+                on_the_way.put((time.monotonic() + self.round_trip / 2, data))
+        finally:
+            time.sleep(self.round_trip / 2)
+            on_the_way.put(None)
 
 
 def in_background(task, *arguments):

@@ -46,7 +46,8 @@ class Rig:
         servers = [DATABASES[flags.database](stack, self.directory, next(ports)) for _ in range(2)]
         self.primary, self.replica = servers
         self.addresses = [databases.Address(stack, next(ports), each.port) for each in servers]
-        self.file = self.write_fleet(flags, self.addresses if flags.faults else servers)
+        direct = not (flags.faults or flags.round_trip)
+        self.file = self.write_fleet(flags, servers if direct else self.addresses)
         self.primary.create()
         self.primary.start()
         self.primary.sql(self.primary.rows.format(2 * KEYS))
@@ -59,7 +60,7 @@ class Rig:
 
     def write_fleet(self, flags, reached):
         primary, replica = (self.primary.url.format(each.port) for each in reached)
-        source = {"url": primary, "user": "cache", "table": "p", "key": "id"}
+        source = self.primary.login | {"url": primary, "table": "p", "key": "id"}
         source |= {"columns": ["id", "v"], "replicas": [replica] if flags.replica else []}
         feeds = {"table": {"change_table": "c"}, "replication": {"watch": {"p": "id"}}, "none": {}}
         backend = {"name": "p", "type": self.primary.type, "source": source | feeds[flags.feed]}
@@ -340,6 +341,7 @@ def read_flags():
     )
     parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--open-transaction", action="store_true", help="hold an old snapshot")
+    parser.add_argument("--round-trip", type=int, default=0, help="to the database, in ms")
     parser.add_argument("--port", type=int, default=27100, help="the first of eight")
     return parser.parse_args()
 
@@ -353,6 +355,8 @@ def main():
         time.sleep(3)  # A feed starts 2 s after it connects.
         for first in range(0, KEYS, 100):
             run.page(range(first, first + 100))
+        for address in rig.addresses:
+            address.round_trip = flags.round_trip / 1000
         if flags.open_transaction:
             snapshot = "BEGIN; INSERT INTO p VALUES (-1, 0); SELECT v FROM p WHERE id = -2;"
             acknowledged(rig.session(), snapshot)

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLState;
 
@@ -24,20 +26,24 @@ import org.postgresql.util.PSQLState;
  */
 record CancelKnock(Connection connection) implements PrimaryWatch.Knock {
   /**
-   * The sleep allows for two round trips to a distant server, and the handler keeps an error out of
-   * the log. The transaction keeps a pooler from lending the session to another client too soon.
+   * The handler keeps an error out of the log. The transaction keeps a pooler from lending the
+   * session to another client too soon.
    */
   private static final String SLEEP =
       """
       BEGIN; SET LOCAL statement_timeout = 0;
       DO $$ BEGIN
         RAISE INFO 'asleep';
-        PERFORM pg_catalog.pg_sleep(0.35);
+        PERFORM pg_catalog.pg_sleep(%s / 1e9);
       EXCEPTION WHEN query_canceled THEN
         RAISE INFO 'woken';
       END $$
       """;
 
+  /** Allows for two round trips to a distant server. */
+  private static final long USUAL_SLEEP_NANOS = MILLISECONDS.toNanos(350);
+
+  private static final long LONGEST_SLEEP_NANOS = MILLISECONDS.toNanos(1000);
   private static final int TIMEOUT_MILLIS = 2000;
   private static final long POLL_NANOS = MICROSECONDS.toNanos(100);
   private static final Executor THREADS =
@@ -45,12 +51,19 @@ record CancelKnock(Connection connection) implements PrimaryWatch.Knock {
 
   @Override
   public boolean isHeard() throws SQLException {
+    return isHeardWithin(USUAL_SLEEP_NANOS, beganNanos -> {});
+  }
+
+  /** Knocks, and the moment that it is heard, tells the listener when the knock began. */
+  boolean isHeardWithin(long sleepNanos, LongConsumer listener) throws SQLException {
+    long beganNanos = Clock.SYSTEM.nanos();
     int usualMillis = connection.getNetworkTimeout();
     connection.setNetworkTimeout(Runnable::run, Math.max(usualMillis, TIMEOUT_MILLIS));
     try (Statement sleeper = connection.createStatement()) {
       var request = CompletableFuture.runAsync(() -> wake(sleeper), THREADS);
-      boolean woken = isWoken(sleeper);
+      boolean woken = isWoken(sleeper, Math.min(sleepNanos, LONGEST_SLEEP_NANOS));
       if (woken) {
+        listener.accept(beganNanos);
         // PostgreSQL signals a session twice, and the second signal must not meet a later query.
         request.orTimeout(TIMEOUT_MILLIS, MILLISECONDS).join();
       }
@@ -60,9 +73,9 @@ record CancelKnock(Connection connection) implements PrimaryWatch.Knock {
     }
   }
 
-  private static boolean isWoken(Statement sleeper) throws SQLException {
+  private static boolean isWoken(Statement sleeper, long sleepNanos) throws SQLException {
     try {
-      sleeper.execute(SLEEP);
+      sleeper.execute(SLEEP.formatted(sleepNanos));
       return hasSaid(sleeper, "woken");
     } catch (SQLException e) {
       return PSQLState.QUERY_CANCELED.getState().equals(e.getSQLState());

@@ -6,6 +6,7 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,11 @@ final class Confirmations {
 
   private static final long NEW_STREAM_EVERY_NANOS = SECONDS.toNanos(15);
 
-  private static final String COULD_BE_A_STANDBY =
+  /** Whether the reader could pass for a standby, a snapshot, and a new transaction. */
+  private static final String LOOK =
       """
-      SELECT strpos(names, '*') > 0 OR strpos(names, lower(?)) > 0
+      SELECT strpos(names, '*') > 0 OR strpos(names, lower(?)) > 0,
+        pg_current_snapshot(), pg_current_xact_id()
       FROM lower(current_setting('synchronous_standby_names')) names
       """;
 
@@ -55,16 +58,17 @@ final class Confirmations {
       return Optional.empty();
     }
     nextLookNanos = nowNanos + REPORT_EVERY_NANOS;
+    List<String> seen = Jdbc.rows(control, LOOK, applicationName).get(0);
     Optional<Move> move = Optional.empty();
     if (target != null) {
-      boolean reportable = Jdbc.ask(control, COULD_BE_A_STANDBY, applicationName).equals("f");
+      boolean reportable = seen.get(0).equals("f");
       if ((!reportable && nowNanos - target.takenNanos() < NEW_STREAM_EVERY_NANOS)
-          || !Snapshot.take(control).hasEndedAllUpTo(target.newerXid())) {
+          || !Snapshot.parse(seen.get(1)).hasEndedAllUpTo(target.newerXid())) {
         return move;
       }
       move = Optional.of(new Move(target.lsn(), reportable));
     }
-    target = new Target(readLsn, Snapshot.newXid(control), nowNanos);
+    target = new Target(readLsn, Long.parseLong(seen.get(2)), nowNanos);
     return move;
   }
 }

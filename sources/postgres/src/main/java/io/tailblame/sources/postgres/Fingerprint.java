@@ -109,11 +109,29 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
 
   static Fingerprint take(Connection connection, List<String> objects, String publication)
       throws SQLException {
+    Fingerprint blank = new Fingerprint(objects, publication, Map.of());
+    return new Fingerprint(objects, publication, sumsIn(blank.readWith(connection, "SELECT")));
+  }
+
+  /**
+   * Reads the catalog again, and runs a query of one row in the same statement. Each row of the
+   * result has a topic, its sum, and then that query's columns.
+   */
+  List<List<String>> readWith(Connection connection, String query, String... parameters)
+      throws SQLException {
     String sql = connection.getMetaData().getDatabaseMajorVersion() < 15 ? BEFORE_15 : SINCE_15;
-    Object[] parameters = Stream.concat(objects.stream(), Stream.of(publication)).toArray();
+    return Jdbc.rows(
+        connection,
+        "WITH rider AS MATERIALIZED (" + query + ") SELECT * FROM (" + sql + ") sums, rider",
+        Stream.of(List.of(parameters), objects, List.of(publication))
+            .flatMap(List::stream)
+            .toArray());
+  }
+
+  private static Map<String, String> sumsIn(List<List<String>> rows) {
     Map<String, String> sums = new TreeMap<>();
-    Jdbc.rows(connection, sql, parameters).forEach(row -> sums.put(row.get(0), row.get(1)));
-    return new Fingerprint(objects, publication, sums);
+    rows.forEach(row -> sums.put(row.get(0), row.get(1)));
+    return sums;
   }
 
   /** Lists what a query uses, and the tables watched for it. */
@@ -136,7 +154,12 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
 
   /** Reads the catalog again, and says what has changed, if anything has. */
   Optional<String> change(Connection connection) throws SQLException {
-    Map<String, String> now = take(connection, objects, publication).sums();
+    return changeIn(readWith(connection, "SELECT"));
+  }
+
+  /** Does the same for the result of {@link #readWith}. */
+  Optional<String> changeIn(List<List<String>> rows) {
+    Map<String, String> now = sumsIn(rows);
     String topics =
         Stream.concat(sums.keySet().stream(), now.keySet().stream())
             .distinct()

@@ -1,5 +1,7 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
@@ -7,10 +9,12 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.CompletionException;
 
 /** The primary that a URL leads to now, as its {@link PrimaryWatch} finds. Thread-safe. */
 final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   private static final Shared<PrimaryWatch.Sightings<Sighting>> SIGHTINGS = new Shared<>();
+  private static final long SLOW_LOGIN_NANOS = MILLISECONDS.toNanos(500);
 
   /**
    * The run, and what tells two histories apart within a run. Recovery from a backend's crash can
@@ -73,7 +77,26 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   public Sighting look() throws SQLException, Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
     try (Connection connection = database.connect()) {
-      return identify(connection, beganNanos);
+      Sighting found = identify(connection, beganNanos);
+      long tookNanos = Clock.SYSTEM.nanos() - beganNanos;
+      if (tookNanos > SLOW_LOGIN_NANOS && knocksCheaply()) {
+        knockAfterSlowLogin(connection, found, tookNanos);
+      }
+      return found;
+    }
+  }
+
+  /**
+   * A login shows where the address led six or seven round trips ago, which leaves little of a
+   * lease at a distant primary. A knock on the same connection shows where it led three ago.
+   */
+  private void knockAfterSlowLogin(Connection connection, Sighting found, long tookNanos) {
+    try {
+      var unused =
+          new CancelKnock(connection)
+              .isHeardWithin(tookNanos, beganNanos -> watch.heard(found, beganNanos));
+    } catch (SQLException | CompletionException e) {
+      // What the login showed still stands.
     }
   }
 

@@ -49,6 +49,9 @@ final class Replication implements Follower.Session {
   private static final String CONTROL_SETTINGS =
       "SET synchronous_commit = local; SET statement_timeout = '10s'";
 
+  private static final String MARK =
+      "SELECT %s, pg_current_snapshot(), pg_logical_emit_message(true, ?, '')";
+
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
   private static final int MAX_MOVES_PUT_OFF = 4;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -274,7 +277,6 @@ final class Replication implements Follower.Session {
     try {
       long beganNanos = Clock.SYSTEM.nanos();
       primary.requireFeedAt(requireNonNull(reached));
-      requireSameCatalog(requireNonNull(control));
       SlotReader current = requireNonNull(reader);
       readRound(current);
       Optional<Confirmations.Move> move = requireNonNull(confirmations).due(current.readLsn());
@@ -283,7 +285,7 @@ final class Replication implements Follower.Session {
       } else if (move.isPresent()) {
         moveBetweenStreams(current, move.get().lsn());
       }
-      primary.checkRound(control, reached, beganNanos);
+      primary.checkRound(requireNonNull(control), reached, beganNanos);
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
@@ -292,7 +294,7 @@ final class Replication implements Follower.Session {
   /** A stream that was cut off, and so has lost its sender, may do better on a new connection. */
   private void readRound(SlotReader current)
       throws SQLException, IOException, Refusal, InterruptedException {
-    if (!current.catchUp()) {
+    if (!current.catchUp(checkCatalogAndMark(current.marker))) {
       Slots slots = new Slots(database, requireNonNull(control));
       throw slots.find(requireNonNull(progress.slot)).filter(this::isOurs).isPresent()
           ? progress.lose("the stream fell 30 s behind")
@@ -305,12 +307,20 @@ final class Replication implements Follower.Session {
     return primary.watch.checkedNanos(requireNonNull(reached));
   }
 
-  private void requireSameCatalog(Connection connection) throws SQLException, Refusal {
-    boolean sameView = Jdbc.ask(connection, "SELECT " + watch.session().view()).equals(view);
-    Optional<String> change = requireNonNull(progress.proof).fingerprint().change(connection);
-    if (change.isPresent() || !sameView) {
+  /**
+   * Commits a round's marker, and returns a snapshot from just before it. This is one statement,
+   * since each round trip to a distant primary ages the evidence by two.
+   */
+  private Snapshot checkCatalogAndMark(String marker) throws SQLException, Refusal {
+    Fingerprint fingerprint = requireNonNull(progress.proof).fingerprint();
+    List<List<String>> rows =
+        fingerprint.readWith(
+            requireNonNull(control), MARK.formatted(watch.session().view()), marker);
+    Optional<String> change = fingerprint.changeIn(rows);
+    if (change.isPresent() || !rows.get(0).get(2).equals(view)) {
       throw progress.lose(change.orElse("DDL or a grant changed something that the query may use"));
     }
+    return Snapshot.parse(rows.get(0).get(3));
   }
 
   /**

@@ -6,7 +6,6 @@ import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.sources.support.Refusal;
-import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -22,9 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies one slot's stream into a log. For one thread.
  *
- * <p>Each round commits a marker and reads up to it. Commits are streamed in log order, so every
- * write acknowledged before the round is then in hand, even one whose commit did not wait for the
- * disk. A commit can be streamed before queries see it, so it is published only once they do.
+ * <p>In each round the caller commits a marker, and this reads up to it. Commits are streamed in
+ * log order, so every write acknowledged before the round is then in hand, even one whose commit
+ * did not wait for the disk. A commit can be streamed before queries see it, so it is published
+ * only once they do.
  */
 final class SlotReader implements AutoCloseable {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
@@ -43,7 +43,7 @@ final class SlotReader implements AutoCloseable {
   private final Tally tally = new Tally(new Allowance());
 
   /** Tells this reader's markers from those of the slot's earlier readers. */
-  private final String marker;
+  final String marker;
 
   private long readLsn;
   private Commit.@Nullable Id expected;
@@ -87,9 +87,8 @@ final class SlotReader implements AutoCloseable {
     expected = published;
   }
 
-  /** Does one round, and returns false if it ran out of time. */
-  boolean catchUp() throws SQLException, IOException, Refusal, InterruptedException {
-    Jdbc.ask(control, "SELECT pg_logical_emit_message(true, ?, '')", marker);
+  /** Reads up to the marker, and returns false if it ran out of time. Takes any recent snapshot. */
+  boolean catchUp(Snapshot recent) throws SQLException, IOException, Refusal, InterruptedException {
     long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
     List<Commit> held = new ArrayList<>();
     long heldBytes = 0;
@@ -104,7 +103,7 @@ final class SlotReader implements AutoCloseable {
       heldBytes += COMMIT_OVERHEAD_BYTES + commit.keyBytes();
       boolean done = commit.marker().equals(marker);
       if (done || heldBytes > GROUP_BYTES) {
-        publish(held);
+        publish(held, recent);
         held.clear();
         heldBytes = 0;
       }
@@ -125,12 +124,15 @@ final class SlotReader implements AutoCloseable {
     }
   }
 
-  private void publish(List<Commit> commits)
+  private void publish(List<Commit> commits, Snapshot recent)
       throws SQLException, IOException, Refusal, InterruptedException {
-    List<Commit> changes =
-        commits.stream().filter(each -> each.reset() != null || !each.keys().isEmpty()).toList();
-    if (!changes.isEmpty()) {
-      awaitSnapshot(snapshot -> changes.stream().allMatch(each -> snapshot.sees(each.id().xid())));
+    List<Commit> unseen =
+        commits.stream()
+            .filter(each -> each.reset() != null || !each.keys().isEmpty())
+            .filter(each -> !recent.sees(each.id().xid()))
+            .toList();
+    if (!unseen.isEmpty()) {
+      awaitSnapshot(snapshot -> unseen.stream().allMatch(each -> snapshot.sees(each.id().xid())));
     }
     for (Commit commit : commits) {
       if (!commit.isIn(log, slot)) {

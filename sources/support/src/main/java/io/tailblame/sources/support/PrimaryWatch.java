@@ -134,6 +134,12 @@ public final class PrimaryWatch<T> {
     sightings.forFetches.saw(found, beganNanos);
   }
 
+  /** Takes the primary that heard a knock which began at that instant. */
+  public void heard(T own, long beganNanos) {
+    sightings.forFeeds.confirm(own, beganNanos);
+    sightings.forFetches.confirm(own, beganNanos);
+  }
+
   /** Returns, at once, whether a feed's connection has been left behind. */
   public boolean hasLeftFeedAt(T own) {
     return !own.equals(asking(sightings.forFeeds).latest());
@@ -236,8 +242,7 @@ public final class PrimaryWatch<T> {
         return;
       }
       if (isHeard(knock)) {
-        sightings.forFeeds.confirm(own, beganNanos);
-        sightings.forFetches.confirm(own, beganNanos);
+        heard(own, beganNanos);
       } else {
         sightings.unheardNanos = Clock.SYSTEM.nanos();
       }
