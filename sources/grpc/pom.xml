@@ -14,15 +14,16 @@
   <artifactId>tailblame-source-grpc</artifactId>
   <description>A gRPC method as a backend.</description>
 
-  <properties>
-    <grpc.version>1.85.1</grpc.version>
-    <protobuf.version>3.25.9</protobuf.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tailblame</groupId>
       <artifactId>tailblame-source-templates</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- OAuth's tokens come over HTTP. -->
+    <dependency>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-source-http</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

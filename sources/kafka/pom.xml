@@ -14,10 +14,6 @@
   <artifactId>tailblame-source-kafka</artifactId>
   <description>Kafka topics as a backend's change feed.</description>
 
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tailblame</groupId>

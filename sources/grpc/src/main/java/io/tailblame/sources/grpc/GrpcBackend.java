@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tailblame.source.Concurrency;
+import io.tailblame.sources.http.AccessTokens;
+import io.tailblame.sources.http.ClientCredentials;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
@@ -57,6 +59,7 @@ public final class GrpcBackend {
   private @Nullable Integer maxKeys;
   private int maxCalls = 100;
   private ValueFormat format = ValueFormat.PROTOBUF;
+  private @Nullable ClientCredentials oauth;
   private ClientTls tls = ClientTls.JVM;
 
   private GrpcBackend(Authority at, boolean secure) {
@@ -164,7 +167,15 @@ public final class GrpcBackend {
     return this;
   }
 
-  /** Sets whom to trust for a {@code grpcs} URL, and which certificate to show. */
+  /** Sends an OAuth bearer token with every call, and renews it before it runs out. */
+  public GrpcBackend oauth(ClientCredentials credentials) {
+    oauth = credentials;
+    return this;
+  }
+
+  /**
+   * Sets whom to trust for a {@code grpcs} URL and its token server, and which certificate to show.
+   */
   public GrpcBackend tls(ClientTls tls) {
     if (!secure && !tls.equals(ClientTls.JVM)) {
       throw new IllegalArgumentException("tls is set, so start the URL with grpcs://");
@@ -181,7 +192,9 @@ public final class GrpcBackend {
   OpenSource openSource(NameWatch.Resolver names) {
     MethodShape shape = shape();
     BoundMethod bound = bind(shape);
-    GrpcChannel channel = new GrpcChannel(at, secure ? tls : null, headers.suppliers(), names);
+    AccessTokens tokens = oauth == null ? null : AccessTokens.open(oauth, tls);
+    GrpcChannel channel =
+        new GrpcChannel(at, secure ? tls : null, headers.suppliers(), tokens, names);
     return new GrpcSource(
         channel,
         shape,
@@ -202,7 +215,7 @@ public final class GrpcBackend {
             keyFields,
             format,
             headers.inDataset(),
-            headers.credential())
+            oauth == null ? headers.credential() : oauth.identity())
         .toString();
   }
 
@@ -233,6 +246,9 @@ public final class GrpcBackend {
 
   private void checkHeader(String name) {
     var unused = GrpcChannel.headerNamed(name);
+    if (oauth != null && name.equalsIgnoreCase(HeaderSettings.AUTHORIZATION)) {
+      throw new IllegalArgumentException("oauth sets the Authorization header; remove one of them");
+    }
     if (!Placeholder.allIn(requireNonNullElse(headers.constant(name), "")).isEmpty()) {
       throw new IllegalArgumentException("the " + name + " header cannot hold a part of the key");
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.CallOptions;
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -16,6 +17,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.sources.http.AccessTokens;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
@@ -40,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class GrpcChannel implements AutoCloseable {
   private static final long UPKEEP_MILLIS = 500;
   private static final long LIFETIME_MILLIS = 10_000;
+  private static final Metadata.Key<String> TRACE_PARENT = headerNamed("traceparent");
+  private static final Metadata.Key<String> AUTHORIZATION = headerNamed("authorization");
 
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
@@ -49,6 +53,7 @@ final class GrpcChannel implements AutoCloseable {
           new DefaultThreadFactory("tailblame-grpc-upkeep", true));
   private final Map<Metadata.Key<String>, HeaderValue> headers = new HashMap<>();
   private final Allowance allowance = new Allowance();
+  private final @Nullable AccessTokens tokens;
   private final PollingResolver resolver;
   private final ManagedChannel channel;
 
@@ -58,7 +63,9 @@ final class GrpcChannel implements AutoCloseable {
       Authority at,
       @Nullable ClientTls tls,
       Map<String, Supplier<String>> headers,
+      @Nullable AccessTokens tokens,
       NameWatch.Resolver names) {
+    this.tokens = tokens;
     headers.forEach(
         (name, value) -> this.headers.put(headerNamed(name), new HeaderValue(name, value)));
     resolver = new PollingResolver(at, names);
@@ -92,30 +99,73 @@ final class GrpcChannel implements AutoCloseable {
     channel.getState(/* requestConnection= */ true);
   }
 
-  /** Sends one message, and returns the reply. It fails as {@link UnaryCall} describes. */
+  /**
+   * Sends one message, and returns the reply. It fails as {@link UnaryCall} describes, perhaps
+   * inside a {@code CompletionException}.
+   */
   CompletableFuture<byte[]> call(
       MethodDescriptor<byte[], byte[]> method,
       byte[] request,
       long timeoutMillis,
       @Nullable TraceParent span) {
-    Metadata metadata = new Metadata();
-    if (span != null) {
-      metadata.put(
-          Metadata.Key.of("traceparent", Metadata.ASCII_STRING_MARSHALLER), span.toString());
+    Request message =
+        new Request(method, request, Deadline.after(timeoutMillis, MILLISECONDS), span);
+    return tokens == null
+        ? message.send(new UnaryCall(allowance), null)
+        : message.sendWithToken(tokens, /* mayRetry= */ true);
+  }
+
+  /** A message, which is sent once more if the service rejects its token. */
+  private final class Request {
+    private final MethodDescriptor<byte[], byte[]> method;
+    private final byte[] message;
+    private final Deadline deadline;
+    private final @Nullable TraceParent span;
+
+    Request(
+        MethodDescriptor<byte[], byte[]> method,
+        byte[] message,
+        Deadline deadline,
+        @Nullable TraceParent span) {
+      this.method = method;
+      this.message = message;
+      this.deadline = deadline;
+      this.span = span;
     }
-    try {
-      for (Map.Entry<Metadata.Key<String>, HeaderValue> header : headers.entrySet()) {
-        metadata.put(header.getKey(), header.getValue().get().replace('\t', ' '));
+
+    CompletableFuture<byte[]> sendWithToken(AccessTokens from, boolean mayRetry) {
+      return from.current()
+          .thenCompose(
+              token -> {
+                UnaryCall call = new UnaryCall(allowance);
+                return send(call, token)
+                    .exceptionallyCompose(
+                        failure ->
+                            call.wasUnauthenticated() && mayRetry && token.reject()
+                                ? sendWithToken(from, /* mayRetry= */ false)
+                                : failedFuture(failure));
+              });
+    }
+
+    CompletableFuture<byte[]> send(UnaryCall call, AccessTokens.@Nullable Token token) {
+      Metadata metadata = new Metadata();
+      if (span != null) {
+        metadata.put(TRACE_PARENT, span.toString());
       }
-    } catch (Refusal e) {
-      return failedFuture(e);
+      if (token != null) {
+        metadata.put(AUTHORIZATION, token.header().toString());
+      }
+      try {
+        for (Map.Entry<Metadata.Key<String>, HeaderValue> header : headers.entrySet()) {
+          metadata.put(header.getKey(), header.getValue().get().replace('\t', ' '));
+        }
+      } catch (Refusal e) {
+        return failedFuture(e);
+      }
+      CallOptions options =
+          CallOptions.DEFAULT.withDeadline(deadline).withStreamTracerFactory(call.tracers());
+      return call.start(channel.newCall(method, options), metadata, message);
     }
-    UnaryCall listener = new UnaryCall(allowance);
-    CallOptions options =
-        CallOptions.DEFAULT
-            .withDeadlineAfter(timeoutMillis, MILLISECONDS)
-            .withStreamTracerFactory(listener.tracers());
-    return listener.start(channel.newCall(method, options), metadata, request);
   }
 
   /** Returns where to do slow work that is seldom needed. */
@@ -127,6 +177,9 @@ final class GrpcChannel implements AutoCloseable {
   public void close() {
     upkeep.shutdownNow();
     channel.shutdownNow();
+    if (tokens != null) {
+      tokens.close();
+    }
     loop.shutdownGracefully(100, 5000, MILLISECONDS);
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.sources.grpc;
 import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
+import io.tailblame.sources.http.ClientCredentials;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.templates.KeyPlaces;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class GrpcPlugin implements SourcePlugin {
     source.find("max_calls").ifPresent(count -> backend.maxCalls((int) count.integer(1, 10_000)));
     backend.format(source.get("format").or("protobuf").choice(ValueFormat.class));
     backend.headers.read(source.get("headers"));
+    source.find("oauth").ifPresent(oauth -> backend.oauth(ClientCredentials.from(oauth)));
     ClientTls tls = ClientTls.from(source.get("tls"));
     source.get("url").parseSecret(url -> backend.tls(tls));
     source.get("method").parse(name -> Optional.ofNullable(backend.bind(backend.shape())));

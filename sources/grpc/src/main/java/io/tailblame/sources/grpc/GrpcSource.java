@@ -16,6 +16,7 @@ import io.tailblame.sources.templates.WantedKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,8 @@ final class GrpcSource implements OpenSource {
     private void end(List<WantedKey> keys, byte[] reply, @Nullable Throwable failure) {
       if (failure == null) {
         read(keys, reply);
+      } else if (failure instanceof CompletionException) {
+        end(keys, reply, failure.getCause());
       } else if (failure instanceof Refusal refusal) {
         fail(keys, refusal);
       } else if (!(failure instanceof UnaryCall.NoSuchKey)) {

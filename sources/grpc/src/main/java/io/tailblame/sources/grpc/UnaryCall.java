@@ -76,6 +76,7 @@ final class UnaryCall extends ClientCall.Listener<byte[]> {
   private volatile boolean sent;
   private volatile boolean answered;
   private volatile boolean hadNoRoom;
+  private volatile boolean unauthenticated;
 
   UnaryCall(Allowance allowance) {
     room = new Tally(allowance);
@@ -122,11 +123,16 @@ final class UnaryCall extends ClientCall.Listener<byte[]> {
       closed = true;
       room.clear();
     }
+    unauthenticated = status.getCode() == Status.Code.UNAUTHENTICATED;
     if (status.isOk() && reply != null) {
       result.complete(reply);
     } else {
       result.completeExceptionally(failure(status));
     }
+  }
+
+  boolean wasUnauthenticated() {
+    return unauthenticated;
   }
 
   private Exception failure(Status status) {

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.AsciiString;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.Fault;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.HeaderValue;
 import io.tailblame.time.Clock;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * with the old one. So requests wait only for the first token, and after one has run out or been
  * rejected. The token server gets one request at a time, and at most one a second.
  */
-final class AccessTokens {
+public final class AccessTokens implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AccessTokens.class);
   private static final JsonFactory JSON = new JsonFactory();
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -43,7 +45,7 @@ final class AccessTokens {
   private static final Pattern ERROR_CODE = Pattern.compile("[a-z]{1,20}(_[a-z]{1,20}){1,3}");
 
   /** One access token. */
-  final class Token {
+  public final class Token {
     private final AsciiString header;
     private final long renewNanos;
     private final long endsNanos;
@@ -54,12 +56,13 @@ final class AccessTokens {
       endsNanos = askedNanos + lifeNanos;
     }
 
-    AsciiString header() {
+    /** Returns the value of the {@code Authorization} header. */
+    public CharSequence header() {
       return header;
     }
 
     /** Gives it up, unless it is too soon to ask for another. Returns whether it is given up. */
-    boolean reject() {
+    public boolean reject() {
       synchronized (AccessTokens.this) {
         if (equals(token) && (mayAsk() || !latest.isDone())) {
           token = null;
@@ -86,8 +89,19 @@ final class AccessTokens {
     this.pool = client.newPool(credentials.url(), Map.of(), 1, Pool.Lifetime.LIMITED);
   }
 
+  /** Returns tokens for a source that does not speak HTTP. They have a thread of their own. */
+  public static AccessTokens open(ClientCredentials credentials, ClientTls tls) {
+    Client client = new Client(Dialer.onItsOwnLoop(), new Allowance(), tls, null);
+    return new AccessTokens(credentials, client, Clock.SYSTEM);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
   /** Returns a token to use now, or a {@link Refusal}. */
-  CompletableFuture<Token> current() {
+  public CompletableFuture<Token> current() {
     CompletableFuture<Token> asking = null;
     CompletableFuture<Token> result;
     synchronized (this) {

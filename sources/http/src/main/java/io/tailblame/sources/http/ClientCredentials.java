@@ -3,6 +3,7 @@ package io.tailblame.sources.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
+import io.tailblame.plugin.Setting;
 import java.net.URI;
 import java.util.Base64;
 import java.util.HashMap;
@@ -49,6 +50,22 @@ public final class ClientCredentials {
         UrlTemplate.parse(tokenUrl), clientId, secret, new TreeMap<>(), false);
   }
 
+  /** Reads a fleet file's {@code oauth} section. */
+  public static ClientCredentials from(Setting oauth) {
+    String clientId = oauth.get("client_id").text();
+    Supplier<String> secret = oauth.get("client_secret").secret();
+    ClientCredentials credentials =
+        oauth.get("token_url").parseSecret(url -> of(url, clientId, secret), "http://host/");
+    for (String name : List.of("scope", "audience", "resource")) {
+      if (oauth.get(name).present()) {
+        credentials = credentials.withParameter(name, oauth.get(name).text());
+      }
+    }
+    return oauth.get("secret_in_body").or("false").flag()
+        ? credentials.withSecretInBody()
+        : credentials;
+  }
+
   /** Adds a parameter to the token request, such as {@code scope} or {@code audience}. */
   public ClientCredentials withParameter(String name, String value) {
     NavigableMap<String, String> more = new TreeMap<>(parameters);
@@ -66,7 +83,7 @@ public final class ClientCredentials {
   }
 
   /** Returns what decides whose data the tokens give access to. */
-  List<Object> identity() {
+  public List<Object> identity() {
     return List.of(url, clientId, parameters);
   }
 

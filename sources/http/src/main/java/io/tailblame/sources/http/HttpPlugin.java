@@ -7,9 +7,7 @@ import io.tailblame.plugin.SourcePlugin;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.templates.BodyTemplate;
 import io.tailblame.sources.templates.KeyPlaces;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** {@code type: http}. */
 public final class HttpPlugin implements SourcePlugin {
@@ -80,25 +78,8 @@ public final class HttpPlugin implements SourcePlugin {
     source.find("max_keys").ifPresent(count -> backend.maxKeys((int) count.integer(1, 10_000)));
   }
 
-  private static ClientCredentials readOauth(Setting oauth) {
-    String clientId = oauth.get("client_id").text();
-    Supplier<String> secret = oauth.get("client_secret").secret();
-    ClientCredentials credentials =
-        oauth
-            .get("token_url")
-            .parseSecret(url -> ClientCredentials.of(url, clientId, secret), "http://host/");
-    for (String name : List.of("scope", "audience", "resource")) {
-      if (oauth.get(name).present()) {
-        credentials = credentials.withParameter(name, oauth.get(name).text());
-      }
-    }
-    return oauth.get("secret_in_body").or("false").flag()
-        ? credentials.withSecretInBody()
-        : credentials;
-  }
-
   static void readCredentials(Setting section, HttpBackend backend) {
-    section.find("oauth").ifPresent(oauth -> backend.oauth(readOauth(oauth)));
+    section.find("oauth").ifPresent(oauth -> backend.oauth(ClientCredentials.from(oauth)));
     backend.tls(ClientTls.from(section.get("tls")));
     backend.headers.read(section.get("headers"));
   }
