@@ -111,6 +111,9 @@ final class QueryLink implements FetchThreads.Link {
   public void fetch(Job job) throws SQLException, Refusal {
     try {
       fetchInParts(job);
+      // Asked ahead, while no lookup waits: at a distant server the round trips would miss a
+      // deadline.
+      statementSince(Clock.SYSTEM.nanos() - SHAPE_LASTS_NANOS / 2, () -> WARM_UP_MILLIS);
     } catch (SQLException e) {
       Fault fault = Database.isOverload(e) ? Fault.OVERLOAD : Fault.KEY;
       failUnanswered(job, new Refusal(fault, Refusal.reasonFor(Database.refusal(e))));
@@ -135,9 +138,10 @@ final class QueryLink implements FetchThreads.Link {
         transactions.follow(feed);
       }
     }
-    KeyType keyType = statementSince(beganNanos - SHAPE_LASTS_NANOS, job).shape().keyType();
+    KeyType keyType =
+        statementSince(beganNanos - SHAPE_LASTS_NANOS, job::remainingMillis).shape().keyType();
     if (!job.items().stream().allMatch(item -> keyType.spells(item.key()))) {
-      statementSince(beganNanos - DOUBTED_SHAPE_LASTS_NANOS, job);
+      statementSince(beganNanos - DOUBTED_SHAPE_LASTS_NANOS, job::remainingMillis);
     }
     FetchParts.fetch(
         job,
@@ -156,7 +160,8 @@ final class QueryLink implements FetchThreads.Link {
               return fetch(current, part, maxValueBytes, job);
             } catch (Unanswered e) {
               // This throws if the query itself is broken. If it is not, some row is at fault.
-              boolean reshaped = !statementSince(beganNanos, job).shape().equals(current.shape());
+              boolean reshaped =
+                  !statementSince(beganNanos, job::remainingMillis).shape().equals(current.shape());
               return reshaped ? List.of(part) : FetchParts.isolate(part, e.reason);
             }
           }
@@ -164,10 +169,11 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   /** Returns a statement for the shape that the query had at this time, or later. */
-  private FetchStatement statementSince(long nanos, Job job) throws SQLException, Refusal {
+  private FetchStatement statementSince(long nanos, Transactions.TimeLimit limit)
+      throws SQLException, Refusal {
     if (statement == null || statement.madeBefore(nanos)) {
       statement = null;
-      statement = new FetchStatement(transactions, opener.query, job::remainingMillis);
+      statement = new FetchStatement(transactions, opener.query, limit);
     }
     return statement;
   }

@@ -1,6 +1,7 @@
 package io.tailblame.sources.postgres;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.internal.memory.Allowance;
@@ -14,9 +15,12 @@ import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,44 @@ class StallTest {
     }
     assertThat(batch.await()).containsExactly("old");
     assertThat(locksBetweenRequests).containsOnly("0");
+  }
+
+  @Test
+  void aSteadyReaderNeverWaitsWhileItsQuerysShapeIsCheckedAgain() throws Exception {
+    try (QueryLink link =
+        new QueryLink.Opener(database, Shop.SESSION, Shop.QUERY, new Allowance()).call()) {
+      for (int fetch = 0; fetch < 7; fetch++) {
+        Outcomes batch = Outcomes.of("1").lasting(Duration.ofSeconds(4));
+        List<Boolean> endedAtEachRequest = new ArrayList<>();
+        Thread fetcher = Thread.currentThread();
+        tap.beforeWrite =
+            () -> {
+              if (Thread.currentThread().equals(fetcher)) {
+                endedAtEachRequest.add(batch.ended());
+                LockSupport.parkNanos(Duration.ofMillis(150).toNanos());
+              }
+            };
+        link.fetch(Job.of(batch));
+
+        assertThat(batch.await()).containsExactly("old");
+        assertThat(endedAtEachRequest).filteredOn(ended -> !ended).hasSizeBetween(1, 2);
+        letTheBoundPass();
+      }
+    }
+  }
+
+  @Test
+  void aFeedsQuietRoundIsOneRequest() throws Exception {
+    try (SteppedRelay relay = new SteppedRelay(url).connect()) {
+      AtomicInteger requests = new AtomicInteger();
+      Thread follower = Thread.currentThread();
+      tap.beforeWrite = () -> requests.addAndGet(Thread.currentThread().equals(follower) ? 1 : 0);
+      for (int round = 0; round < 20; round++) {
+        relay.round();
+      }
+
+      assertThat(requests).as("with the stream's heartbeats").hasValueBetween(20, 39);
+    }
   }
 
   @Test
