@@ -35,6 +35,7 @@
     <module>server</module>
     <module>spring-boot-starter</module>
     <module>examples/shop</module>
+    <module>examples/shop/estate</module>
     <module>examples/three-backends</module>
     <module>lab</module>
     <module>audit</module>

@@ -1,25 +1,39 @@
+# The instances, the relay and the controller all read this file. The addresses come from ./run.
 cache: 64MB
-controllers: [7400]
-relays: [7500]
+controllers: ["${CONTROLLER}"]
+relays: ["${RELAY}"]
 backends:
-  - name: names
+  - name: products # A table. PostgreSQL's own log says which rows have changed.
     type: postgres
     source:
       url: ${DATABASE_URL}
       user: cache
-      query: SELECT id, name FROM products WHERE id = ANY(?)
+      table: products
+      key: id
+      columns: [name, related]
       watch: {products: id}
-  - name: prices
-    type: postgres
+
+  - name: prices # A JSON service that takes many ids at once, and sends an event for each write.
+    type: http
     source:
-      url: ${DATABASE_URL}
-      user: cache
-      query: SELECT id, cents FROM prices WHERE id = ANY(?)
-      watch: {prices: id}
-  - name: related
-    type: postgres
+      url: http://${PRICES}/prices?ids={key...}
+      items: prices
+      key_field: id
+    feed:
+      type: kafka
+      brokers: ${KAFKA}
+      proof: service
+      topics: {price-events: $key}
+
+  - name: stock # A gRPC service, with events too. Its types are found by reflection.
+    type: grpc
     source:
-      url: ${DATABASE_URL}
-      user: cache
-      query: SELECT id, ids FROM related WHERE id = ANY(?)
-      watch: {related: id}
+      url: grpc://${STOCK}
+      method: shop.Stock/Get
+      request: '{"id": "{key}"}'
+      format: json
+    feed:
+      type: kafka
+      brokers: ${KAFKA}
+      proof: service
+      topics: {stock-events: $key}

@@ -27,26 +27,13 @@
     </dependency>
     <dependency>
       <groupId>io.tailblame</groupId>
-      <artifactId>tailblame-source-testkit</artifactId>
+      <artifactId>tailblame-source-grpc</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>org.slf4j</groupId>
-          <artifactId>slf4j-simple</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <!-- The test runs a relay and a controller, whose command line needs these two. -->
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-      <scope>test</scope>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-source-kafka</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.springframework.boot</groupId>
