@@ -1,9 +1,14 @@
 # A restored Kafka used a server's position again
 
-A broker that goes back to a cold copy gives out the same leader's epoch and offsets again. A relay saw the loss, but its new reading had the same epoch and replayed the last minute.
-So it went on from the position of a server that had been stopped meanwhile, and that server missed the writes made just after the restore.
+A broker that goes back to a cold copy gives out the same leader's epoch and offsets again. A relay then went on from the position of a server that had been away, and that server missed the writes made just after the restore.
 
-After a loss, a reading now replays nothing. If the topic is still behind what had been read, the feed also takes another epoch.
+| the relay | now |
+| --- | --- |
+| Saw the topic go back | Replays nothing, and takes another epoch. |
+| Started later | A position also holds 18 bits of the hash of the last probe in the first partition. A server whose probe the relay never read is reset. |
+| Was paused or cut off throughout | After 5 s of silence it connects again, and reads each partition's last record once more. Another record in that place is a loss. |
 
-**Cost.** A relay that is restarted later goes back to the first epoch, so servers that move between it and the others lose their entries. Restart all relays together after a restore.
-A relay that never saw the topic go back still cannot tell. `KafkaRestoreTest` has both cases.
+Two other designs were thought through and not built. A hash in every partition's offset leaves too few bits for the offset. An epoch that running relays pass to new ones would empty the cache whenever a sole relay restarts.
+
+**Cost.** A feed remembers 1 MB of probes, so a server that has been away for about an hour is reset. A relay that starts after a restore has the first epoch, so servers that move between it and one that saw the restore lose their entries.
+A restore that leaves the first partition as it was is seen only by a relay that was running. `KafkaRestoreTest` has the three cases.

@@ -2,7 +2,9 @@ package io.tailblame.source;
 
 import io.tailblame.data.Key;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><code>{sku17}*</code> names every key in the group {@code sku17}, such as <code>
  *       {sku17}:de:EUR</code> and <code>price:{sku17}</code>.
  *   <li><code>{}*</code> names every key of the backend.
+ *   <li><code>{~17}*</code> also names a slice of all the keys, which are dealt into {@value
+ *       #SLICES} slices by their hashes.
  * </ul>
  *
  * <p>A key's group is what lies between its first opening brace and the next closing one, if that
@@ -22,7 +26,31 @@ public final class Wildcards {
   /** Names every key. */
   public static final Key EVERYTHING = Key.of("{}*");
 
+  /** How many slices the keys are dealt into. */
+  public static final int SLICES = 1024;
+
+  private static final List<Key> SLICE_CHANGES =
+      IntStream.range(0, SLICES).mapToObj(slice -> group("~" + slice)).toList();
+
   private Wildcards() {}
+
+  /**
+   * Returns the change that names every key of a slice. A feed that names each slice in turn gives
+   * its entries a time to live.
+   */
+  public static Key slice(int number) {
+    return SLICE_CHANGES.get(number);
+  }
+
+  /** Returns the number of the slice that a key is in. */
+  public static int sliceOf(Key key) {
+    return Math.floorMod(key.hash(), SLICES);
+  }
+
+  /** Returns the number of the slice that a wildcard names, or -1. */
+  public static int sliceNamedBy(Key wildcard) {
+    return indexOf(wildcard, '~', 1) == 1 ? SLICE_CHANGES.indexOf(wildcard) : -1;
+  }
 
   /** Returns the change that names every key of a group. */
   public static Key group(String name) {
@@ -67,7 +95,10 @@ public final class Wildcards {
    */
   public static boolean anyNames(Key key, Predicate<Key> changes) {
     Key group = groupOf(key);
-    return changes.test(key) || changes.test(EVERYTHING) || (group != null && changes.test(group));
+    return changes.test(key)
+        || changes.test(EVERYTHING)
+        || changes.test(slice(sliceOf(key)))
+        || (group != null && changes.test(group));
   }
 
   /** Logs leave out a change that is longer than any key. */

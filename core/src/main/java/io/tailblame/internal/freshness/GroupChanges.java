@@ -20,6 +20,7 @@ final class GroupChanges {
   private static final int SLOTS = 1 << 19;
 
   private static final int SLOT_OF_EVERYTHING = SLOTS;
+  private static final int SLOT_OF_FIRST_SLICE = SLOTS + 1;
 
   /**
    * One change, to any number of groups.
@@ -31,7 +32,7 @@ final class GroupChanges {
 
   /** For each slot, its last change and the one before. */
   private final AtomicReferenceArray<@Nullable GroupChange> changes =
-      new AtomicReferenceArray<>(2 * (SLOTS + 1));
+      new AtomicReferenceArray<>(2 * (SLOT_OF_FIRST_SLICE + Wildcards.SLICES));
 
   void add(Key wildcard, GroupChange change) {
     Key group = Wildcards.hashTagOf(wildcard);
@@ -40,6 +41,10 @@ final class GroupChanges {
     } else {
       add(slot(group.hash()), change);
       add(slot(group.hash() >>> Integer.SIZE), change);
+    }
+    int slice = Wildcards.sliceNamedBy(wildcard);
+    if (slice >= 0) {
+      add(SLOT_OF_FIRST_SLICE + slice, change);
     }
   }
 
@@ -58,7 +63,10 @@ final class GroupChanges {
    * missed no change.
    */
   long limitNanos(Key key, long ownNanos) {
-    long limitNanos = limitNanos(SLOT_OF_EVERYTHING, ownNanos);
+    long limitNanos =
+        Math.min(
+            limitNanos(SLOT_OF_EVERYTHING, ownNanos),
+            limitNanos(SLOT_OF_FIRST_SLICE + Wildcards.sliceOf(key), ownNanos));
     Key group = Wildcards.hashTagOf(key);
     long byFirstNanos = group == null ? Lease.FOREVER : limitNanos(slot(group.hash()), ownNanos);
     if (group == null || byFirstNanos == Lease.FOREVER) {

@@ -1,5 +1,7 @@
 package io.tailblame.sources.kafka;
 
+import io.tailblame.data.Key;
+import java.util.Arrays;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -11,7 +13,12 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param offset that of the next record
  */
 record Bookmark(int leaderEpoch, long offset) {
-  private static final int OFFSET_BITS = 45;
+  static final int OFFSET_BITS = 45;
+
+  /** Returns what tells a record from another that has been given the same offset. */
+  static long hashOf(ConsumerRecord<byte[], byte[]> record) {
+    return Key.of(record.timestamp() + " " + Arrays.hashCode(record.key())).hash();
+  }
 
   static Bookmark before(ConsumerRecord<?, ?> record) {
     return new Bookmark(record.leaderEpoch().orElse(0), record.offset());

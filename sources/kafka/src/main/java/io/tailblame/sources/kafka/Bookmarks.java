@@ -6,8 +6,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -29,6 +32,11 @@ final class Bookmarks {
 
   private final Map<TopicPartition, Long> starts = new HashMap<>();
   private final Map<TopicPartition, Bookmark> reached = new HashMap<>();
+
+  /** The {@linkplain Bookmark#hashOf hash} of the last record that each partition gave. */
+  private final Map<TopicPartition, Long> lastHashes = new HashMap<>();
+
+  private final Set<TopicPartition> steppedBack = new HashSet<>();
 
   /** Has a consumer read the partitions from where the last consumer stopped. */
   void resume(
@@ -94,13 +102,41 @@ final class Bookmarks {
     return false;
   }
 
-  /** Notes that these records, of which there is at least one, are read. */
-  void pass(TopicPartition partition, List<? extends ConsumerRecord<?, ?>> records)
-      throws LostChanges {
-    Bookmark last = reached.put(partition, Bookmark.after(records.get(records.size() - 1)));
+  /**
+   * Has a consumer that has resumed read each partition's last record again. Another record in its
+   * place shows a restore that fell between two connections. It is for partitions that get probes,
+   * whose last record is too new for retention to have removed.
+   */
+  void stepBack(KafkaConsumer<?, ?> consumer) {
+    reached.forEach(
+        (partition, place) ->
+            consumer.seek(
+                partition, new Bookmark(place.leaderEpoch(), place.offset() - 1).toSeek()));
+    steppedBack.addAll(reached.keySet());
+  }
+
+  /**
+   * Notes that these records, of which there is at least one, are read. Returns those that had not
+   * been.
+   */
+  List<ConsumerRecord<byte[], byte[]>> pass(
+      TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) throws LostChanges {
+    ConsumerRecord<byte[], byte[]> newest = records.get(records.size() - 1);
+    Bookmark last = reached.put(partition, Bookmark.after(newest));
+    Long lastHash = lastHashes.put(partition, Bookmark.hashOf(newest));
+    if (steppedBack.remove(partition)) {
+      if (!Bookmark.after(records.get(0)).equals(last)
+          || !Objects.equals(lastHash, Bookmark.hashOf(records.get(0)))) {
+        throw new LostChanges(
+            partition
+                + " no longer has the last record that was read, as after a restore or compaction");
+      }
+      return records.subList(1, records.size());
+    }
     if (last != null && Bookmark.before(records.get(0)).inFeed() < last.inFeed()) {
       throw wentBack(partition);
     }
+    return records;
   }
 
   private static LostChanges wentBack(TopicPartition partition) {

@@ -3,6 +3,7 @@ package io.tailblame.sources.kafka;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -15,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param probeTopic where outboxes' publishers take the probes from, or null to send them straight
  *     to each partition
  * @param outboxes the names of those that must each echo a probe. A sole one's may be empty.
+ * @param timeToLive how often every key is to be named, or null if each write is sure to have its
+ *     record
  */
 record EventPipeline(
-    SortedMap<String, EventFormat> formats, @Nullable String probeTopic, List<String> outboxes)
+    SortedMap<String, EventFormat> formats,
+    @Nullable String probeTopic,
+    List<String> outboxes,
+    @Nullable Duration timeToLive)
     implements Pipeline {
   @Override
   public Set<String> topics() {
@@ -26,9 +32,9 @@ record EventPipeline(
 
   @Override
   public TopicReader newReader(List<TopicFacts> topics, String reason, Clock clock) throws Refusal {
-    if (TopicFacts.partitions(topics).size() > Position.MAX_LOGS) {
+    if (TopicFacts.partitions(topics).size() >= Position.MAX_LOGS) {
       throw new Refusal(
-          "a feed's topics may have at most " + Position.MAX_LOGS + " partitions in all");
+          "a feed's topics must have under " + Position.MAX_LOGS + " partitions in all");
     }
     return new ProbedTopics(this, topics, reason, clock);
   }

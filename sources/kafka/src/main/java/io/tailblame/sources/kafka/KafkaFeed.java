@@ -1,6 +1,7 @@
 package io.tailblame.sources.kafka;
 
 import io.tailblame.sources.support.OpenFeed;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -21,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KafkaFeed {
   private static final List<String> SOLE_OUTBOX = List.of("");
+  private static final Duration USUAL_TIME_TO_LIVE = Duration.ofHours(1);
+  private static final Duration LEAST_TIME_TO_LIVE = Duration.ofSeconds(5);
 
   private final KafkaCluster cluster;
   private final @Nullable String probeTopic;
   private final List<String> outboxes;
   private final SortedMap<String, EventFormat> formats = new TreeMap<>();
+  private @Nullable Duration timeToLive;
 
   private KafkaFeed(KafkaCluster cluster, @Nullable String probeTopic, List<String> outboxes) {
     this.cluster = cluster;
@@ -38,7 +42,7 @@ public final class KafkaFeed {
    * acknowledges the write only once Kafka has acknowledged the record.
    */
   public static KafkaFeed ofService(KafkaCluster cluster) {
-    return new KafkaFeed(cluster, null, SOLE_OUTBOX);
+    return new KafkaFeed(cluster, null, SOLE_OUTBOX).timeToLive(USUAL_TIME_TO_LIVE);
   }
 
   /**
@@ -72,6 +76,19 @@ public final class KafkaFeed {
    */
   public KafkaFeed topicWithValues(String topic, String key, String version) {
     return add(topic, EventFormat.parse(key).carrying(version));
+  }
+
+  /**
+   * Has every key count as changed once in this time, which must be 5 s or more. That bounds how
+   * long an old value stays after a service has died between its commit and its record. The default
+   * is an hour for a service, and never for an outbox.
+   */
+  public KafkaFeed timeToLive(Duration timeToLive) {
+    if (timeToLive.compareTo(LEAST_TIME_TO_LIVE) < 0) {
+      throw new IllegalArgumentException("a time to live must be 5s or more");
+    }
+    this.timeToLive = timeToLive;
+    return this;
   }
 
   KafkaFeed add(String topic, EventFormat format) {
@@ -108,6 +125,6 @@ public final class KafkaFeed {
     if (formats.isEmpty()) {
       throw new IllegalStateException("add a topic");
     }
-    return new EventPipeline(new TreeMap<>(formats), probeTopic, outboxes);
+    return new EventPipeline(new TreeMap<>(formats), probeTopic, outboxes, timeToLive);
   }
 }

@@ -5,6 +5,7 @@ import io.tailblame.plugin.FeedPlugin;
 import io.tailblame.plugin.Setting;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenFeed;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -112,6 +113,12 @@ public final class KafkaPlugin implements FeedPlugin {
     if (!versions.isEmpty()) {
       throw versions.values().iterator().next().error("list this topic under topics too");
     }
+    feed.find("time_to_live")
+        .ifPresent(
+            time -> {
+              Duration length = Duration.ofNanos(time.durationNanos());
+              time.parse(text -> events.timeToLive(length));
+            });
     return configured(events.dataset(), events::openFeed);
   }
 }

@@ -9,6 +9,7 @@ import io.tailblame.source.Changes;
 import io.tailblame.source.NamedLogs;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads an {@link EventPipeline} as a feed that has a log for each partition. */
+/**
+ * Reads an {@link EventPipeline} as a feed that has a log for each partition, and a {@link
+ * ProbeLog}.
+ */
 final class ProbedTopics implements TopicReader {
   private static final Logger LOG = LoggerFactory.getLogger(ProbedTopics.class);
   private static final long WARN_EVERY_NANOS = SECONDS.toNanos(10);
@@ -34,6 +38,8 @@ final class ProbedTopics implements TopicReader {
   private final Clock clock;
   private final Probes probes;
   private final Map<TopicPartition, PartitionLog> logs = new LinkedHashMap<>();
+  private final TopicPartition firstPartition;
+  private final ProbeLog probeLog;
   private final NamedLogs feed;
   private long warnedNanos = Probes.NEVER;
 
@@ -52,6 +58,10 @@ final class ProbedTopics implements TopicReader {
         byName.put(partition.toString(), log.feed());
       }
     }
+    firstPartition = logs.keySet().iterator().next();
+    Duration timeToLive = pipeline.timeToLive();
+    probeLog = new ProbeLog(timeToLive == null ? null : new Sweep(timeToLive), reason, clock);
+    byName.put(ProbeLog.NAME, probeLog.feed());
     feed = new NamedLogs(() -> byName);
   }
 
@@ -68,6 +78,11 @@ final class ProbedTopics implements TopicReader {
             since != null && since.epoch() != changes.to().epoch() && !reason.isEmpty()
                 ? Changes.startAt(changes.to(), reason)
                 : changes);
+  }
+
+  @Override
+  public boolean disowns(Position position) {
+    return probeLog.disowns(position);
   }
 
   @Override
@@ -92,12 +107,15 @@ final class ProbedTopics implements TopicReader {
 
   @Override
   public void take(ConsumerRecord<byte[], byte[]> record) {
-    PartitionLog log =
-        requireNonNull(logs.get(new TopicPartition(record.topic(), record.partition())));
+    TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+    PartitionLog log = requireNonNull(logs.get(partition));
     log.moveTo(record);
     try {
       if (Probes.isProbe(record)) {
         log.takeProbe(outboxOf(record), pipeline.outboxes().size(), probes.sentNanos(record));
+        if (partition.equals(firstPartition)) {
+          probeLog.take(record, probes.sentNanos(record));
+        }
       } else {
         log.takeEvent(record);
       }

@@ -90,6 +90,12 @@ final class TopicFollower implements OpenFeed {
         : CompletableFuture.failedFuture(new Refusal(problem));
   }
 
+  @Override
+  public boolean disowns(Position position) {
+    ChangeFeed feed = proven;
+    return feed != null && feed.disowns(position);
+  }
+
   private void follow() {
     while (!closed) {
       Tasks.runLogged(this::connectAndRead);
@@ -126,22 +132,26 @@ final class TopicFollower implements OpenFeed {
     current
         .bookmarks()
         .resume(consumer, clients.admin(), TopicFacts.partitions(current.topics()), replay);
+    if (reader.canReplay()) {
+      current.bookmarks().stepBack(consumer);
+    }
     try (var rounds =
         new ProbeRounds(clients.admin(), current.topics(), reader.newProber(clients))) {
       long connectedNanos = Clock.SYSTEM.nanos();
       while (!closed) {
         rounds.check();
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-        for (TopicPartition partition : records.partitions()) {
-          take(current, partition, records.records(partition));
-        }
-        note(reader, reader.settle());
+        // This comes first, since the records may follow a restore that a paused reader missed.
         long silentNanos = Clock.SYSTEM.nanos() - Math.max(connectedNanos, heardNanos);
         if (silentNanos > RECONNECT_NANOS) {
           throw new Refusal(reader.whyStalled());
         } else if (silentNanos > STALLED_NANOS / 2 && proven != null) {
           problem = reader.whyStalled();
         }
+        for (TopicPartition partition : records.partitions()) {
+          take(current, partition, records.records(partition));
+        }
+        note(reader, reader.settle());
       }
     }
   }
@@ -169,8 +179,7 @@ final class TopicFollower implements OpenFeed {
       Followed reading, TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)
       throws LostChanges {
     try {
-      reading.bookmarks().pass(partition, records);
-      for (ConsumerRecord<byte[], byte[]> record : records) {
+      for (ConsumerRecord<byte[], byte[]> record : reading.bookmarks().pass(partition, records)) {
         reading.reader().take(record);
       }
     } catch (RuntimeException | Error e) { // To go on would skip the rest of these records.

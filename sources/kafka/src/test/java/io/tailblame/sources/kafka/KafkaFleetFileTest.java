@@ -47,6 +47,7 @@ class KafkaFleetFileTest {
           proof: service, topics: {t: $key}, probes: p             | probes
           proof: service, topics: {t: $key}, value_versions: {u: $header.v} | under topics too
           proof: service, topics: {t: $key}, value_versions: {t: v$header.v} | write one field
+          proof: service, topics: {t: $key}, time_to_live: 1s      | 5s or more
           proof: outbox, topics: {t: $key}                         | probes: missing
           proof: outbox, topics: {t: $key}, probes: t              | a topic of their own
           proof: service, sasl: {mechanism: GSSAPI, user: u, password: p} | SCRAM-SHA-512

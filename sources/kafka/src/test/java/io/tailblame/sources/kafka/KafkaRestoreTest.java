@@ -1,15 +1,18 @@
 package io.tailblame.sources.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker goes back to a cold copy, and then uses the same leader's epoch and offsets again. */
 class KafkaRestoreTest {
@@ -20,6 +23,9 @@ class KafkaRestoreTest {
   private static final String TOPIC = KAFKA.newTopic(1);
   @AutoClose private static OpenFeed witness;
   private static Position lost;
+
+  /** Those of a relay that has no connection from before the restore until after it. */
+  private static final Bookmarks CUT_OFF = new Bookmarks();
 
   private static OpenFeed open() {
     return KafkaFeed.ofService(KAFKA.cluster()).topic(TOPIC, "$key").openFeed();
@@ -44,10 +50,21 @@ class KafkaRestoreTest {
     }
   }
 
+  private static void readOnce(Bookmarks bookmarks) throws Exception {
+    TopicPartition partition = new TopicPartition(TOPIC, 0);
+    try (KafkaClients clients = KAFKA.cluster().connect()) {
+      var consumer = clients.newConsumer();
+      bookmarks.resume(consumer, clients.admin(), List.of(partition), /* replay= */ true);
+      bookmarks.stepBack(consumer);
+      bookmarks.pass(partition, consumer.poll(Duration.ofSeconds(30)).records(partition));
+    }
+  }
+
   @BeforeAll
   static void restoreWhileAServerIsAway() throws Exception {
     restartAfter("cp -a data copy");
     write("undone", 1000);
+    readOnce(CUT_OFF);
     witness = open();
     lost = FeedReader.caughtUp(witness).position();
     restartAfter("rm -r data && mv copy data");
@@ -58,12 +75,17 @@ class KafkaRestoreTest {
   }
 
   @Test
+  void aRelayThatWasCutOffThroughoutFindsAnotherRecordInPlaceOfItsLast() {
+    assertThatThrownBy(() -> readOnce(CUT_OFF))
+        .hasMessageContaining("no longer has the last record");
+  }
+
+  @Test
   void aRelayThatSawTheRestoreResetsTheServer() {
     assertThat(new FeedReader(witness, lost).catchUp()).contains(FeedReader.EVERYTHING);
   }
 
   @Test
-  @ExpectedToFail("nothing in the topic shows that its offsets have been used before")
   void aRelayThatStartedAfterTheRestoreResetsTheServer() {
     try (OpenFeed later = open()) {
       assertThat(new FeedReader(later, lost).catchUp()).contains(FeedReader.EVERYTHING);

@@ -17,7 +17,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +72,46 @@ class ServiceEventsTest implements FeedContract {
 
       write("after", "");
       assertThat(new FeedReader(feed, moved.position()).catchUp()).containsExactly("after");
+    }
+  }
+
+  @Test
+  void aServerMovesBackWithNoResetThoughTheFirstRelayMayNotHaveCaughtUp() {
+    FeedReader first = FeedReader.caughtUp(feed);
+    write("before", "");
+    try (OpenFeed later = open(topic)) {
+      FeedReader moved = new FeedReader(later, first.position());
+      assertThat(moved.catchUp()).containsExactly("before");
+      write("after", "");
+      // A feed may repeat a key.
+      assertThat(new FeedReader(feed, moved.position()).catchUp())
+          .contains("after")
+          .isSubsetOf("before", "after");
+    }
+  }
+
+  @Test
+  void aWriteWhoseRecordWasNeverSentIsSeenAfterTheTimeToLive() throws InterruptedException {
+    Duration timeToLive = Duration.ofSeconds(5);
+    try (OpenFeed swept =
+            KafkaFeed.ofService(kafka.cluster())
+                .topic(topic, "$key")
+                .timeToLive(timeToLive)
+                .openFeed();
+        Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      FeedReader.caughtUp(swept);
+      Set<String> written = ConcurrentHashMap.newKeySet();
+      BackendCache<String> cached =
+          cache
+              .backend("prices", Codec.utf8())
+              .feed(swept)
+              .build(key -> written.contains(key) ? "new" : "old");
+      Thread.sleep(1000);
+      // Among so many entries, a spot check is unlikely to find the one write.
+      IntStream.range(0, 2000).forEach(key -> cached.get("key" + key));
+      written.add("key7");
+      Thread.sleep(timeToLive.plusSeconds(2).toMillis());
+      assertThat(cached.get("key7")).contains("new");
     }
   }
 

@@ -5,6 +5,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,6 +55,7 @@ public final class FeedReader {
 
   /**
    * Returns the keys named up to the first answer that vouches for every write before this call.
+   * Slices are left out, since they come with time and not from writes.
    */
   public Set<String> catchUp() {
     long calledNanos = Clock.SYSTEM.nanos();
@@ -65,7 +67,9 @@ public final class FeedReader {
               long sentNanos = Clock.SYSTEM.nanos();
               Changes changes = feed.changesSince(position).join();
               position = changes.to();
-              changes.keys().forEach(key -> keys.add(key.toString()));
+              changes.keys().stream()
+                  .filter(key -> Wildcards.sliceNamedBy(key) < 0)
+                  .forEach(key -> keys.add(key.toString()));
               if (changes.from() == null) {
                 keys.add(EVERYTHING);
               }
