@@ -4,6 +4,7 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
@@ -19,6 +20,7 @@ import io.tailblame.policy.Terms;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Wildcards;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +45,11 @@ class CellSimulationTest {
   private static final int KEYS = 300;
   private static final int GROUPS = 20;
 
+  /**
+   * Refetches end just before the last checks, so a fetch that is still in flight has been lost.
+   */
+  private static final long GRANTS_NANOS = FAULTS_NANOS + 8 * SECOND;
+
   private final Map<Origin, ChangeLog> relay = new HashMap<>();
   private final Map<Server, PolicyVersion> applied = new HashMap<>();
   private final Map<List<Object>, ChangeFeed> sharded = new HashMap<>();
@@ -58,6 +65,7 @@ class CellSimulationTest {
   private boolean cleanStops;
   private boolean inCells;
   private boolean shiftingReaches;
+  private boolean sliced;
   private boolean packedValues;
   private List<String> names = List.of("a", "b", "c", "d");
 
@@ -91,6 +99,9 @@ class CellSimulationTest {
     repeat(8 * MS, FAULTS_NANOS, this::write);
     repeat(300 * MS, FAULTS_NANOS, () -> any(faults()).run());
     repeat(200 * MS, FAULTS_NANOS, this::offerPolicy);
+    if (sliced) {
+      repeat(20 * MS, FAULTS_NANOS, this::writeAndNameOnlyASlice);
+    }
     if (shiftingReaches) {
       repeat(70 * MS, FAULTS_NANOS, this::limitReach);
     }
@@ -148,6 +159,20 @@ class CellSimulationTest {
   void threeCellsKeepThePromisesWhileServersDisagreeOnHowFarMissesTravel(long seed) {
     shiftingReaches = true;
     threeCellsThatFetchAsOneKeepThePromisesAndRecover(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewSeeds")
+  void threeCellsKeepThePromisesWhenChangesNameSlices(long seed) {
+    sliced = true;
+    threeCellsThatFetchAsOneKeepThePromisesAndRecover(seed);
+  }
+
+  private void writeAndNameOnlyASlice() {
+    Origin origin = any(origins);
+    String key = key(random.nextInt(KEYS));
+    origin.writeUnannounced(key);
+    origin.announce(Wildcards.slice(Wildcards.sliceOf(Key.of(key))).toString());
   }
 
   private void limitReach() {
@@ -232,7 +257,7 @@ class CellSimulationTest {
     ArenaStore store = old == null ? new ArenaStore(Server.CAPACITY_BYTES) : old.stop();
     Server server = cell.start(name, clockSpeed, store, this::settings);
     routeFeeds(server, cell.origins.get("relayed"));
-    cell.origins.values().forEach(origin -> server.grant(origin, 100));
+    cell.origins.values().forEach(origin -> server.grantUntil(origin, 100, GRANTS_NANOS));
     place(server, names);
   }
 
@@ -390,11 +415,7 @@ class CellSimulationTest {
       // A peer that is still bypassed is pinged on every tick.
       assertThat(server.lastPingNanos).isLessThan(time.now() - SECOND);
       server.peersAsked.clear();
-      // A tick's granted refetches follow each other for up to 13 ms.
-      for (int waited = 0; waited < 15 && !isIdle(server); waited++) {
-        time.pass(MS);
-      }
-      assertThat(isIdle(server)).isTrue();
+      assertThat(origins).allMatch(origin -> server.backend(origin).fetchesInFlight() == 0);
     }
     for (Server server : cell.servers.values()) {
       for (Origin origin : origins) {
@@ -406,10 +427,6 @@ class CellSimulationTest {
       }
       assertThat(server.peersAsked).hasSize(inCells ? 1 : names.size() - 1);
     }
-  }
-
-  private boolean isIdle(Server server) {
-    return origins.stream().allMatch(origin -> server.backend(origin).fetchesInFlight() == 0);
   }
 
   private void pause(Server server, boolean on) {

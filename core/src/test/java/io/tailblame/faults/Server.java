@@ -220,11 +220,15 @@ final class Server {
 
   /** Grants headroom at this backend every second from now on, as a controller would. */
   void grant(Origin origin, float refetchesPerSecond) {
+    grantUntil(origin, refetchesPerSecond, Long.MAX_VALUE);
+  }
+
+  void grantUntil(Origin origin, float refetchesPerSecond, long endNanos) {
     Backend backend = backend(origin);
     if (backend != null) {
-      backend.grant(refetchesPerSecond);
+      backend.grant(cell.time.now() < endNanos ? refetchesPerSecond : 0);
     }
-    host.schedule(Time.SECOND, () -> grant(origin, refetchesPerSecond));
+    host.schedule(Time.SECOND, () -> grantUntil(origin, refetchesPerSecond, endNanos));
   }
 
   void drop(Origin origin, String key) {
