@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
@@ -52,8 +53,17 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   }
 
   /** What one source's links have in common. */
-  private record Opening(Primary primary, String prefix, Allowance allowance, Suspects suspects) {}
+  private record Opening(Primary primary, String prefix, Allowance allowance, Suspects suspects) {
+    RedisLink open() throws Refusal {
+      long beganNanos = Clock.SYSTEM.nanos();
+      return primary
+          .login
+          .open((sockets, config) -> new RedisLink(sockets, config, this, beganNanos))
+          .identified();
+    }
+  }
 
+  private final Opening opening;
   private final Primary primary;
   private final byte[] prefix;
   private final Allowance allowance;
@@ -66,6 +76,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   private RedisLink(
       JedisSocketFactory sockets, JedisClientConfig config, Opening opening, long openedNanos) {
     super(sockets, config);
+    this.opening = opening;
     this.primary = opening.primary();
     this.prefix = opening.prefix().getBytes(UTF_8);
     this.allowance = opening.allowance();
@@ -75,14 +86,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   /** Returns what opens one source's links. */
   static Callable<FetchThreads.Link> opener(Primary primary, String prefix, Allowance allowance) {
-    Opening opening = new Opening(primary, prefix, allowance, new Suspects());
-    return () -> {
-      long beganNanos = Clock.SYSTEM.nanos();
-      return primary
-          .login
-          .open((sockets, config) -> new RedisLink(sockets, config, opening, beganNanos))
-          .identified();
-    };
+    return new Opening(primary, prefix, allowance, new Suspects())::open;
   }
 
   private RedisLink identified() throws Refusal {
@@ -104,6 +108,10 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   @Override
   public void fetch(Job job) throws Refusal, IOException, InterruptedException, Job.Unfinished {
+    if (isBlind() && openedNanos < job.freshNanos()) {
+      fetchOnNewLink(job);
+      return;
+    }
     try {
       if (primary.watch.checkMovedFrom(
               id, job.freshNanos(), new RefusalKnock(primary.login, this::statistics))
@@ -121,6 +129,24 @@ final class RedisLink extends Connection implements FetchThreads.Link {
       for (int done = 0; done < wanted.size(); done++) {
         tryFetch(job, wanted.subList(done, wanted.size()), 1);
       }
+    }
+  }
+
+  /**
+   * Only a link that was opened after a fresh read came is sure to lead to the primary, if it
+   * cannot ask.
+   */
+  private void fetchOnNewLink(Job job)
+      throws Refusal, IOException, InterruptedException, Job.Unfinished {
+    RedisLink link;
+    try {
+      link = opening.open();
+    } catch (Refusal | JedisException e) {
+      job.failAll(new Refusal(Fault.UNREACHED, Refusal.reasonFor(e)));
+      return;
+    }
+    try (link) {
+      link.fetch(job);
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,6 +262,21 @@ class FailoverTest {
     name.moveTo(promoted);
 
     assertThat(Outcomes.of("a").fresh().from(source)).containsExactly("new");
+  }
+
+  @Test
+  void theNextFreshReadOfAUserWithoutInfoGoesToTheNewPrimary() {
+    try (OpenSource blind = withoutInfo().openSource()) {
+      assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
+      name.moveTo(promoted);
+
+      assertThat(Outcomes.of("a").fresh().from(blind)).containsExactly("new");
+      assertThat(
+              IntStream.range(0, 200)
+                  .parallel()
+                  .mapToObj(read -> Outcomes.of("a").fresh().from(blind)))
+          .containsOnly(List.of("new"));
+    }
   }
 
   @Test
