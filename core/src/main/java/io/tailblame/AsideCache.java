@@ -6,8 +6,14 @@ import io.tailblame.engine.Aside;
 import io.tailblame.engine.Aside.FreshEntry;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.freshness.ChangeTimes;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.NonBlocking;
+import io.tailblame.source.Position;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +27,27 @@ public final class AsideCache {
   private final Tailblame cache;
   private final Backend backend;
   private final Aside entries;
+  private final ChangeTimes changes = new ChangeTimes();
 
-  /** Adds the backend to the cache. */
+  private final class TimedFeed implements ChangeFeed, NonBlocking {
+    private final ChangeFeed inner;
+
+    TimedFeed(ChangeFeed inner) {
+      this.inner = inner;
+    }
+
+    @Override
+    public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+      return ChangeFeed.askThen(inner, since, answer -> changes.note(answer, nanos()));
+    }
+  }
+
+  /** Adds the backend to the cache. Its feed must not block. */
   public AsideCache(
       Tailblame cache, String name, @Nullable ChangeFeed feed, Duration maxStaleness) {
     BackendSettings settings =
         BackendSettings.of(name, batch -> batch.failAll("only its annotated methods can load it"))
-            .withFeed(feed)
+            .withFeed(feed == null ? null : new TimedFeed(feed))
             .withMaxStalenessNanos(maxStaleness.toNanos())
             .withPooled(false)
             .withRefresh(false);
@@ -46,9 +66,25 @@ public final class AsideCache {
     return new AsideLookup(TextKeys.toKey(key));
   }
 
-  /** See {@link Aside#store}. */
-  public void store(String key, byte[] value, long asOfNanos, long spanNanos) {
-    entries.store(TextKeys.toKey(key), Value.wrap(value), asOfNanos, spanNanos);
+  /**
+   * See {@link Aside#store}. A load may have read a backend with a longer bound on another thread,
+   * where that cannot be seen. So if its key changed within the longest bound, the value lasts only
+   * until that bound has passed.
+   */
+  public void store(String text, byte[] value, long asOfNanos, long spanNanos) {
+    Key key = TextKeys.toKey(text);
+    long boundNanos =
+        cache.engine().backends().stream()
+            .mapToLong(each -> each.settings().maxStalenessNanos())
+            .max()
+            .orElse(0);
+    long unsettledNanos = changes.lastNanos(key) + boundNanos - asOfNanos;
+    boolean mayBeOld = boundNanos > Lease.USUAL_BOUND_NANOS && unsettledNanos > 0;
+    entries.store(
+        key,
+        Value.wrap(value),
+        asOfNanos,
+        mayBeOld ? Math.min(spanNanos, unsettledNanos) : spanNanos);
   }
 
   /** Forgets a key or a wildcard on this server, and bars what was loaded before now. */

@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -73,7 +74,8 @@ class CacheableTest {
     eventually().until(() -> lasts(() -> reader.find(1)));
   }
 
-  static ConfigurableApplicationContext startInstance(String url, String user) {
+  static ConfigurableApplicationContext startInstance(
+      String url, String user, String... arguments) {
     return new SpringApplicationBuilder(Catalog.class)
         .web(WebApplicationType.NONE)
         .properties(
@@ -88,7 +90,7 @@ class CacheableTest {
             "tailblame.cacheable.caches.watched.watch.products=id",
             "tailblame.cacheable.caches.menu.watch.products=*",
             "tailblame.cacheable.caches.lax.max-staleness=1h")
-        .run();
+        .run(arguments);
   }
 
   @AfterAll
@@ -347,6 +349,29 @@ class CacheableTest {
     writer.reading(() -> writersApp.getBean(CacheManager.class).getCache("lax").evict(id));
 
     assertNewAfterTwoSeconds(() -> reader.lax(id));
+  }
+
+  @Test
+  void aValueBuiltOnAnotherThreadFromALongerBoundEndsOnceThatBoundHasPassed() {
+    try (var app =
+        startInstance(
+            postgres.url(),
+            ScratchPostgres.USER,
+            "--tailblame.cacheable.caches.lax.max-staleness=6s")) {
+      Products products = app.getBean(Products.class);
+      Supplier<Seen> outer =
+          () ->
+              products.findBy(
+                  id, () -> CompletableFuture.supplyAsync(() -> products.lax(id), threads).join());
+      sleep(8000); // The feed's start counts as a change too.
+      assertThat(outer.get().name()).isEqualTo("old");
+
+      renameLongAgo();
+      assertThat(outer.get().name()).isEqualTo("old");
+
+      sleep(4000);
+      assertNewAfterTwoSeconds(outer);
+    }
   }
 
   @Test
