@@ -84,6 +84,20 @@ function live() {
     },
   );
 
+  check("each zone is shown with its servers", DESKTOP, async (page) => {
+    await shows(page, "#zones li", /^Zone east: 2 of 2 servers heard, [\d.]+ .B$/);
+    await shows(page, "#zones li", "Zone west: 1 of 1 servers heard");
+  });
+
+  check("the causes of a backend's fetches add up to its fetches", DESKTOP, async (page) => {
+    const numbers = async (cells) =>
+      (await cells.allTextContents()).map((text) => Number(text.replaceAll(",", "")));
+    const causes = await numbers(page.locator('#causes [data-key="reviews"] td'));
+    const fetches = (await numbers(row(page, "reviews").locator("td")))[8];
+    assert(fetches > 20);
+    assert(Math.abs(causes.reduce((sum, rate) => sum + rate) - fetches) < 4, `${causes}`);
+  });
+
   check("it fits a phone, where a tap picks a backend and reads a chart", PHONE, async (page) => {
     await row(page, "recommendations").tap();
     await assertPicked(page, "recommendations");

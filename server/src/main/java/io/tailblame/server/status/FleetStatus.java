@@ -53,6 +53,7 @@ public record FleetStatus(
     long serversUnpooled,
     double policyLagSeconds,
     List<String> unheard,
+    Map<String, ZoneStatus> zones,
     Map<String, Change> serverChanges,
     double coverage,
     double reportAgeSeconds,
@@ -77,6 +78,7 @@ public record FleetStatus(
   public FleetStatus {
     // A controller of an earlier release sends none.
     serverChanges = requireNonNullElse(serverChanges, Map.of());
+    zones = requireNonNullElse(zones, Map.of());
     behind = requireNonNullElse(behind, List.of());
     failingOutsideOn = requireNonNullElse(failingOutsideOn, List.of());
   }
@@ -109,6 +111,7 @@ public record FleetStatus(
         heard.stream().filter(s -> pooling && s.id().peerAddress() == null).count(),
         view.policyLagNanos() / 1e9,
         view.servers().stream().filter(s -> !s.heard()).map(s -> s.id().name()).toList(),
+        ZoneStatus.of(view.servers()),
         view.changes(),
         seen.coverage(),
         seen.ageSeconds() + seen.seconds(),

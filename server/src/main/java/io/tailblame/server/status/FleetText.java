@@ -49,6 +49,17 @@ final class FleetText {
             ? heard
             : "%s; policies reach 99%% in %s, %d behind"
                 .formatted(heard, Text.duration(fleet.policyLagSeconds()), fleet.serversBehind()));
+    fleet
+        .zones()
+        .forEach(
+            (name, zone) ->
+                text.line(
+                    "zone %s: %d of %d servers heard, with %s of cache"
+                        .formatted(
+                            name,
+                            zone.serversHeard(),
+                            zone.serversKnown(),
+                            Units.formatSize(zone.capacityBytes()))));
     fleet.notices().forEach(notice -> text.line(notice.level() + ": " + notice.text()));
   }
 

@@ -49,6 +49,19 @@ final class Notices {
       String text = "the verdict and all rates leave out " + servers(unheard) + ", unheard";
       add("unheard", Level.WARNING, null, unheard.size(), text);
     }
+    fleet
+        .zones()
+        .forEach(
+            (name, zone) -> {
+              if (zone.serversHeard() == 0 && fleet.serversHeard() > 0) {
+                add(
+                    "zone " + name,
+                    Level.ALARM,
+                    null,
+                    zone.serversKnown(),
+                    "no server of zone " + name + " is heard");
+              }
+            });
     double ageSeconds = fleet.reportAgeSeconds();
     if (ageSeconds > OLD_SECONDS && fleet.serversHeard() > 0) {
       add(

@@ -78,6 +78,7 @@ function draw() {
   const facts = data.scores ? summariseRun(data.scores) : summariseFleet(data.status);
   setText(byId("facts"), facts.join(" · "));
   setText(byId("backends-when"), data.live ? "in the last 5 s" : whenLastHeard());
+  drawZones(data);
   view.colours = coloursOf(data.frames);
   view.charts = drawCharts(data, view.colours);
   pick(view.picked);
@@ -91,6 +92,7 @@ function pick(name) {
   }
   drawBackends(data, view.colours, name);
   drawDetails(data, name);
+  drawCauses(data, name);
   drawLogs(data, name);
   point(view.seconds);
 }

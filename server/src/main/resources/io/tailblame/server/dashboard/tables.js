@@ -1,5 +1,7 @@
 const ifAny = (amount, text) => (amount > 0 ? text : NO_DATA);
 
+const perSecond = (rate) => (rate < 10 ? rate.toFixed(1) : count(rate));
+
 function fillCells(cells, texts) {
   for (const [i, text] of texts.entries()) setText(cells[i], text);
 }
@@ -45,6 +47,31 @@ function figuresOf(data, name) {
   ];
 }
 
+export function drawZones(data) {
+  const zones = new Map(Object.entries(data.status?.zones ?? {}));
+  setChildren(byId("zones"), "notice", zones, (item, zone, name) => {
+    const { servers_heard: heard, servers_known: known } = zone;
+    item.classList.toggle("ALARM", heard === 0);
+    item.classList.toggle("WARNING", heard > 0 && heard < known);
+    setText(item, `Zone ${name}: ${heard} of ${known} servers heard, ${size(zone.capacity_bytes)}`);
+  });
+}
+
+/** Each cell's bar is that cause's part of its backend's fetches. */
+export function drawCauses(data, picked) {
+  const counters = [...document.querySelectorAll("[data-counter]")].map((th) => th.dataset.counter);
+  const backends = new Map(Object.entries(data.status?.backends ?? {}));
+  setChildren(byId("causes"), "cause", backends, (row, backend, name) => {
+    const rates = counters.map((counter) => backend.per_second[counter] ?? 0);
+    const all = rates.reduce((sum, rate) => sum + rate) || 1;
+    row.classList.toggle("picked", name === picked);
+    fillCells(row.children, [name, ...rates.map(perSecond)]);
+    for (const [i, cell] of row.querySelectorAll("td").entries()) {
+      cell.style.backgroundSize = `${percent(rates[i] / all)} 100%`;
+    }
+  });
+}
+
 /** Shows all that is known of the picked backend, with the columns that a phone has no room for. */
 export function drawDetails(data, picked) {
   const backend =
@@ -57,7 +84,7 @@ export function drawDetails(data, picked) {
     ["local hits", ifAny(backend.lookups_per_second, percent(backend.local_hit_ratio))],
     ...Object.entries(backend.per_second).map(([label, rate]) => [
       `${label.replaceAll("_", " ")}/s`,
-      rate < 10 ? rate.toFixed(1) : count(rate),
+      perSecond(rate),
     ]),
   ]);
   setText(byId("details-name"), picked);

@@ -63,6 +63,23 @@ class FleetStatusTest {
   }
 
   @Test
+  void eachZoneIsListedAndOneThatIsLostIsAnAlarm() throws IOException {
+    assertThat(fleet.run(2).describe())
+        .contains("zone west: 1 of 1 servers heard")
+        .doesNotContain("ALARM");
+
+    fleet.silence("s3");
+    FleetStatus status = fleet.run(6);
+
+    assertThat(status.describe())
+        .contains(
+            "zone east: 2 of 2 servers heard",
+            "zone west: 0 of 1",
+            "ALARM: no server of zone west is heard");
+    assertThat(Json.read(Json.write(status))).isEqualTo(status);
+  }
+
+  @Test
   void hearingNoServerIsAnAlarmAndNotAZero() {
     fleet.silence("s1");
     fleet.silence("s2");

@@ -249,7 +249,12 @@ public final class VirtualFleet implements Scheduler {
           engine.addBackend(BackendSettings.of(backend, source).withFeed(origin.log));
         });
     servers.put(
-        name, new Server(engine, new Reporter(new ServerId(name, random.nextLong(), "", null))));
+        name,
+        new Server(
+            engine,
+            new Reporter(
+                new ServerId(
+                    name, random.nextLong(), name.equals("s3") ? "@west" : "@east", null))));
   }
 
   /** Takes a server away with no last report, as a kill or a pause does. */
