@@ -28,6 +28,7 @@ import io.tailblame.time.Tasks;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One backend as a server sees it: its entries, its feed and its fetches. Thread-safe. */
@@ -48,7 +49,10 @@ public final class Backend {
   final Scheduler scheduler;
 
   final Refetcher refetcher;
-  private final long addedNanos;
+
+  /** The feed's latest evidence, which its own state forgets at a reset. */
+  private final AtomicLong vouchedNanos;
+
   private final @Nullable FeedFollower follower;
   private volatile boolean hasChangeTable;
 
@@ -101,7 +105,8 @@ public final class Backend {
                     scheduler,
                     seed));
     this.fetcher = pooled.fetcher();
-    this.addedNanos = scheduler.nanos();
+    long addedNanos = scheduler.nanos();
+    this.vouchedNanos = new AtomicLong(addedNanos);
     this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
     pooled.keepDrops(kept.takeDrops());
     ChangeFeed feed = settings.feed();
@@ -157,7 +162,8 @@ public final class Backend {
   public long feedAgeNanos() {
     return follower == null
         ? -1
-        : scheduler.nanos() - Math.max(addedNanos, freshness.feed().evidenceNanos());
+        : scheduler.nanos()
+            - vouchedNanos.accumulateAndGet(freshness.feed().evidenceNanos(), Math::max);
   }
 
   /**

@@ -16,6 +16,7 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import java.lang.reflect.InvocationHandler;
@@ -41,6 +42,20 @@ class EngineTroubleTest {
     writesFail = false;
 
     assertThat(lookUp(engine, backend).value()).isEqualTo(Value.NOT_FOUND);
+  }
+
+  @Test
+  void aFeedsAgeAfterAResetCountsFromItsLastEvidence() {
+    Engine engine = new Engine(new ArenaStore(1 << 20), new Host(time, 1), 1);
+    Origin origin = cell.addOrigin("stock");
+    ChangeFeed resetsAfter30Seconds =
+        since -> origin.log().changesSince(time.now() < 30 * SECOND ? since : null);
+    Backend backend =
+        engine.addBackend(BackendSettings.of("stock", batch -> {}).withFeed(resetsAfter30Seconds));
+
+    time.pass(33 * SECOND);
+
+    assertThat(backend.feedAgeNanos()).isBetween(3 * SECOND, 4 * SECOND);
   }
 
   @Test
