@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,119 +80,76 @@ public record BackendSettings(
   }
 
   public BackendSettings withSource(Source source) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        maxFetchesStated,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(draft -> draft.source = source);
   }
 
   public BackendSettings withFeed(@Nullable ChangeFeed feed) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        maxFetchesStated,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(draft -> draft.feed = feed);
   }
 
   public BackendSettings withDeadlineNanos(long deadlineNanos) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        maxFetchesStated,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(draft -> draft.deadlineNanos = deadlineNanos);
   }
 
   public BackendSettings withMaxFetches(int maxFetches) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        true,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(
+        draft -> {
+          draft.maxFetches = maxFetches;
+          draft.maxFetchesStated = true;
+        });
   }
 
   public BackendSettings withFetchLifetimeNanos(long fetchLifetimeNanos) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        maxFetchesStated,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(draft -> draft.fetchLifetimeNanos = fetchLifetimeNanos);
   }
 
   public BackendSettings withPooled(boolean pooled) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        maxFetchesStated,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(draft -> draft.pooled = pooled);
   }
 
   public BackendSettings withRefresh(boolean refresh) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        maxFetchesStated,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(draft -> draft.refresh = refresh);
   }
 
   public BackendSettings withMaxStalenessNanos(long maxStalenessNanos) {
-    return new BackendSettings(
-        name,
-        source,
-        feed,
-        deadlineNanos,
-        maxFetches,
-        maxFetchesStated,
-        fetchLifetimeNanos,
-        pooled,
-        refresh,
-        maxStalenessNanos);
+    return edited(draft -> draft.maxStalenessNanos = maxStalenessNanos);
   }
 
   /** Returns whether its values may be over 2 s stale. */
   public boolean hasLongerBound() {
     return maxStalenessNanos > Lease.USUAL_BOUND_NANOS;
+  }
+
+  private BackendSettings edited(Consumer<Draft> edit) {
+    Draft draft = new Draft();
+    edit.accept(draft);
+    return draft.settings();
+  }
+
+  /** A copy that can be changed. */
+  private final class Draft {
+    Source source = source();
+    @Nullable ChangeFeed feed = feed();
+    long deadlineNanos = deadlineNanos();
+    int maxFetches = maxFetches();
+    boolean maxFetchesStated = maxFetchesStated();
+    long fetchLifetimeNanos = fetchLifetimeNanos();
+    boolean pooled = pooled();
+    boolean refresh = refresh();
+    long maxStalenessNanos = maxStalenessNanos();
+
+    BackendSettings settings() {
+      return new BackendSettings(
+          name,
+          source,
+          feed,
+          deadlineNanos,
+          maxFetches,
+          maxFetchesStated,
+          fetchLifetimeNanos,
+          pooled,
+          refresh,
+          maxStalenessNanos);
+    }
   }
 }

@@ -37,7 +37,7 @@ final class ProbedTopics implements TopicReader {
   private final String reason;
   private final Clock clock;
   private final Probes probes;
-  private final Map<TopicPartition, PartitionLog> logs = new LinkedHashMap<>();
+  private final Map<TopicPartition, PartitionChanges> logs = new LinkedHashMap<>();
   private final TopicPartition firstPartition;
   private final ProbeLog probeLog;
   private final NamedLogs feed;
@@ -53,7 +53,7 @@ final class ProbedTopics implements TopicReader {
     for (TopicFacts topic : topics) {
       EventFormat format = requireNonNull(pipeline.formats().get(topic.name()));
       for (TopicPartition partition : topic.partitions()) {
-        PartitionLog log = new PartitionLog(topic, format, count, reason, clock);
+        PartitionChanges log = new PartitionChanges(topic, format, count, reason, clock);
         logs.put(partition, log);
         byName.put(partition.toString(), log.feed());
       }
@@ -108,7 +108,7 @@ final class ProbedTopics implements TopicReader {
   @Override
   public void take(ConsumerRecord<byte[], byte[]> record) {
     TopicPartition partition = new TopicPartition(record.topic(), record.partition());
-    PartitionLog log = requireNonNull(logs.get(partition));
+    PartitionChanges log = requireNonNull(logs.get(partition));
     log.moveTo(record);
     try {
       if (Probes.isProbe(record)) {
@@ -142,7 +142,7 @@ final class ProbedTopics implements TopicReader {
   @Override
   public long settle() {
     long provenNanos = Long.MAX_VALUE;
-    for (PartitionLog log : logs.values()) {
+    for (PartitionChanges log : logs.values()) {
       provenNanos = Math.min(provenNanos, log.provenNanos());
     }
     return provenNanos;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The latest changes of one partition, and its evidence. One thread writes it, and any may read its
  * feed.
  */
-final class PartitionLog {
+final class PartitionChanges {
   /** What a feed's partitions may keep between them. */
   private static final long LOG_BYTES = 64 << 20;
 
@@ -54,7 +54,7 @@ final class PartitionLog {
 
   private String reason;
 
-  PartitionLog(
+  PartitionChanges(
       TopicFacts topic, EventFormat format, int partitionsInFeed, String reason, Clock clock) {
     this.format = format;
     this.reason = reason;
