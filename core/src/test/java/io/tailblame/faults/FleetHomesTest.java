@@ -153,6 +153,22 @@ class FleetHomesTest {
   }
 
   @Test
+  void aDropReachesEveryCellUnderALongerBoundWithNoFeed() {
+    NAMES.forEach(
+        name ->
+            fleet
+                .start(name, settings -> settings.withFeed(null).withMaxStalenessNanos(60 * SECOND))
+                .placeAmong(NAMES));
+    time.pass(3 * SECOND);
+    read("", KEYS);
+
+    writeAndDrop();
+    time.pass(2 * SECOND);
+
+    assertThat(read("", KEYS)).containsOnly("v1");
+  }
+
+  @Test
   void aDropReachesEveryCellAndThenTheLinksAreQuiet() {
     read("", KEYS);
     writeAndDrop();
