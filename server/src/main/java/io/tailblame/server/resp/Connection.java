@@ -59,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   /** Its pages have overlapped. It may never again have none in progress, and be free to move. */
   private boolean pipelines;
 
-  /** A batch is with Netty. */
+  /** A batch is with Netty, or is waiting in the loop's {@link SendQueue}. */
   private boolean suspended;
 
   /** Every command that has arrived whole has been started. */
@@ -256,10 +256,22 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     guarded(this::pump);
   }
 
-  private void resume() {
+  private void awaitTurnToSend() {
+    suspended = true;
+    long joinedNanos = sidecar.now();
+    sidecar
+        .sendQueueOf(channel.eventLoop())
+        .join(() -> guarded(() -> resume(joinedNanos)), outbox.midReply());
+  }
+
+  private void resume(long joinedNanos) {
     suspended = false;
     outbox.sent();
-    guarded(this::pump);
+    if (!closed && outbox.canSend()) {
+      outbox.refuseIfOverdue(joinedNanos);
+      send();
+    }
+    pump();
   }
 
   /** Gives a task the treatment that Netty gives a handler: a fault ends this connection alone. */
@@ -289,7 +301,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       return;
     }
     while (!suspended && outbox.canSend()) {
-      send();
+      if (outbox.nextIsLarge()) {
+        awaitTurnToSend();
+      } else {
+        send();
+      }
     }
     moveIfMisplaced();
     if (!starved && !queued && !moving) {
@@ -395,10 +411,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
           if (!done.isSuccess() || !outbox.midReply()) {
             stopReadTimer();
           }
-          // A timer runs after the sockets have been read, so others get a turn between batches.
-          channel
-              .eventLoop()
-              .schedule(done.isSuccess() ? this::resume : this::close, 0, MILLISECONDS);
+          if (done.isSuccess()) {
+            awaitTurnToSend();
+          } else {
+            channel.eventLoop().execute(this::close);
+          }
         });
   }
 

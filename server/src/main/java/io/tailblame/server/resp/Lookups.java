@@ -11,15 +11,21 @@ final class Lookups {
       Encoder.errorLine(
           "TIMEOUT the reply was held up until this value might have been stale; ask again");
 
+  private static final byte[] OVERDUE =
+      Encoder.errorLine("OVERLOADED this server has too many large replies to send this one in time");
+
   private final Page page;
   private final boolean ownsPage;
   private final int keys;
   private final boolean array;
+  private final long dueNanos;
   private @Nullable Round round;
+  private boolean overdue;
   private long freshUntilNanos;
   private long answeredNanos;
 
-  Lookups(Page page, boolean ownsPage, Round round, int keys, boolean array) {
+  Lookups(Page page, boolean ownsPage, Round round, int keys, boolean array, long dueNanos) {
+    this.dueNanos = dueNanos;
     this.page = page;
     this.ownsPage = ownsPage;
     this.round = round;
@@ -40,14 +46,19 @@ final class Lookups {
     page.fail();
   }
 
-  boolean freshAt(long nowNanos) {
-    return nowNanos < freshUntilNanos;
+  /** Notes a wait behind other clients' replies. */
+  void waitedToBeSent(long fromNanos, long nowNanos) {
+    overdue = fromNanos < dueNanos && dueNanos <= nowNanos;
   }
 
-  /** Writes what to send instead of a reply that is no longer fresh. */
+  boolean maySendAt(long nowNanos) {
+    return !overdue && nowNanos < freshUntilNanos;
+  }
+
+  /** Writes what to send instead of a reply that is overdue or no longer fresh. */
   void writeLate(Encoder out) {
     fail();
-    out.errors(LATE, keys, array);
+    out.errors(overdue ? OVERDUE : LATE, keys, array);
   }
 
   /** Blames the time since the answer on no backend, and returns it. */

@@ -91,6 +91,22 @@ final class Outbox {
     return unfinished != null;
   }
 
+  /** Returns whether the reply that it {@link #canSend} would take several batches. */
+  boolean nextIsLarge() {
+    return unfinished != null || replies.element().heldBytes() > WHOLE_REPLY_BYTES;
+  }
+
+  /**
+   * Fails a large reply whose deadline has passed since it began to wait for the loop. Sending it
+   * would make the replies behind it late too.
+   */
+  void refuseIfOverdue(long waitedFromNanos) {
+    Lookups lookups = unfinished == null && nextIsLarge() ? replies.element().lookups : null;
+    if (lookups != null) {
+      lookups.waitedToBeSent(waitedFromNanos, sidecar.now());
+    }
+  }
+
   /** Sends a batch, given that it {@link #canSend}. Call {@link #sent} when the future is done. */
   ChannelFuture send() {
     long nowNanos = sidecar.now();
@@ -140,7 +156,7 @@ final class Outbox {
   }
 
   private void finish(Reply reply, Lookups lookups, long nowNanos) {
-    if (!lookups.freshAt(nowNanos)) {
+    if (!lookups.maySendAt(nowNanos)) {
       sidecar.clients().lateReplies.increment();
       reply.discard();
       lookups.writeLate(out);

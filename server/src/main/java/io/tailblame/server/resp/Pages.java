@@ -69,7 +69,8 @@ final class Pages {
       warm(targets);
     }
     Page page = page();
-    Round round = page.round(longestDeadlineNanos(targets));
+    long deadlineNanos = longestDeadlineNanos(targets);
+    Round round = page.round(deadlineNanos);
     long waitedNanos = round.beganNanos() - deadlinesFromNanos;
     if (waitedNanos > NOTABLE_WAIT_NANOS) {
       round.shortenDeadlines(waitedNanos);
@@ -78,7 +79,7 @@ final class Pages {
     if (shedding) {
       round.shed();
     }
-    Lookups lookups = new Lookups(page, open == null, round, targets.length, array);
+    Lookups lookups = new Lookups(page, open == null, round, targets.length, array, deadlinesFromNanos + deadlineNanos);
     reply.lookups = lookups;
     int errorCount = out.errorCount();
     out.setRoom(sidecar.limits().replyBytes());

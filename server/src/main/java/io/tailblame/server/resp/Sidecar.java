@@ -34,6 +34,7 @@ final class Sidecar {
   private final Function<Clients, String> info;
   private final ToLongFunction<Channel> sinceDataNanos;
   private final Map<EventLoop, AdmissionQueue> queues = new ConcurrentHashMap<>();
+  private final Map<EventLoop, SendQueue> sendQueues = new ConcurrentHashMap<>();
   private final LoopPlacement placement;
   private volatile BackendTable backends;
   private volatile long drainedNanos = NEVER;
@@ -78,6 +79,13 @@ final class Sidecar {
                 engine.gate(),
                 loop,
                 (turn, nanos) -> loop.schedule(() -> loop.execute(turn), nanos, NANOSECONDS)));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+  SendQueue sendQueueOf(EventLoop loop) {
+    return sendQueues.computeIfAbsent(
+        loop,
+        unused -> new SendQueue(engine.scheduler(), turn -> loop.schedule(turn, 0, NANOSECONDS)));
   }
 
   LoopPlacement placement() {

@@ -1,5 +1,21 @@
 package io.tailblame.server.resp;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import io.netty.channel.ChannelPromise;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Tls;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.server.Programs;
+import io.tailblame.server.net.Port;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.tailblame.server.RawClient.frame;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -105,4 +121,90 @@ class LargeValuesTest {
       await().until(() -> rig.server.clients().heldBytes() == 0);
     }
   }
+
+  @Test
+  void aLargeReplyWhoseDeadlinePassesBehindOthersIsRefused() throws IOException {
+    try (Rig rig = new Rig();
+        Network network = new Network(Security.NONE, 1)) {
+      String value = put(rig, "large", 2_000_000);
+      rig.slow.hold();
+      int port = listenWithSlowCipher(rig, network, new CompletableFuture<>());
+      List<RawClient> clients = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        clients.add(rig.connect(port));
+        clients.get(i).send(frame("MGET", "slow:large", "slow:absent" + i));
+      }
+      await().until(() -> rig.slow.fetches.get() >= 41);
+      long askedNanos = rig.time.nanos();
+
+      network.loops().submit(rig.slow::release).syncUninterruptibly();
+
+      int served = 0;
+      for (RawClient client : clients) {
+        Object first = ((List<?>) client.read()).get(0);
+        served += value.equals(first) ? 1 : 0;
+        assertThat(value.equals(first) || first.toString().startsWith("-OVERLOADED")).isTrue();
+      }
+      assertThat(served).as("25 fit in the deadline, and more may have begun").isBetween(25, 33);
+      assertThat(Duration.ofNanos(rig.time.nanos() - askedNanos)).isLessThan(Duration.ofMillis(700));
+    }
+  }
+
+  @Test
+  void aSmallReplyIsInTimeBehindAVolleyOfLargeOnes() throws IOException {
+    try (Rig rig = new Rig();
+        Network network = new Network(Security.NONE, 1)) {
+      rig.slow.put("large", "v".repeat(2 << 20));
+      rig.slow.hold();
+      rig.reviews.hold();
+      CompletableFuture<Long> smallSentNanos = new CompletableFuture<>();
+      int port = listenWithSlowCipher(rig, network, smallSentNanos);
+      for (int i = 0; i < 64; i++) {
+        rig.connect(port).send(frame("GET", "slow:large"));
+      }
+      await().until(() -> rig.server.clients().connections() == 64);
+      rig.connect(port).send(frame("GET", "reviews:1"));
+      await().until(() -> rig.reviews.fetches.get() == 1);
+      long askedNanos = rig.time.nanos();
+
+      rig.slow.release();
+      rig.reviews.release();
+
+      assertThat(Duration.ofNanos(smallSentNanos.join() - askedNanos))
+          .isLessThan(Duration.ofMillis(500));
+    }
+  }
+
+  private static int listenWithSlowCipher(Rig rig, Network network, CompletableFuture<Long> smallSentNanos) {
+ return           new Port(
+              network,
+              Address.loopback(0),
+              (channel, count) -> {
+                channel.pipeline().addLast(new SlowCipher(rig.time, smallSentNanos));
+                RespServer.serve(rig.sidecar, channel);
+              }).address().port();
+}
+
+  /** Moves the clock as TLS at 100 MB a second would, and notes when "one" is sent. */
+  private static final class SlowCipher extends ChannelOutboundHandlerAdapter {
+    private final Rig.Time time;
+    private final CompletableFuture<Long> sentNanos;
+
+    SlowCipher(Rig.Time time, CompletableFuture<Long> sentNanos) {
+      this.time = time;
+      this.sentNanos = sentNanos;
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+        throws Exception {
+      ByteBuf bytes = (ByteBuf) message;
+      time.pause(Duration.ofNanos(10L * bytes.readableBytes()));
+      if (bytes.toString(US_ASCII).contains("one")) {
+        sentNanos.complete(time.nanos());
+      }
+      super.write(context, message, promise);
+    }
+  }
+
 }

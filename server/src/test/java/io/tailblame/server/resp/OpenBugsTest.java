@@ -90,61 +90,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @ExpectedToFail("a loop sends a batch to each client in turn, however many have large replies")
-  void aSmallReplyIsInTimeBehindAVolleyOfLargeOnes() throws IOException {
-    try (Rig rig = new Rig();
-        Network network = new Network(Security.NONE, 1)) {
-      rig.slow.put("large", "v".repeat(2 << 20));
-      rig.slow.hold();
-      rig.reviews.hold();
-      CompletableFuture<Long> smallSentNanos = new CompletableFuture<>();
-      Port port =
-          new Port(
-              network,
-              Address.loopback(0),
-              (channel, count) -> {
-                channel.pipeline().addLast(new SlowCipher(rig.time, smallSentNanos));
-                RespServer.serve(rig.sidecar, channel);
-              });
-      for (int i = 0; i < 64; i++) {
-        rig.connect(port.address().port()).send(frame("GET", "slow:large"));
-      }
-      await().until(() -> rig.server.clients().connections() == 64);
-      rig.connect(port.address().port()).send(frame("GET", "reviews:1"));
-      await().until(() -> rig.reviews.fetches.get() == 1);
-      long askedNanos = rig.time.nanos();
-
-      rig.slow.release();
-      rig.reviews.release();
-
-      assertThat(Duration.ofNanos(smallSentNanos.join() - askedNanos))
-          .isLessThan(Duration.ofMillis(500));
-    }
-  }
-
-  /** Moves the clock as TLS at 100 MB a second would, and notes when "one" is sent. */
-  private static final class SlowCipher extends ChannelOutboundHandlerAdapter {
-    private final Rig.Time time;
-    private final CompletableFuture<Long> sentNanos;
-
-    SlowCipher(Rig.Time time, CompletableFuture<Long> sentNanos) {
-      this.time = time;
-      this.sentNanos = sentNanos;
-    }
-
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
-        throws Exception {
-      ByteBuf bytes = (ByteBuf) message;
-      time.pause(Duration.ofNanos(10L * bytes.readableBytes()));
-      if (bytes.toString(US_ASCII).contains("one")) {
-        sentNanos.complete(time.nanos());
-      }
-      super.write(context, message, promise);
-    }
-  }
-
-  @Test
   @ExpectedToFail("handshakes take milliseconds each in the JDK, and queue for one thread")
   void aNewTlsClientIsNotKeptWaitingByACrowd(@TempDir Path directory) throws Exception {
     Programs.certify(directory);
