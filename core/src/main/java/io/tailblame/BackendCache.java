@@ -126,7 +126,7 @@ public final class BackendCache<V> {
     if (bound != null) {
       return lookup.apply(bound);
     }
-    Page page = new Page(cache, backend(), /* endsWithItsLookup= */ true);
+    Page page = new Page(cache, backend(), /* endsWithItsLookup= */ true, 0);
     CompletableFuture<T> result = lookup.apply(page);
     if (result instanceof MissFuture) {
       page.send();
@@ -141,7 +141,7 @@ public final class BackendCache<V> {
     if (bound != null) {
       return await(lookup.apply(bound));
     }
-    try (Page page = new Page(cache, backend(), /* endsWithItsLookup= */ false)) {
+    try (Page page = new Page(cache, backend(), /* endsWithItsLookup= */ false, 0)) {
       return await(lookup.apply(page));
     }
   }

@@ -4,7 +4,6 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
-import io.tailblame.engine.ProcessorGate;
 import io.tailblame.engine.Round;
 import io.tailblame.time.Scheduler;
 import java.time.Duration;
@@ -43,6 +42,7 @@ public final class Page implements AutoCloseable {
   private final Tailblame cache;
   private final Scheduler scheduler;
   private final boolean endsWithItsLookup;
+  private final long queuedNanos;
 
   /** The only backend that it will look up, if that is known. */
   private final @Nullable Backend sole;
@@ -58,12 +58,16 @@ public final class Page implements AutoCloseable {
   private boolean timed;
   private @Nullable PageWaiters waiters;
 
-  Page(Tailblame cache, @Nullable Backend sole, boolean endsWithItsLookup) {
+  Page(Tailblame cache, @Nullable Backend sole, boolean endsWithItsLookup, long queuedNanos) {
+    this.queuedNanos = queuedNanos;
     this.sole = sole;
     this.cache = cache;
     this.scheduler = cache.engine().scheduler();
     this.endsWithItsLookup = endsWithItsLookup;
-    this.trace = cache.engine().openPage();
+    this.trace = cache.engine().openPage(scheduler.nanos() - queuedNanos);
+    if (queuedNanos > 0) {
+      trace.addOutsideWait(queuedNanos);
+    }
   }
 
   /**
@@ -147,7 +151,7 @@ public final class Page implements AutoCloseable {
   }
 
   long beganNanos() {
-    return trace.startedNanos();
+    return trace.startedNanos() + queuedNanos;
   }
 
   /** See {@link io.tailblame.engine.Page#addLookup}. */
@@ -303,10 +307,8 @@ public final class Page implements AutoCloseable {
   private boolean passesGate(Round current, Backend backend) {
     long nowNanos = current.beganNanos();
     if (!admitted) {
-      ProcessorGate gate = cache.engine().gate();
-      admitted = gate.isOpen(nowNanos);
+      admitted = cache.engine().gate().admits(queuedNanos, nowNanos);
       if (!admitted) {
-        gate.refused(nowNanos);
         refusedUntilNanos = nowNanos + backend.settings().deadlineNanos();
       }
     }

@@ -9,6 +9,7 @@ import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.time.SystemScheduler;
 import io.tailblame.time.Tasks;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tailblame implements AutoCloseable {
   static final long CLOSE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LONGEST_QUEUED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   @SuppressWarnings("ThreadLocalUsage") // A page belongs to one cache.
   final ThreadLocal<@Nullable Page> boundPage = new ThreadLocal<>();
@@ -111,7 +113,20 @@ public final class Tailblame implements AutoCloseable {
 
   /** Opens a page, which starts now. Close it when its response is ready. */
   public Page openPage() {
-    return new Page(this, null, /* endsWithItsLookup= */ false);
+    return new Page(this, null, /* endsWithItsLookup= */ false, 0);
+  }
+
+  /**
+   * Opens a page whose request has already queued for one of the app's threads. That time counts in
+   * the page's latency, and no backend is blamed for it. A page that has queued for over 150 ms, or
+   * 50 ms in an overload, is refused at its first miss, so that the app's queue drains.
+   *
+   * @param queued a negative time, as from another machine's clock, counts as none
+   */
+  public Page openPage(Duration queued) {
+    long nanos = Math.max(0, TimeUnit.NANOSECONDS.convert(queued));
+    return new Page(
+        this, null, /* endsWithItsLookup= */ false, Math.min(nanos, LONGEST_QUEUED_NANOS));
   }
 
   /** Returns the page that is {@linkplain Page#bind bound} to the calling thread. */

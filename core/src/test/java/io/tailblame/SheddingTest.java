@@ -62,6 +62,19 @@ class SheddingTest {
   }
 
   @Test
+  void aPageThatQueuedTooLongInTheAppGetsItsHitsButIsRefusedAtItsFirstMiss() {
+    BackendCache<String> quick = cache.backend("quick", Codec.utf8()).build(key -> key);
+    try (Page prompt = cache.openPage(Duration.ofMillis(-100))) {
+      assertThat(prompt.get(quick, "hot").join()).contains("hot");
+    }
+
+    try (Page old = cache.openPage(Duration.ofSeconds(Long.MAX_VALUE))) {
+      assertThat(old.get(quick, "hot").join()).contains("hot");
+      assertThat(old.get(quick, "cold")).isCompletedExceptionally();
+    }
+  }
+
+  @Test
   void aCacheThatHasFallenBehindFailsNewMissesAtOnce() throws InterruptedException {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
     fallBehind(hung);

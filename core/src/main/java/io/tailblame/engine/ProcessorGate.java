@@ -22,11 +22,16 @@ import java.util.function.Supplier;
  * page costs, because more pages make it later, and a later loop admits fewer. A page that has been
  * admitted, and a peer's ask for such a page, never meet the gate again, so they finish first.
  *
- * <p>A slow page is better than a failed one, so the gate is lenient until some page has been
- * refused: it shuts only if the loop is later than the target and several times the limit are
- * waiting. See journal/processor-gate.md.
+ * <p>A slow page is better than a failed one, so the gate is lenient until an overload has lasted:
+ * it shuts only if the loop is later than the target and several times the limit are waiting. A
+ * sidecar's pages queue at a shut gate, so its first refusal shows that. An app's pages cannot, so
+ * there the gate is strict only while over a fifth of the pages are being refused. See
+ * journal/processor-gate.md.
  */
 public final class ProcessorGate {
+  /** The longest that a page may have queued, while the gate is lenient. */
+  public static final long BURST_NANOS = MILLISECONDS.toNanos(150);
+
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(6);
   private static final int USUAL_PAGES = 120;
   private static final int FEWEST_PAGES = 16;
@@ -50,6 +55,9 @@ public final class ProcessorGate {
 
   private final Supplier<Scheduler> loop;
   private volatile long strictUntilNanos = Long.MIN_VALUE;
+
+  /** Each refusal of an app's page adds LENIENCY, and each admission takes one. */
+  private final AtomicInteger excess = new AtomicInteger();
 
   // Written under this gate's lock.
   private volatile long probeDueNanos = NO_PROBE;
@@ -75,12 +83,27 @@ public final class ProcessorGate {
     return isStrict(nowNanos) ? waiting < limit : ease >= 1 || waiting < LENIENCY * limit;
   }
 
-  /** Notes that a page has been refused for want of processor time. */
+  /** Admits or refuses an app's page, which has queued so long for one of the app's threads. */
+  public boolean admits(long queuedNanos, long nowNanos) {
+    long longestNanos = isStrict(nowNanos) ? BURST_NANOS / 3 : BURST_NANOS;
+    if (isOpen(nowNanos) && queuedNanos <= longestNanos) {
+      if (excess.get() > 0 && excess.decrementAndGet() <= 0) {
+        strictUntilNanos = Long.MIN_VALUE;
+      }
+      return true;
+    }
+    if (excess.updateAndGet(was -> Math.min(was + LENIENCY, USUAL_PAGES)) == USUAL_PAGES) {
+      refused(nowNanos);
+    }
+    return false;
+  }
+
+  /** Notes that a page has been refused in an overload that has lasted. */
   public void refused(long nowNanos) {
     strictUntilNanos = nowNanos + MEMORY_NANOS;
   }
 
-  /** Returns whether a page has been refused lately. */
+  /** Returns whether a page has been so refused lately. */
   public boolean isStrict(long nowNanos) {
     return nowNanos < strictUntilNanos;
   }

@@ -94,6 +94,30 @@ class ProcessorGateTest {
     assertThat(refused).isZero();
   }
 
+  @Test
+  void aFewRefusalsDoNotMakeTheGateRefuseMore() {
+    for (int page = 0; page < 10_000; page++) {
+      boolean old = page % 200 < 20;
+      assertThat(gate.admits(MILLISECONDS.toNanos(old ? 200 : 100), 0)).isEqualTo(!old);
+    }
+  }
+
+  @Test
+  void anAppWhoseOwnThreadIsOverloadedStillServesItsCapacityWithinTheGoal() {
+    long freeNanos = 0;
+    for (long arrivedNanos = 0;
+        arrivedNanos < SECONDS.toNanos(10);
+        arrivedNanos += pageCostNanos / 3) {
+      freeNanos = Math.max(freeNanos, arrivedNanos);
+      loop.runUntil(freeNanos);
+      boolean admitted = gate.admits(freeNanos - arrivedNanos, freeNanos);
+      freeNanos += admitted ? pageCostNanos : pageCostNanos / 10;
+      good += admitted && freeNanos + backendNanos - arrivedNanos < GOAL_NANOS ? 1 : 0;
+    }
+
+    assertThat(good).as("refusals leave it time for 15,555").isGreaterThan(15_000);
+  }
+
   private void offer(double pagesPerSecond, int seconds) {
     long endNanos = loop.nanos + SECONDS.toNanos(seconds);
     while (loop.nanos < endNanos) {
@@ -103,10 +127,9 @@ class ProcessorGateTest {
   }
 
   private void arrive() {
-    if (gate.isOpen(loop.nanos)) {
+    if (gate.admits(0, loop.nanos)) {
       takeTurn(1, loop.nanos, gate.enter());
     } else {
-      gate.refused(loop.nanos);
       refused++;
     }
   }

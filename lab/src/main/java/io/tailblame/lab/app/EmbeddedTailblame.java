@@ -17,6 +17,7 @@ import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.PageRequest;
 import io.tailblame.server.EmbeddedServer;
 import io.tailblame.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,7 @@ final class EmbeddedTailblame implements AppCache {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // Each lookup's own failure is looked at.
   public void lookUp(PageRequest request, Reply reply) {
-    Page page = server.cache().openPage();
+    Page page = server.cache().openPage(Duration.ofNanos(reply.queuedNanos()));
     List<CompletableFuture<Optional<Values.Version>>> lookups = new ArrayList<>(request.lookups());
     for (int i = 0; i < request.lookups(); i++) {
       lookups.add(page.get(backends.get(request.backends()[i]), Long.toString(request.ids()[i])));

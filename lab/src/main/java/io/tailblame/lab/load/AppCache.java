@@ -25,6 +25,11 @@ public interface AppCache extends AutoCloseable {
     void absent(int lookup);
 
     void end();
+
+    /** Returns how long the page waited for the app's thread. */
+    default long queuedNanos() {
+      return 0;
+    }
   }
 
   /** Starts a page's lookups, all at once. Several threads may call it, and it must not block. */

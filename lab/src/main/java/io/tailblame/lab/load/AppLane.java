@@ -71,6 +71,11 @@ final class AppLane implements Lane {
     }
 
     @Override
+    public long queuedNanos() {
+      return flight.sentNanos - judge.schedule().originNanos() - flight.page.arrivalNanos();
+    }
+
+    @Override
     public void end() {
       flight.arrivedNanos = Clock.SYSTEM.nanos();
       judge.landed(flight);

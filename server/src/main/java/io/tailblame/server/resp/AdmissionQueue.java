@@ -1,5 +1,6 @@
 package io.tailblame.server.resp;
 
+import static io.tailblame.engine.ProcessorGate.BURST_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.engine.ProcessorGate;
@@ -22,9 +23,6 @@ import java.util.function.ObjLongConsumer;
  */
 final class AdmissionQueue {
   static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
-
-  /** The longest wait, while no page has been refused lately. */
-  static final long BURST_NANOS = MILLISECONDS.toNanos(150);
 
   /** The same for a short queue, since refusing so few would free next to nothing. */
   static final long HOPELESS_NANOS = MILLISECONDS.toNanos(250);

@@ -12,7 +12,8 @@ final class Lookups {
           "TIMEOUT the reply was held up until this value might have been stale; ask again");
 
   private static final byte[] OVERDUE =
-      Encoder.errorLine("OVERLOADED this server has too many large replies to send this one in time");
+      Encoder.errorLine(
+          "OVERLOADED this server has too many large replies to send this one in time");
 
   private final Page page;
   private final boolean ownsPage;

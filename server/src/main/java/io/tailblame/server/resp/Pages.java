@@ -79,7 +79,9 @@ final class Pages {
     if (shedding) {
       round.shed();
     }
-    Lookups lookups = new Lookups(page, open == null, round, targets.length, array, deadlinesFromNanos + deadlineNanos);
+    Lookups lookups =
+        new Lookups(
+            page, open == null, round, targets.length, array, deadlinesFromNanos + deadlineNanos);
     reply.lookups = lookups;
     int errorCount = out.errorCount();
     out.setRoom(sidecar.limits().replyBytes());

@@ -1,23 +1,8 @@
 package io.tailblame.server.resp;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.netty.channel.ChannelPromise;
-import io.tailblame.cluster.link.Address;
-import io.tailblame.cluster.link.Network;
-import io.tailblame.cluster.link.Tls;
-import io.tailblame.engine.BackendSettings;
-import io.tailblame.server.Programs;
-import io.tailblame.server.net.Port;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Phaser;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.tailblame.server.RawClient.frame;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -25,15 +10,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.data.Key;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.net.Port;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A large reply goes out in batches, so that its loop's other pages get their turns. */
@@ -146,7 +136,8 @@ class LargeValuesTest {
         assertThat(value.equals(first) || first.toString().startsWith("-OVERLOADED")).isTrue();
       }
       assertThat(served).as("25 fit in the deadline, and more may have begun").isBetween(25, 33);
-      assertThat(Duration.ofNanos(rig.time.nanos() - askedNanos)).isLessThan(Duration.ofMillis(700));
+      assertThat(Duration.ofNanos(rig.time.nanos() - askedNanos))
+          .isLessThan(Duration.ofMillis(700));
     }
   }
 
@@ -175,15 +166,18 @@ class LargeValuesTest {
     }
   }
 
-  private static int listenWithSlowCipher(Rig rig, Network network, CompletableFuture<Long> smallSentNanos) {
- return           new Port(
-              network,
-              Address.loopback(0),
-              (channel, count) -> {
-                channel.pipeline().addLast(new SlowCipher(rig.time, smallSentNanos));
-                RespServer.serve(rig.sidecar, channel);
-              }).address().port();
-}
+  private static int listenWithSlowCipher(
+      Rig rig, Network network, CompletableFuture<Long> smallSentNanos) {
+    return new Port(
+            network,
+            Address.loopback(0),
+            (channel, count) -> {
+              channel.pipeline().addLast(new SlowCipher(rig.time, smallSentNanos));
+              RespServer.serve(rig.sidecar, channel);
+            })
+        .address()
+        .port();
+  }
 
   /** Moves the clock as TLS at 100 MB a second would, and notes when "one" is sent. */
   private static final class SlowCipher extends ChannelOutboundHandlerAdapter {
@@ -206,5 +200,4 @@ class LargeValuesTest {
       super.write(context, message, promise);
     }
   }
-
 }

@@ -1,29 +1,20 @@
 package io.tailblame.server.resp;
 
 import static io.tailblame.server.RawClient.frame;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
-import io.tailblame.cluster.link.Address;
-import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.Programs;
 import io.tailblame.server.RawClient;
-import io.tailblame.server.net.Port;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
