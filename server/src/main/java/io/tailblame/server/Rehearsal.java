@@ -45,9 +45,8 @@ import org.slf4j.LoggerFactory;
  * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
  * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
  *
- * <p>The first act loads the code and has it compiled roughly. The others have it optimised, which
- * takes longer, and halves the cost of a page. {@link #VARIABLE} limits their time. See
- * journal/warm-up.md.
+ * <p>The pages wait for the compiler, so few are needed. {@link #VARIABLE} limits that waiting, and
+ * the pages that are left then only load the code. See journal/warm-up.md.
  */
 final class Rehearsal {
   static final String BACKEND = "rehearsal";
@@ -61,16 +60,15 @@ final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final AtomicBoolean DONE = new AtomicBoolean();
 
-  /** The JVM optimises a method after 5,000 calls, or more while its compiler is behind. */
-  private static final int ACTS = 8;
+  /** With jvm/server.options a method is optimised after 1,000 calls. */
+  private static final int TURNS = 400;
 
-  private static final int TURNS_AN_ACT = 800;
   private static final int OTHER_PAGES_ONE_IN = 20;
 
   /** On a starved machine it is cut short, since a start must end. */
   private static final long USUAL_LIMIT_NANOS = SECONDS.toNanos(20);
 
-  private static final long FIRST_ACT_LIMIT_NANOS = SECONDS.toNanos(10);
+  private static final long OVERTIME_NANOS = SECONDS.toNanos(10);
 
   private static final int KEYS = 4000;
   private static final int UNANSWERED_ONE_IN = 2000;
@@ -80,6 +78,9 @@ final class Rehearsal {
   /** An engine, and the interface through which real pages will reach one. */
   interface Front extends AutoCloseable {
     Engine engine();
+
+    /** Returns whether the JVM runs nothing but the server. */
+    boolean ownsJvm();
 
     /** Sends {@link #PAGES_A_TURN} pages in the commonest ways, and waits for them. */
     void sendUsualPages() throws IOException;
@@ -126,7 +127,7 @@ final class Rehearsal {
     }
   }
 
-  /** Has it begin no further act, since the process has been told to stop. */
+  /** Ends it early, since the process has been told to stop. */
   static void cutShort() {
     stopping = true;
   }
@@ -150,18 +151,27 @@ final class Rehearsal {
       addBackends(home, relayed.feed(BACKEND));
       Cell cell = join(front.engine(), "asker");
       cell.discover("home", join(home, "home").advertised());
-      // Misses go to the peer only once the cell has formed.
-      CompletableFuture<Void> formed = cell.serving().toCompletableFuture();
-      act(front, formed, scheduler.nanos() + FIRST_ACT_LIMIT_NANOS);
-      for (int acts = 1; acts < ACTS && !stopping && scheduler.nanos() < endNanos; acts++) {
-        act(front, formed, endNanos);
-        CompilerWait.untilIdle(scheduler, endNanos);
-      }
+      play(front, cell.serving().toCompletableFuture(), endNanos);
     }
   }
 
-  private void act(Front front, CompletableFuture<Void> formed, long endNanos) throws IOException {
-    for (int turn = 0, left = TURNS_AN_ACT; left > 0 && scheduler.nanos() < endNanos; turn++) {
+  private void play(Front front, CompletableFuture<Void> formed, long endNanos) throws IOException {
+    try (EagerCompiling eager = new EagerCompiling()) {
+      long leftNanos = endNanos - scheduler.nanos();
+      if (leftNanos > 0) {
+        eager.begin(front.ownsJvm() ? EagerCompiling.WHOLE_JVM : EagerCompiling.OWN_CODE);
+        scheduler.schedule(leftNanos, eager::close);
+      }
+      sendPages(front, formed, Math.max(endNanos, scheduler.nanos()) + OVERTIME_NANOS);
+    }
+  }
+
+  private void sendPages(Front front, CompletableFuture<Void> formed, long endNanos)
+      throws IOException {
+    for (int turn = 0, left = TURNS;
+        left > 0 && !stopping && scheduler.nanos() < endNanos;
+        turn++) {
+      // Misses go to the peer only once the cell has formed.
       left -= formed.isDone() ? 1 : 0;
       changes.appendCommitted(Key.of(key()));
       front.sendUsualPages();

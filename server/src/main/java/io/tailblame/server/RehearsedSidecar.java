@@ -27,7 +27,9 @@ import java.util.Queue;
  */
 final class RehearsedSidecar implements Rehearsal.Front {
   private static final int MAX_CONNECTIONS = 400;
-  private static final int TIMEOUT_MILLIS = 10_000;
+
+  /** A page may wait for a hundred methods to be compiled, on a part of a core. */
+  private static final int TIMEOUT_MILLIS = 60_000;
 
   private record Client(Socket socket, BufferedReader in) {}
 
@@ -56,6 +58,11 @@ final class RehearsedSidecar implements Rehearsal.Front {
   @Override
   public Engine engine() {
     return engine;
+  }
+
+  @Override
+  public boolean ownsJvm() {
+    return true;
   }
 
   @Override
