@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * While this is open, a thread that makes a method hot waits until the JVM has
- * compiled that method. Any thread may close it.
+ * While this is open, a thread that makes a method hot waits until the JVM has compiled that
+ * method. Any thread may close it.
  *
  * <p>The JVM usually queues the method and carries on. As that queue grows it raises its
  * thresholds, and it drops the methods that have gone unused for 50 ms. A rehearsal then needs many
@@ -51,7 +51,7 @@ final class EagerCompiling implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (inForce) {
- inForce = false;
+      inForce = false;
       try {
         command("compilerDirectivesRemove", new Object[0]);
       } catch (JMException e) {

@@ -1,6 +1,7 @@
 package io.tailblame.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.BackendOpener;
@@ -200,7 +201,8 @@ final class Rehearsal {
   }
 
   private void addBackends(Engine engine, ChangeFeed feed) {
-    engine.addBackend(inMemory(BACKEND, feed));
+    // A feed that waits seconds for the compiler must not be logged as silent.
+    engine.addBackend(inMemory(BACKEND, feed).withMaxStalenessNanos(MINUTES.toNanos(1)));
     engine.addBackend(usual);
   }
 
