@@ -46,15 +46,15 @@ import org.slf4j.LoggerFactory;
  * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
  * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
  *
- * <p>The pages wait for the compiler, so few are needed. {@link #VARIABLE} limits that waiting, and
- * the pages that are left then only load the code. See journal/warm-up.md.
+ * <p>The pages wait for the compiler, so few are needed. {@link #VARIABLE} limits that waiting. See
+ * journal/warm-up.md.
  */
 final class Rehearsal {
   static final String BACKEND = "rehearsal";
   static final String USUAL_BACKEND = "usual";
   static final Address ANY_PORT = Address.loopback(0);
   static final int SMALL_BYTES = 256 << 10;
-  static final int PAGES_A_TURN = 4;
+  static final int PAGES_A_TURN = 2;
   static final int LARGE_PAGE = 50;
   static final String VARIABLE = "TAILBLAME_WARM_UP";
 
@@ -62,7 +62,10 @@ final class Rehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
 
   /** With jvm/server.options a method is optimised after 1,000 calls. */
-  private static final int TURNS = 400;
+  private static final int TURNS = 1400;
+
+  /** So many load the code, and are played even past the limit. */
+  private static final int FEWEST_TURNS = 800;
 
   private static final int OTHER_PAGES_ONE_IN = 20;
 
@@ -163,17 +166,15 @@ final class Rehearsal {
         eager.begin(front.ownsJvm() ? EagerCompiling.WHOLE_JVM : EagerCompiling.OWN_CODE);
         scheduler.schedule(leftNanos, eager::close);
       }
-      sendPages(front, formed, Math.max(endNanos, scheduler.nanos()) + OVERTIME_NANOS);
+      sendPages(front, formed, Math.max(endNanos, scheduler.nanos()));
     }
   }
 
   private void sendPages(Front front, CompletableFuture<Void> formed, long endNanos)
       throws IOException {
-    for (int turn = 0, left = TURNS;
-        left > 0 && !stopping && scheduler.nanos() < endNanos;
-        turn++) {
+    for (int turn = 0, counted = 0; goesOn(counted, scheduler.nanos() - endNanos); turn++) {
       // Misses go to the peer only once the cell has formed.
-      left -= formed.isDone() ? 1 : 0;
+      counted += formed.isDone() ? 1 : 0;
       changes.appendCommitted(Key.of(key()));
       front.sendUsualPages();
       if (turn % OTHER_PAGES_ONE_IN == 0) {
@@ -181,6 +182,12 @@ final class Rehearsal {
       }
     }
     front.engine().measure().toBytes();
+  }
+
+  private static boolean goesOn(int turns, long overNanos) {
+    return !stopping
+        && overNanos < OVERTIME_NANOS
+        && turns < (overNanos < 0 ? TURNS : FEWEST_TURNS);
   }
 
   private Cell join(Engine engine, String name) {
