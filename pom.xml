@@ -34,6 +34,7 @@
     <module>sources/redis</module>
     <module>server</module>
     <module>spring-boot-starter</module>
+    <module>sources/timing</module>
     <module>examples/shop</module>
     <module>examples/shop/estate</module>
     <module>examples/three-backends</module>

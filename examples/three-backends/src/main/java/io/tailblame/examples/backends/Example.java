@@ -8,19 +8,8 @@ public final class Example {
   private Example() {}
 
   public static void main(String[] args) throws Exception {
-    if (args.length > 0 && args[0].equals("time")) {
-      // A failure would otherwise leave the callers' and the servers' threads running.
-      Thread.currentThread()
-          .setUncaughtExceptionHandler(
-              (thread, failure) -> {
-                failure.printStackTrace();
-                System.exit(1);
-              });
-      Timing.run(List.of(args).subList(1, args.length));
-      System.exit(0);
-    }
     if (!String.join(" ", args).matches("(check( [1-9]\\d{0,2})?)?")) {
-      System.err.println("usage: run [check [ROUNDS] | time]");
+      System.err.println("usage: run [check [ROUNDS]]");
       System.exit(2);
     }
     boolean passed = false;
