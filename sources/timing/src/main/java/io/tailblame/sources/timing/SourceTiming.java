@@ -17,11 +17,12 @@ import redis.clients.jedis.exceptions.JedisDataException;
  * table. Takes the backend's name, the {@link Corpus}, the launcher, and the number of laps.
  *
  * <p>In a lap, callers read as fast as they can, and no key twice. The three clients take turns,
- * and each rests for 2 s between its laps, so every lookup is a miss. The first half of the laps
- * warm up, and each figure is the median of the rest.
+ * and each rests for 2 s between its laps, so every lookup is a miss. Four laps of
+ * every key warm up, and each figure is the median of the later half of its laps.
  */
 final class SourceTiming {
   private static final long LAP_NANOS = 700_000_000;
+  private static final long WARM_UP_LAP_NANOS = 15_000_000_000L;
   private static final long REST_NANOS = 2_000_000_000;
   private static final int MOST_CALLERS = 8;
 
@@ -66,10 +67,16 @@ final class SourceTiming {
     Runner usual = new Runner(backend.usual());
     Runner java = new Runner(caches::fromJava);
     Runner sidecar = new Runner(caches::throughSidecar);
+    for (int keysInPage : new int[] {1, 10, 10, 10}) {
+      for (Runner runner : List.of(usual, java, sidecar)) {
+        timing.lap(runner, keysInPage, MOST_CALLERS, WARM_UP_LAP_NANOS);
+      }
+    }
+    timing.failedPages.set(0);
     for (int[] shape : new int[][] {{10, MOST_CALLERS}, {1, MOST_CALLERS}, {1, 1}}) {
       for (int lap = 0; lap < laps; lap++) {
         for (Runner runner : List.of(usual, java, sidecar)) {
-          timing.lap(runner, shape[0], shape[1]);
+          timing.lap(runner, shape[0], shape[1], LAP_NANOS);
         }
       }
       double bare = median(usual.inApp, laps);
@@ -97,12 +104,12 @@ final class SourceTiming {
     return warm.stream().sorted().toList().get(warm.size() / 2);
   }
 
-  private void lap(Runner runner, int keysInPage, int callers) throws Exception {
+  private void lap(Runner runner, int keysInPage, int callers, long mostNanos) throws Exception {
     Thread.sleep(Math.max(0, (runner.restedNanos - System.nanoTime()) / 1_000_000));
     ThreadTimes sidecar = ThreadTimes.of(sidecarPid);
     ThreadTimes app = ThreadTimes.of(ProcessHandle.current().pid());
     AtomicInteger nextKey = new AtomicInteger();
-    long endNanos = System.nanoTime() + LAP_NANOS;
+    long endNanos = System.nanoTime() + mostNanos;
     List<Callable<Integer>> tasks = new ArrayList<>();
     for (TimedClient client : runner.clients.subList(0, callers)) {
       tasks.add(() -> readPages(client, keysInPage, nextKey, endNanos));
