@@ -75,6 +75,9 @@ final class CatalogSum {
 
   /** One sum, and how often its session had read the catalog just before it and just after it. */
   record Taken(long readsBefore, String sum, long readsAfter) {
+    /** What {@link CatalogSum#NONE} always gives. */
+    static final Taken NONE = new Taken(0, "", 0);
+
     /** Reads the row of a {@link #statement}. */
     static Taken from(ResultSet row) throws SQLException {
       return new Taken(row.getLong(1), row.getString(2), row.getLong(3));

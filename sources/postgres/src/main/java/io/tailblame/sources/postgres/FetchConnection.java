@@ -50,15 +50,18 @@ final class FetchConnection {
       "SELECT %s, %s, pg_is_in_recovery(), %s, pg_conf_load_time()"
           .formatted(Session.ROLE_DEFAULTS, WHOLE_STATE, ACTIVE_SLOTS);
 
-  /**
-   * These take the settings, the sum or nothing, the caller's statements, and the sum. A pooled one
-   * also takes the test of its {@link AppSettings}, and the query about the server.
-   */
-  private static final String DIRECT = BEGIN + "%s; EXECUTE tailblame_server; %s %s\n; %s COMMIT";
+  /** The usual fetch has no other settings, and arrays of them would cost the driver more. */
+  private static final String LIMITS =
+      "SELECT set_config('statement_timeout', ?, true), set_config('tcp_user_timeout', ?, true)";
+
+  private static final String DIRECT = BEGIN + LIMITS + "; EXECUTE tailblame_server;";
 
   /**
-   * Another client's temporary table would hide a real one, unless its schema comes last. The sum
-   * asks for the path's schemas, which could make that one.
+   * Takes the settings, the sum or nothing, the caller's statements, the sum, the test of the
+   * {@link AppSettings}, and the query about the server.
+   *
+   * <p>Another client's temporary table would hide a real one, unless its schema comes last. The
+   * sum asks for the path's schemas, which could make that one.
    */
   private static final String POOLED =
       RESET
@@ -98,6 +101,8 @@ final class FetchConnection {
   private CatalogSum.@Nullable Taken lastSum;
 
   private long summedNanos;
+  private String slotNames = "";
+  private List<Slot> slots = List.of();
   private String loadTime;
   private boolean sawReload;
 
@@ -113,7 +118,8 @@ final class FetchConnection {
     this.appSettings = appSettings;
     pooled = !Database.isDirect(connection);
     String sum = CatalogSum.statement(session.catalogSum());
-    sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
+    boolean sums = !session.catalogSum().equals(CatalogSum.NONE);
+    sumStatement = !sums ? "" : pooled ? sum : "EXECUTE tailblame_sum;";
     List<String> first =
         Jdbc.rows(connection, "SELECT pg_conf_load_time(), version(), " + Session.ROLE_DEFAULTS)
             .get(0);
@@ -160,30 +166,19 @@ final class FetchConnection {
     connection.setNetworkTimeout(Runnable::run, timeoutMillis + GRACE_MILLIS);
     int serverMillis = timeoutMillis - timeoutMillis / 10;
     // No statement times out while it waits to send, as to a paused process, so TCP must.
-    Settings local =
-        (pooled ? settings : Settings.NONE)
-            .with("statement_timeout", Integer.toString(serverMillis))
-            .with(
-                "tcp_user_timeout",
-                Integer.toString(Math.max(LEAST_TCP_TIMEOUT_MILLIS, serverMillis)));
-    List<Object> all = new ArrayList<>(local.parameters());
+    int tcpMillis = Math.max(LEAST_TCP_TIMEOUT_MILLIS, serverMillis);
+    List<Object> all = new ArrayList<>(pooled ? settings.parameters() : List.of());
+    all.add(Integer.toString(serverMillis));
+    all.add(Integer.toString(tcpMillis));
     all.addAll(parameters);
     long nowNanos = Clock.SYSTEM.nanos();
-    CatalogSum.Taken before = nowNanos - summedNanos < SUM_LASTS_NANOS ? lastSum : null;
+    CatalogSum.Taken before =
+        sumStatement.isEmpty()
+            ? CatalogSum.Taken.NONE
+            : nowNanos - summedNanos < SUM_LASTS_NANOS ? lastSum : null;
     Results results;
     try {
-      results =
-          Results.of(
-              connection,
-              (pooled ? POOLED : DIRECT)
-                  .formatted(
-                      local.statement(true),
-                      before == null ? sumStatement : "",
-                      statements,
-                      sumStatement,
-                      keptAppSetting(),
-                      serverQuery),
-              all);
+      results = Results.of(connection, around(statements, before == null ? sumStatement : ""), all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         rollBack();
@@ -194,6 +189,9 @@ final class FetchConnection {
       endSession();
       throw new Outdated();
     }
+    if (pooled) {
+      results.next();
+    }
     results.next();
     ResultSet serverRow = results.nextRow();
     List<Slot> slots = activeSlots(serverRow);
@@ -201,12 +199,25 @@ final class FetchConnection {
     if (pooled) {
       results.next();
     }
-    CatalogSum.Taken after = CatalogSum.Taken.from(results.lastRow());
+    CatalogSum.Taken after =
+        sumStatement.isEmpty() ? before : CatalogSum.Taken.from(results.lastRow());
     boolean steady = after.holdsSince(before);
     lastSum = steady ? after : null;
     summedNanos = nowNanos;
     var server = new Server(state + " " + after.sum(), steady, slots, asOfNanos(serverRow));
     return new Transaction(server, results);
+  }
+
+  private String around(String statements, String sumBefore) {
+    return pooled
+        ? POOLED.formatted(
+            settings.statement(true) + ";" + LIMITS,
+            sumBefore,
+            statements,
+            sumStatement,
+            keptAppSetting(),
+            serverQuery)
+        : DIRECT + sumBefore + statements + "\n;" + sumStatement + "COMMIT";
   }
 
   private List<Slot> activeSlots(ResultSet row) throws SQLException, Refusal, Outdated {
@@ -219,8 +230,12 @@ final class FetchConnection {
     }
     sawReload = !pooled && !loadTime.equals(row.getString(5));
     loadTime = row.getString(5);
-    String slots = heartbeat == null ? String.valueOf(row.getString(4)) : heartbeat.note();
-    return Stream.of(slots.split(" ")).flatMap(name -> Slot.parse(name).stream()).toList();
+    String names = heartbeat == null ? String.valueOf(row.getString(4)) : heartbeat.note();
+    if (!names.equals(slotNames)) {
+      slotNames = names;
+      slots = Stream.of(names.split(" ")).flatMap(name -> Slot.parse(name).stream()).toList();
+    }
+    return slots;
   }
 
   /** A replica that was promoted may hold writes that the primary never had. */

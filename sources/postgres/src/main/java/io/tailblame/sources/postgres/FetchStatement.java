@@ -33,14 +33,15 @@ final class FetchStatement {
 
   private static final String SEVERAL_ROWS = "the query returned several rows for this key";
 
-  /** One row too many shows that the query is wrong, and a whole table could fill the heap. */
-  private static final String QUERY =
+  private static final String BEFORE_ROWS =
       """
       SELECT k, matches, CASE WHEN octet_length(v) <= ? THEN v END, octet_length(v), raw FROM (
         SELECT asked::text, asked::text = k::text COLLATE "C", v%s,
           pg_typeof(coalesce(v, NULL)) = 'bytea'::regtype
-        FROM (%s) q(asked, k, v) LIMIT ?) r(k, matches, v, raw)
-      """;
+        FROM (""";
+
+  /** One row too many shows that the query is wrong, and a whole table could fill the heap. */
+  private static final String AFTER_ROWS = ") q(asked, k, v) LIMIT ?) r(k, matches, v, raw)\n";
 
   /** One plan for all the keys. */
   private static final String TOGETHER =
@@ -99,6 +100,7 @@ final class FetchStatement {
   private final Transactions transactions;
   private final String query;
   private final QueryShape shape;
+  private final String beforeRows;
   private final String fenced;
   private final String joined;
   private final String apart;
@@ -116,6 +118,7 @@ final class FetchStatement {
     shape = QueryShape.of(transactions, query, limit);
     String type = shape.keyType().sqlName();
     String forEach = QueryShape.replaceParameter(query, "(ARRAY[" + KEY + "])");
+    beforeRows = BEFORE_ROWS.formatted(shape.binaryValues() ? "" : "::text");
     fenced = TOGETHER.formatted(type, forEach, FENCE);
     joined = TOGETHER.formatted(type, QueryShape.forOneKey(query, KEY), "");
     apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
@@ -170,7 +173,7 @@ final class FetchStatement {
     parameters.add(keys.size() + 1);
     long nowNanos = Clock.SYSTEM.nanos();
     boolean check = nowNanos - nextCheckNanos >= 0;
-    String sql = QUERY.formatted(shape.binaryValues() ? "" : "::text", rows);
+    String sql = beforeRows + rows + AFTER_ROWS;
     try (Transaction fetch = transactions.run(check ? sql + SUBSCRIBED : sql, parameters, limit)) {
       Result result = new Result(read(fetch.results().next(), keys), fetch.server());
       if (check) {
