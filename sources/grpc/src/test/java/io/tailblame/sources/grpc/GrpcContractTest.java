@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.Status;
 import io.tailblame.source.Source;
-import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.SourceContract;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,9 +13,6 @@ import org.junit.jupiter.api.AutoClose;
 class GrpcContractTest implements SourceContract {
   private final Map<Object, String> rows = new ConcurrentHashMap<>();
   @AutoClose private final PriceServer server = new PriceServer();
-  @AutoClose private final OpenSource source = backend().openSource();
-  @AutoClose private final OpenSource same = backend().openSource();
-  @AutoClose private final OpenSource other = backend().header("tenant", "other").openSource();
 
   GrpcContractTest() {
     server.handler =
@@ -37,18 +33,13 @@ class GrpcContractTest implements SourceContract {
   }
 
   @Override
-  public Source source() {
-    return source;
+  public Source openSource() {
+    return backend().openSource();
   }
 
   @Override
-  public Source sameSource() {
-    return same;
-  }
-
-  @Override
-  public Source otherSource() {
-    return other;
+  public Source openOtherSource() {
+    return backend().header("tenant", "other").openSource();
   }
 
   @Override

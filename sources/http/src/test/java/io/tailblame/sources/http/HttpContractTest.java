@@ -4,7 +4,6 @@ import com.sun.net.httpserver.HttpExchange;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.sources.support.OpenFeed;
-import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedContract;
 import io.tailblame.sources.testkit.SourceContract;
 import java.io.IOException;
@@ -19,9 +18,6 @@ class HttpContractTest implements SourceContract, FeedContract {
   private final String url = service.on("/rows/", this::serve) + "{key}";
   private final String feedUrl = service.feedOn("/changes", () -> changes);
 
-  @AutoClose private final OpenSource source = backend().openSource();
-  @AutoClose private final OpenSource same = backend().openSource();
-  @AutoClose private final OpenSource other = backend().header("Tenant", "other").openSource();
   @AutoClose private final OpenFeed feed = backend().openFeed();
 
   private HttpBackend backend() {
@@ -36,18 +32,13 @@ class HttpContractTest implements SourceContract, FeedContract {
   }
 
   @Override
-  public Source source() {
-    return source;
+  public Source openSource() {
+    return backend().openSource();
   }
 
   @Override
-  public Source sameSource() {
-    return same;
-  }
-
-  @Override
-  public Source otherSource() {
-    return other;
+  public Source openOtherSource() {
+    return backend().header("Tenant", "other").openSource();
   }
 
   @Override

@@ -3,28 +3,18 @@ package io.tailblame.sources.postgres;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.sources.support.OpenFeed;
-import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedContract;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.SourceContract;
 import org.junit.jupiter.api.AutoClose;
 
-class PostgresContractTest implements SourceContract, FeedContract {
-  @AutoClose private final ScratchPostgres db = withAnEmptyTable();
+class PostgresContractTest extends WritableTable implements SourceContract, FeedContract {
 
-  @AutoClose private final OpenSource source = backend().openSource();
-  @AutoClose private final OpenSource same = backend().openSource();
+  @AutoClose private final OpenFeed feed;
 
-  @AutoClose
-  private final OpenSource other =
-      backend().query("SELECT id, upper(v) FROM p WHERE id = ANY(?)").openSource();
-
-  @AutoClose private final OpenFeed feed = backend().openFeed();
-
-  private static ScratchPostgres withAnEmptyTable() {
-    ScratchPostgres db = new ScratchPostgres();
+  PostgresContractTest() {
     db.sql("CREATE TABLE p (id int PRIMARY KEY, v text); CREATE PUBLICATION tailblame FOR TABLE p");
-    return db;
+    feed = backend().openFeed();
   }
 
   private PostgresBackend backend() {
@@ -35,39 +25,17 @@ class PostgresContractTest implements SourceContract, FeedContract {
   }
 
   @Override
-  public Source source() {
-    return source;
+  public Source openSource() {
+    return backend().openSource();
   }
 
   @Override
-  public Source sameSource() {
-    return same;
-  }
-
-  @Override
-  public Source otherSource() {
-    return other;
+  public Source openOtherSource() {
+    return backend().query("SELECT id, upper(v) FROM p WHERE id = ANY(?)").openSource();
   }
 
   @Override
   public ChangeFeed feed() {
     return feed;
-  }
-
-  @Override
-  public void write(String key, String value) {
-    db.sql(
-        "INSERT INTO p VALUES (%s, '%s') ON CONFLICT (id) DO UPDATE SET v = excluded.v"
-            .formatted(key, value));
-  }
-
-  @Override
-  public void delete(String key) {
-    db.sql("DELETE FROM p WHERE id = " + key);
-  }
-
-  @Override
-  public void stop() {
-    db.kill();
   }
 }

@@ -29,8 +29,6 @@ class RedisClusterTest implements SourceContract, FeedContract {
 
   @AutoClose private final ScratchCluster cluster = new ScratchCluster(4);
   @AutoClose private final OpenSource source = backend().openSource();
-  @AutoClose private final OpenSource same = backend().openSource();
-  @AutoClose private final OpenSource other = backend().prefix("other:").openSource();
   @AutoClose private final OpenFeed feed = backend().openFeed();
 
   private RedisBackend backend() {
@@ -38,18 +36,13 @@ class RedisClusterTest implements SourceContract, FeedContract {
   }
 
   @Override
-  public Source source() {
-    return source;
+  public Source openSource() {
+    return backend().openSource();
   }
 
   @Override
-  public Source sameSource() {
-    return same;
-  }
-
-  @Override
-  public Source otherSource() {
-    return other;
+  public Source openOtherSource() {
+    return backend().prefix("other:").openSource();
   }
 
   @Override
@@ -93,7 +86,9 @@ class RedisClusterTest implements SourceContract, FeedContract {
     List<String> keys = IntStream.range(0, 20).mapToObj(String::valueOf).toList();
     keys.forEach(key -> write("other:" + key, key));
 
-    assertThat(Outcomes.of(keys.toArray(String[]::new)).from(other)).isEqualTo(keys);
+    try (OpenSource other = backend().prefix("other:").openSource()) {
+      assertThat(Outcomes.of(keys.toArray(String[]::new)).from(other)).isEqualTo(keys);
+    }
   }
 
   @ParameterizedTest

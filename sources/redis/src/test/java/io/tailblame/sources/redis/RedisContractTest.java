@@ -3,7 +3,6 @@ package io.tailblame.sources.redis;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.sources.support.OpenFeed;
-import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedContract;
 import io.tailblame.sources.testkit.ScratchRedis;
 import io.tailblame.sources.testkit.SourceContract;
@@ -14,9 +13,6 @@ class RedisContractTest implements SourceContract, FeedContract {
   @AutoClose private final ScratchRedis redis = new ScratchRedis();
   @AutoClose private final Jedis writer = new Jedis("127.0.0.1", redis.port());
 
-  @AutoClose private final OpenSource source = backend().openSource();
-  @AutoClose private final OpenSource same = backend().openSource();
-  @AutoClose private final OpenSource other = backend().prefix("other:").openSource();
   @AutoClose private final OpenFeed feed = backend().openFeed();
 
   private RedisBackend backend() {
@@ -24,18 +20,13 @@ class RedisContractTest implements SourceContract, FeedContract {
   }
 
   @Override
-  public Source source() {
-    return source;
+  public Source openSource() {
+    return backend().openSource();
   }
 
   @Override
-  public Source sameSource() {
-    return same;
-  }
-
-  @Override
-  public Source otherSource() {
-    return other;
+  public Source openOtherSource() {
+    return backend().prefix("other:").openSource();
   }
 
   @Override

@@ -7,59 +7,78 @@ import org.junit.jupiter.api.Test;
 
 /** What every {@link Source} must do. Implement this in a JUnit test class. */
 public interface SourceContract extends WritableBackend {
-  /** Returns the source under test, which the test class opens and closes. */
-  Source source();
+  /** Opens the source under test, as each server would. It is closed if it is closeable. */
+  Source openSource();
 
-  /** Returns a source with the same settings, as another server would open it. */
-  Source sameSource();
+  /** Opens a source of the same type, with settings that give other values. */
+  Source openOtherSource();
 
-  /** Returns a source of the same type, with settings that give other values. */
-  Source otherSource();
-
-  @Test
-  default void eachKeyOfABatchGetsItsOwnValueOrNotFound() {
-    write("1", "one");
-    write("3", "drei, три");
-
-    assertThat(Outcomes.of("3", "2", "1").from(source()))
-        .containsExactly("drei, три", Outcomes.NOT_FOUND, "one");
+  private static AutoCloseable closing(Source source) {
+    return source instanceof AutoCloseable closeable ? closeable : () -> {};
   }
 
-  @Test
-  default void anEmptyValueAndOneOfAMegabyteComeWhole() {
-    String large = "0123456789".repeat(100_000);
-    write("1", "");
-    write("2", large);
-
-    assertThat(Outcomes.of("1", "2").from(source())).containsExactly("", large);
-  }
-
-  @Test
-  default void aFetchThatAllowsNoAgeSeesEveryAcknowledgedWrite() {
-    for (int version = 0; version < 20; version++) {
-      write("1", "v" + version);
-      assertThat(Outcomes.of("1").from(source())).containsExactly("v" + version);
+  private static String datasetOf(Source source) throws Exception {
+    try (var open = closing(source)) {
+      return source.dataset();
     }
-    delete("1");
-    assertThat(Outcomes.of("1").from(source())).containsExactly(Outcomes.NOT_FOUND);
   }
 
   @Test
-  default void aBackendThatIsDownGivesAFailureAndNeverNotFound() {
-    write("1", "one");
-    assertThat(Outcomes.of("1").from(source())).containsExactly("one");
+  default void eachKeyOfABatchGetsItsOwnValueOrNotFound() throws Exception {
+    Source source = openSource();
+    try (var open = closing(source)) {
+      write("1", "one");
+      write("3", "drei, три");
 
-    stop();
-
-    assertThat(Outcomes.of("1", "2").from(source()))
-        .allMatch(outcome -> outcome.matches("(?s)(failed|lost): .+"));
+      assertThat(Outcomes.of("3", "2", "1").from(source))
+          .containsExactly("drei, три", Outcomes.NOT_FOUND, "one");
+    }
   }
 
   @Test
-  default void itsDatasetIsTheSameOnlyForSettingsThatGiveTheSameValues() {
-    assertThat(source().dataset())
+  default void anEmptyValueAndOneOfAMegabyteComeWhole() throws Exception {
+    Source source = openSource();
+    try (var open = closing(source)) {
+      String large = "0123456789".repeat(100_000);
+      write("1", "");
+      write("2", large);
+
+      assertThat(Outcomes.of("1", "2").from(source)).containsExactly("", large);
+    }
+  }
+
+  @Test
+  default void aFetchThatAllowsNoAgeSeesEveryAcknowledgedWrite() throws Exception {
+    Source source = openSource();
+    try (var open = closing(source)) {
+      for (int version = 0; version < 20; version++) {
+        write("1", "v" + version);
+        assertThat(Outcomes.of("1").from(source)).containsExactly("v" + version);
+      }
+      delete("1");
+      assertThat(Outcomes.of("1").from(source)).containsExactly(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
+  default void aBackendThatIsDownGivesAFailureAndNeverNotFound() throws Exception {
+    Source source = openSource();
+    try (var open = closing(source)) {
+      write("1", "one");
+      assertThat(Outcomes.of("1").from(source)).containsExactly("one");
+
+      stop();
+
+      assertThat(Outcomes.of("1", "2").from(source))
+          .allMatch(outcome -> outcome.matches("(?s)(failed|lost): .+"));
+    }
+  }
+
+  @Test
+  default void itsDatasetIsTheSameOnlyForSettingsThatGiveTheSameValues() throws Exception {
+    assertThat(datasetOf(openSource()))
         .isNotBlank()
-        .isEqualTo(sameSource().dataset())
-        .isNotEqualTo(otherSource().dataset());
+        .isEqualTo(datasetOf(openSource()))
+        .isNotEqualTo(datasetOf(openOtherSource()));
   }
 }

@@ -17,8 +17,8 @@ import redis.clients.jedis.exceptions.JedisDataException;
  * table. Takes the backend's name, the {@link Corpus}, the launcher, and the number of laps.
  *
  * <p>In a lap, callers read as fast as they can, and no key twice. The three clients take turns,
- * and each rests for 2 s between its laps, so every lookup is a miss. Four laps of
- * every key warm up, and each figure is the median of the later half of its laps.
+ * and each rests for 2 s between its laps, so every lookup is a miss. Four laps of every key warm
+ * up, and each figure is the median of the later half of its laps.
  */
 final class SourceTiming {
   private static final long LAP_NANOS = 700_000_000;
