@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tailblame.source.ChangeFeed;
-import io.tailblame.source.Source;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
-import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchMysql;
@@ -76,23 +73,8 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   }
 
   @Override
-  public Source source() {
-    return source;
-  }
-
-  @Override
-  public ChangeFeed feed() {
-    return feed;
-  }
-
-  @Override
-  public Child replica() {
-    return replica;
-  }
-
-  @Override
-  public void write(String key, String value) {
-    db.sql("UPDATE p SET v = '%s' WHERE id = %s".formatted(value, key));
+  public Replicated replicated() {
+    return new Replicated(source, feed, db::sql, replica);
   }
 
   @Override

@@ -2,11 +2,8 @@ package io.tailblame.sources.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.source.ChangeFeed;
-import io.tailblame.source.Source;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
-import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -41,23 +38,8 @@ class PostgresReplicaTest implements ReplicaContract {
   }
 
   @Override
-  public Source source() {
-    return source;
-  }
-
-  @Override
-  public ChangeFeed feed() {
-    return feed;
-  }
-
-  @Override
-  public Child replica() {
-    return replica;
-  }
-
-  @Override
-  public void write(String key, String value) {
-    db.sql("UPDATE p SET v = '%s' WHERE id = %s".formatted(value, key));
+  public Replicated replicated() {
+    return new Replicated(source, feed, db::sql, replica);
   }
 
   @Override

@@ -11,30 +11,37 @@ import io.tailblame.source.Source;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /**
- * What a source with one read replica must do. Implement this in a JUnit test class. Keys 1 to 3
- * start with the value {@code old}.
+ * What a source with one read replica must do. Implement this in a JUnit test class. Keys 1 to 3 of
+ * the table {@code p (id, v)} start with the value {@code old}.
  */
 public interface ReplicaContract {
-  /** Returns the source under test, which the test class opens and closes. */
-  Source source();
+  /**
+   * What is under test, which the test class opens and closes.
+   *
+   * @param primary runs SQL there, and returns once that is acknowledged
+   */
+  record Replicated(Source source, ChangeFeed feed, Consumer<String> primary, Child replica) {}
 
-  ChangeFeed feed();
+  Replicated replicated();
 
-  /** Returns once the primary has acknowledged the write. */
-  void write(String key, String value);
+  private Source source() {
+    return replicated().source();
+  }
 
-  /** Returns the replica's process. */
-  Child replica();
+  private void changeKeyOne() {
+    replicated().primary().accept("UPDATE p SET v = 'new' WHERE id = 1");
+  }
 
   /** Has the replica stop applying changes, or go on. It answers all the while. */
   void setReplicating(boolean replicating);
 
   /** Waits until a fetch that allows some age is served by the replica, and may be renewed. */
   default void awaitReplica() {
-    Position position = requireNonNull(FeedReader.caughtUp(feed()).position());
+    Position position = requireNonNull(FeedReader.caughtUp(replicated().feed()).position());
     eventually()
         .until(
             () -> lenient("1").after(position).from(source()).get(0),
@@ -49,7 +56,7 @@ public interface ReplicaContract {
   default void aReplicaThatStopsServesNothingPastTheBoundAndServesAgainOnceItHasCaughtUp() {
     awaitReplica();
     setReplicating(false);
-    write("1", "new");
+    changeKeyOne();
     assertThat(Outcomes.of("1").fresh().from(source())).containsExactly("new");
     letTheBoundPass();
     assertThat(lenient("1").from(source())).containsExactly("new");
@@ -60,11 +67,11 @@ public interface ReplicaContract {
 
   @Test
   default void aReplicasValueIsRenewedUnlessItMayHaveMissedAChangeThatWasAlreadyNamed() {
-    try (TestCache cache = new TestCache(source(), feed())) {
+    try (TestCache cache = new TestCache(source(), replicated().feed())) {
       awaitReplica();
       cache.awaitRenewal("3");
       setReplicating(false);
-      write("1", "new");
+      changeKeyOne();
       cache.awaitCached(Map.of());
       cache.get("1");
       cache.get("2");
@@ -78,7 +85,7 @@ public interface ReplicaContract {
   @Test
   default void aReplicaThatCrashesFailsNoFetch() {
     awaitReplica();
-    replica().kill();
+    replicated().replica().kill();
 
     assertThat(lenient("2").from(source())).containsExactly("old");
   }
@@ -86,7 +93,7 @@ public interface ReplicaContract {
   @Test
   default void aReplicaThatHasFallenSilentIsSentNothing() {
     awaitReplica();
-    replica().pause();
+    replicated().replica().pause();
     letTheBoundPass();
 
     assertThat(
