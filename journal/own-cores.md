@@ -12,3 +12,5 @@ whether the design misses the goal, or only the machine. Three questions need mo
 
 The smallest set for the first question is a machine for each server. Five servers on one machine [filled its tunnel](runs-on-many-machines.md#larkspuryaml-in-real-time) at 600,000 lookups a second.
 Machines of 2 cores [ran out of processor time](runs-on-many-machines.md#until-it-breaks) at 870,000, and a zone's loss gives each survivor the load of 1.5 million. So each gets 4 cores.
+
+The first run left a further question: are the sale's slow pages caused by the machines' stalls, by their TCP, or by our hubs, ticks and threads? The same set is needed to tell.
