@@ -3,8 +3,6 @@ package io.tailblame.internal.refresh;
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.EntryListener;
 import io.tailblame.source.Wildcards;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +24,8 @@ public final class Refetcher implements EntryListener {
   private static final int UNHELD_PER_HELD = 4;
   private static final int QUIET_TICKS = 3;
 
-  // Each key with the tick of its last change, oldest first.
-  private final Map<Key, Long> held = new LinkedHashMap<>();
-  private final Map<Key, Long> unheld = new LinkedHashMap<>();
+  private final KeyLine held = new KeyLine(MAX_WAITING);
+  private final KeyLine unheld = new KeyLine(MAX_WAITING);
 
   private volatile boolean prefetching;
   private int unheldAllowed;
@@ -49,7 +46,7 @@ public final class Refetcher implements EntryListener {
   public void named(Key key) {
     if (prefetching && key.length() <= Key.MAX_BYTES && !Wildcards.isWildcard(key)) {
       synchronized (this) {
-        if (unheldAllowed > 0 && !held.containsKey(key)) {
+        if (unheldAllowed > 0 && !held.contains(key)) {
           unheldAllowed--;
           lineUp(unheld, key);
         }
@@ -89,28 +86,16 @@ public final class Refetcher implements EntryListener {
     mayBeWaiting = !held.isEmpty() || !unheld.isEmpty();
   }
 
-  private synchronized @Nullable Key takeDue(Map<Key, Long> line, Predicate<Key> isHome) {
-    while (!line.isEmpty() && line.values().iterator().next() + QUIET_TICKS <= ticks) {
-      Key key = removeOldest(line);
-      if (isHome.test(key)) {
-        return key;
-      }
-    }
-    return null;
-  }
-
-  private void lineUp(Map<Key, Long> line, Key key) {
-    mayBeWaiting = true;
-    line.remove(key);
-    line.put(key, ticks);
-    if (line.size() > MAX_WAITING) {
-      removeOldest(line);
-    }
-  }
-
-  private static Key removeOldest(Map<Key, Long> line) {
-    Key key = line.keySet().iterator().next();
-    line.remove(key);
+  private synchronized @Nullable Key takeDue(KeyLine line, Predicate<Key> isHome) {
+    Key key;
+    do {
+      key = line.takeOldest(ticks - QUIET_TICKS);
+    } while (key != null && !isHome.test(key));
     return key;
+  }
+
+  private void lineUp(KeyLine line, Key key) {
+    mayBeWaiting = true;
+    line.add(key, ticks);
   }
 }
