@@ -14,3 +14,5 @@ The smallest set for the first question is a machine for each server. Five serve
 Machines of 2 cores [ran out of processor time](runs-on-many-machines.md#until-it-breaks) at 870,000, and a zone's loss gives each survivor the load of 1.5 million. So each gets 4 cores.
 
 The first run left a further question: are the sale's slow pages caused by the machines' stalls, by their TCP, or by our hubs, ticks and threads? The same set is needed to tell.
+
+One machine did not answer the second question: the storm filled its 32 cores, and 98% of pages failed. So that question also gets a machine for each server, of 3 cores.

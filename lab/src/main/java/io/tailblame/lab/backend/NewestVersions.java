@@ -1,22 +1,22 @@
-package io.tailblame.lab.load;
+package io.tailblame.lab.backend;
 
 /**
  * The newest version of each written key of one backend. For one thread. It is one flat array,
- * since it may hold millions and share its heap with the server that is being measured.
+ * since it may hold millions, and collecting those would take time from the servers being measured.
  */
-final class NewestVersions {
+public final class NewestVersions {
   /** Pairs of id and version, by linear probing. Version 0 marks a free pair. */
   private long[] pairs = new long[64];
 
   private int count;
 
   /** Returns 0 for a key that has not been written. */
-  long of(long id) {
+  public long of(long id) {
     return pairs[slot(id) + 1];
   }
 
   /** Takes a version, from 1 on, unless it has a newer one. */
-  void raise(long id, long version) {
+  public void raise(long id, long version) {
     int slot = slot(id);
     count += pairs[slot + 1] == 0 ? 1 : 0;
     pairs[slot] = id;

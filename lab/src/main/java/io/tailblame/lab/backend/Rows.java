@@ -38,7 +38,11 @@ final class Rows implements Closeable {
   private static final int FORMAT = 1;
   private static final int HEADING_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
-  private final Map<Long, Row> rows = new HashMap<>();
+  private final NewestVersions versions = new NewestVersions();
+
+  /** The few rows that are more than a version. */
+  private final Map<Long, Row> unmade = new HashMap<>();
+
   private final ByteBuf unsaved = Unpooled.buffer();
   private final FileChannel file;
 
@@ -58,7 +62,7 @@ final class Rows implements Closeable {
       long key = saved.getLong();
       Row row = new Row(saved.getLong(), Kind.values()[saved.get()], new byte[saved.getInt()]);
       saved.get(row.given());
-      rows.put(key, row);
+      keep(key, row);
     }
     // What remains was cut short by a kill, and so was never acknowledged.
     file.truncate(saved.position()).position(saved.position());
@@ -66,18 +70,28 @@ final class Rows implements Closeable {
 
   /** Returns null for a key that has never been written. */
   @Nullable Row get(long key) {
-    return rows.get(key);
+    long version = versions.of(key);
+    Row row = unmade.isEmpty() ? null : unmade.get(key);
+    return row != null || version == 0 ? row : new Row(version, Kind.MADE, NOTHING);
   }
 
   /** Makes the key's next version, and returns its number. */
   @SuppressWarnings("EnumOrdinal") // The format version covers their order.
   long put(long key, Kind kind, byte[] given) {
-    Row old = rows.get(key);
-    Row row = new Row(old == null ? 1 : old.version() + 1, kind, given);
+    Row row = new Row(versions.of(key) + 1, kind, given);
     unsaved.writeLong(key).writeLong(row.version()).writeByte(kind.ordinal());
     unsaved.writeInt(given.length).writeBytes(given);
-    rows.put(key, row);
+    keep(key, row);
     return row.version();
+  }
+
+  private void keep(long key, Row row) {
+    versions.raise(key, row.version());
+    if (row.kind() != Kind.MADE) {
+      unmade.put(key, row);
+    } else if (!unmade.isEmpty()) {
+      unmade.remove(key);
+    }
   }
 
   void save() {

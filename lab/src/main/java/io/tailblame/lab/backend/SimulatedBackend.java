@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class SimulatedBackend implements Closeable {
   private final Table table;
   private final FetchWatch watch;
   private final Network network;
+  private final Executor publisher;
   private final List<String> unreportedDuplicates = new ArrayList<>();
   private long originNanos = NOT_STARTED;
   private long fetches;
@@ -84,6 +86,7 @@ final class SimulatedBackend implements Closeable {
     }
     this.watch = new FetchWatch(spec.name(), this::duplicate);
     this.network = network;
+    this.publisher = feeds.upkeepLoop();
     network.listen(ports.fetch(), Messages.PROTOCOL, spec.name(), this::received);
     if (spec.feed()) {
       new FeedServer(feeds, ports.feed()).offer(spec.name(), this::changesSince);
@@ -185,7 +188,11 @@ final class SimulatedBackend implements Closeable {
     }
     long[] ids = new long[frame.readableBytes() / Long.BYTES];
     Arrays.setAll(ids, unused -> Wire.readNonNegative(frame));
-    long[] versions = table.writeAll(ids);
+    var unused =
+        table.writeAll(ids, publisher).thenAccept(versions -> acknowledge(link, ids, versions));
+  }
+
+  private static void acknowledge(Link link, long[] ids, long[] versions) {
     link.send(
         1 + 2 * Long.BYTES * ids.length,
         out -> {

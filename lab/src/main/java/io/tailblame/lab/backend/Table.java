@@ -12,8 +12,14 @@ import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.source.CarriedValue;
 import io.tailblame.source.ChangeLog;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One backend's data, and the log of its changes. For one thread at a time.
@@ -87,34 +93,53 @@ final class Table {
   long write(long id, Kind kind, byte[] given) {
     long version = rows.put(id, kind, given);
     rows.save();
-    publish(id, new Row(version, kind, given));
+    announcement(id, new Row(version, kind, given)).run();
     return version;
   }
 
-  /** Writes a new version of each key, at the price of one system call, and returns them. */
-  long[] writeAll(long[] ids) {
+  /**
+   * Writes a new version of each key, at the price of one system call, and gives the versions once
+   * they are published. The log's readers hold its lock for milliseconds, so {@code publisher}
+   * waits for them, and not the caller.
+   */
+  CompletableFuture<long[]> writeAll(long[] ids, Executor publisher) {
     long[] versions = new long[ids.length];
     Arrays.setAll(versions, i -> rows.put(ids[i], Kind.MADE, Rows.NOTHING));
     rows.save();
-    for (int i = 0; i < ids.length; i++) {
-      publish(ids[i], new Row(versions[i], Kind.MADE, Rows.NOTHING));
-    }
-    return versions;
+    List<Runnable> announcements =
+        IntStream.range(0, ids.length)
+            .mapToObj(i -> announcement(ids[i], new Row(versions[i], Kind.MADE, Rows.NOTHING)))
+            .toList();
+    return CompletableFuture.runAsync(() -> announcements.forEach(Runnable::run), publisher)
+        .thenApply(published -> versions);
   }
 
-  private void publish(long id, Row row) {
+  /** Returns what adds a change to the log, which any thread may run. */
+  private Runnable announcement(long id, Row row) {
     Key key = Keyspace.key(id);
-    if (publishesValues
-        && row.kind() != Kind.DELETED
-        && sizeBytes(id, row) <= CarriedValue.MAX_BYTES) {
-      ByteBuf bytes = Unpooled.buffer(sizeBytes(id, row));
-      writeValue(id, row, bytes);
-      log.appendCommitted(key, Value.wrap(ByteBufUtil.getBytes(bytes)).withVersion(row.version()));
-    } else {
-      log.appendCommitted(key);
-    }
+    Value carried = carried(id, row);
+    List<Key> padded = new ArrayList<>();
     for (int width = key.length(); (width = paddedWidths.nextSetBit(width + 1)) >= 0; ) {
-      log.appendCommitted(Key.of("0".repeat(width - key.length()) + key));
+      padded.add(Key.of("0".repeat(width - key.length()) + key));
     }
+    return () -> {
+      if (carried == null) {
+        log.appendCommitted(key);
+      } else {
+        log.appendCommitted(key, carried);
+      }
+      padded.forEach(log::appendCommitted);
+    };
+  }
+
+  private @Nullable Value carried(long id, Row row) {
+    if (!publishesValues
+        || row.kind() == Kind.DELETED
+        || sizeBytes(id, row) > CarriedValue.MAX_BYTES) {
+      return null;
+    }
+    ByteBuf bytes = Unpooled.buffer(sizeBytes(id, row));
+    writeValue(id, row, bytes);
+    return Value.wrap(ByteBufUtil.getBytes(bytes)).withVersion(row.version());
   }
 }

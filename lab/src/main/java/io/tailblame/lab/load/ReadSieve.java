@@ -1,5 +1,6 @@
 package io.tailblame.lab.load;
 
+import io.tailblame.lab.backend.NewestVersions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

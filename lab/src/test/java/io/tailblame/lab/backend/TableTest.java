@@ -49,7 +49,8 @@ class TableTest {
       Table table = table(rows);
       table.write(2, Kind.DELETED, Rows.NOTHING);
       table.write(0, Kind.GIVEN, "hello".getBytes(UTF_8));
-      assertThat(table.writeAll(new long[] {1, 3, 1})).containsExactly(1, 1, 2);
+      assertThat(table.writeAll(new long[] {1, 3, 1}, Runnable::run).join())
+          .containsExactly(1, 1, 2);
       before = table.log().head();
     }
     Files.write(directory.resolve("rows"), new byte[7], APPEND);

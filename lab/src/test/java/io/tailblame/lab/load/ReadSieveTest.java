@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tailblame.lab.backend.NewestVersions;
 import io.tailblame.lab.traffic.PageRequest;
 import java.util.HashMap;
 import java.util.Map;
