@@ -64,6 +64,7 @@ public final class BackendModel implements Inheritable {
   private final Average fetchedPerSecond = new Average();
 
   private final SharedCacheEstimate shared = new SharedCacheEstimate();
+  private final MoreSpaceEstimate moreSpace = new MoreSpaceEstimate();
   private final Average fetchRatio = new Average();
   private final Average curveRatio = new Average();
 
@@ -107,6 +108,7 @@ public final class BackendModel implements Inheritable {
     outage = down && !failuresCount;
     if (rate > 0 && (!outage || homes.isBlank())) {
       learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
+      learnOfMoreSpace(fleet.capacityBytes(), rate * heardSeconds, heardSeconds);
     } else {
       homes.fitIfInherited(backend);
       copies.fitIfInherited(backend);
@@ -144,6 +146,10 @@ public final class BackendModel implements Inheritable {
         && lookupsPerSecond.get() > IDLE_TRAFFIC * usualLookupsPerSecond.get()
         && speed.usualNanos() > 0
         && !fetchRatio.isEmpty();
+  }
+
+  public MoreSpaceEstimate moreSpace() {
+    return moreSpace;
   }
 
   public MissCurve homes() {
@@ -225,6 +231,17 @@ public final class BackendModel implements Inheritable {
     if (hops > 0) {
       hopNanos.add(1000 * backend.perSecond(Counter.HOP_MICROS) / hops, hops * seconds, kept);
     }
+  }
+
+  /**
+   * The margin in a forecast makes keys that only just fit seem short of space, so the saving is at
+   * most what the bare curve can cure.
+   */
+  private void learnOfMoreSpace(double capacityBytes, double lookups, double seconds) {
+    double now = fetchRatioAt(homeBytes);
+    double saved = now - fetchRatioAt(2 * homeBytes + 0.01 * capacityBytes);
+    moreSpace.learn(
+        now, Math.max(0, Math.min(saved, homes.curableAt(homeBytes))), lookups, seconds);
   }
 
   private void learnBlame(

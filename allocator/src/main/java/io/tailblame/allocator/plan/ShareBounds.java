@@ -226,23 +226,13 @@ final class ShareBounds {
   }
 
   Decision.FetchForecast forecast() {
-    return new Decision.FetchForecast(cutAtTwiceTheSpace(), model.measuredSharedFetchRatio());
+    double cut = model.moreSpace().matters() ? model.moreSpace().cut() : 0;
+    return new Decision.FetchForecast(cut, model.measuredSharedFetchRatio());
   }
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
   boolean isBeyondHelp() {
-    return isBlamed() && cutAtTwiceTheSpace() < 0.05;
-  }
-
-  /**
-   * Returns the part of its fetches that twice the space would save. The margin in a forecast makes
-   * keys that only just fit seem short of space, so this is at most what the bare curve can cure.
-   */
-  private double cutAtTwiceTheSpace() {
-    double now = fetchRatio(held);
-    double saved = now - fetchRatio(2 * held + 0.01);
-    double curable = model.homes().curableAt(model.homeBytes());
-    return now > 0 ? Math.max(0, Math.min(saved, curable) / now) : 0;
+    return isBlamed() && model.moreSpace().cut() < 0.05;
   }
 
   /** Says why its share moves from one size to another, or stays. */

@@ -66,9 +66,6 @@ public record BackendStatus(
   /** A cut is told in steps of this many percent, so that it does not flicker. */
   private static final int CUT_STEP = 5;
 
-  /** More space must turn this part of all lookups into hits to count as help. */
-  private static final double LEAST_GAIN = 0.001;
-
   public BackendStatus {
     // A controller of an earlier release sends none of these.
     reach = requireNonNullElse(reach, Reach.FLEET);
@@ -87,7 +84,6 @@ public record BackendStatus(
     Share share = view.policy().allocation().shares().get(name);
     int millionths = share == null ? 0 : share.millionths();
     double lookups = backend.perSecond(Counter.LOOKUPS);
-    double hitRatio = keptOffRatio(backend);
     double failedPages =
         backend.blocked().failedPerSecond() + backend.alsoBlocked().failedPerSecond();
     Map<String, Double> perSecond = new TreeMap<>();
@@ -106,7 +102,7 @@ public record BackendStatus(
         (long) backend.heldBytes(),
         fleet.blame(backend.blocked()),
         lookups,
-        hitRatio,
+        keptOffRatio(backend),
         backend.hitRatio(),
         ratio(backend.perSecond(Counter.EXPIRED), lookups),
         backend.perSecond(Counter.FETCHES),
@@ -116,7 +112,7 @@ public record BackendStatus(
         ratio(failedPages, fleet.pages().perSecond()),
         backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
         view.policy().allocation().fetchBudgets().getOrDefault(name, 0f),
-        forecast == null ? null : ifItMatters(forecast.cutAtTwiceTheSpace(), hitRatio),
+        forecast == null ? null : forecast.cutAtTwiceTheSpace(),
         view.role() == Role.LEADING
             ? view.decision().reaches().getOrDefault(name, Reach.FLEET)
             : Reach.FLEET,
@@ -124,11 +120,6 @@ public record BackendStatus(
         List.copyOf(backend.feedSilentOn()),
         perSecond,
         conditions);
-  }
-
-  /** A large part of next to no fetches is no gain, and its estimate is mostly noise. */
-  private static double ifItMatters(double cut, double hitRatio) {
-    return cut * (1 - hitRatio) < LEAST_GAIN ? 0 : cut;
   }
 
   private static @Nullable Double sharedFetches(

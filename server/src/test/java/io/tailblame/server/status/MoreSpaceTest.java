@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What twice the space is said to save, against a fleet that has it. */
 class MoreSpaceTest {
@@ -18,6 +19,20 @@ class MoreSpaceTest {
 
     double saved = 1 - large.fetchesPerSecond() / small.fetchesPerSecond();
     assertThat(small.cutAtTwiceTheSpace()).isCloseTo(saved, within(0.1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {960, 1020, 1200})
+  void theForecastHoldsSteadyWhenTheKeysNearlyFit(int keys) {
+    var fleet = new VirtualFleet(1 << 20, "reviews");
+    fleet.backend("reviews").keys = keys;
+    double before = fleet.run(400).backends().get("reviews").cutAtTwiceTheSpace();
+
+    for (int second = 0; second < 120; second++) {
+      double cut = fleet.run(1).backends().get("reviews").cutAtTwiceTheSpace();
+      assertThat(cut).isCloseTo(before, within(0.05));
+      before = cut;
+    }
   }
 
   private static BackendStatus run(long cacheBytes, int keys, int seconds) {
