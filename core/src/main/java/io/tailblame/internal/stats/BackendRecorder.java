@@ -209,6 +209,7 @@ public final class BackendRecorder {
   void closeShadow() {
     ShadowPartition current = shadow;
     if (current != null) {
+      shadow = null;
       current.close();
     }
   }

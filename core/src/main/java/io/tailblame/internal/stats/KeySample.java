@@ -29,7 +29,7 @@ final class KeySample {
   private static final float AGEING_STEP = 0.84f;
 
   /** What an entry is taken to cost beside its value: its key, header and index slot. */
-  private static final int OVERHEAD_BYTES = 48;
+  static final int OVERHEAD_BYTES = 48;
 
   // Every lookup reads the salt and the shift. The padding keeps them off the cache lines that a
   // sampled use writes: this object's lock before them, and its counts after.

@@ -71,9 +71,12 @@ public final class Recorder {
       stripe.movePagesTo(pages);
       backends.values().forEach(stripe::moveLookupsTo);
     }
-    ShadowCache shared = shadow != null ? shadow : new ShadowCache(store.capacityBytes());
-    shadow = shared;
     Map<String, Usage> usage = store.usage();
+    ShadowCache shared = ShadowCache.suiting(store.capacityBytes(), usage.values(), shadow);
+    if (shared != shadow) {
+      backends.values().forEach(BackendRecorder::closeShadow);
+      shadow = shared;
+    }
     Map<String, BackendMeasurements> measured = new HashMap<>();
     backends.forEach(
         (name, backend) ->

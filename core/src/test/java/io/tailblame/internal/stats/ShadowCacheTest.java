@@ -10,8 +10,10 @@ import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
+import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -36,10 +38,12 @@ class ShadowCacheTest {
     Partition[] inReal = {real.open("favoured"), real.open("starved")};
     Partition[] inShared = {shared.open("favoured"), shared.open("starved")};
     long[] sharedMisses = new long[2];
-    recorder.measure(real, 0);
 
     var random = new SplittableRandom(1);
     for (int lookup = 0; lookup < 2_000_000; lookup++) {
+      if (lookup % 10_000 == 0) {
+        recorder.measure(real, 0);
+      }
       int i = lookup % 2;
       Key key = Key.of(Long.toString((long) Math.pow(50_000, random.nextDouble())));
       sharedMisses[i] += hits(inShared[i], key) ? 0 : 1;
@@ -52,6 +56,32 @@ class ShadowCacheTest {
         .isCloseTo(sharedMisses[0], withinPercentage(10));
     assertThat(starved.total(Counter.SHADOW_MISSES))
         .isCloseTo(sharedMisses[1], withinPercentage(10));
+  }
+
+  @Test
+  void aCacheOfAFewLargeValuesIsModelledWithEveryKey() {
+    Store real = ArenaStore.sizesOnly(64 << 20);
+    real.open("starved").write(Key.of("large"), Value.standIn(new byte[0], 50_000), 0, Tier.HOME);
+    recorder.measure(real, 0);
+
+    for (int key = 1; key <= 100; key++) {
+      note(starved, key, false);
+      assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void theModelStartsAgainOnlyWhenEntriesChangeSizeSeveralTimesOver() {
+    ShadowCache first = ShadowCache.suiting(1 << 30, entriesOf(20_000), null);
+
+    assertThat(ShadowCache.suiting(1 << 30, entriesOf(10_000), first)).isSameAs(first);
+    assertThat(ShadowCache.suiting(1 << 30, entriesOf(40_000), first)).isSameAs(first);
+    assertThat(ShadowCache.suiting(1 << 30, entriesOf(4000), first)).isNotSameAs(first);
+    assertThat(ShadowCache.suiting(1 << 30, entriesOf(100_000), first)).isNotSameAs(first);
+  }
+
+  private static List<Usage> entriesOf(int bytes) {
+    return List.of(new Usage(0, 100L * bytes, 0, 100L * bytes, 100, 0));
   }
 
   @Test
