@@ -305,7 +305,7 @@ public final class Freshness {
     if (!partition.isFull() || ++copies % COPIES_AN_OFFER == 0) {
       return false;
     }
-    recorder.filled(key.hash(), Tier.COPY, value.sizeBytes());
+    recorder.passedOver(key.hash(), value.sizeBytes());
     return true;
   }
 

@@ -118,6 +118,12 @@ public final class BackendRecorder {
     }
   }
 
+  /** Notes that a peer's value arrived, and was not offered to the store. Nor is it to the shadow. */
+  public void passedOver(long keyHash, int sizeBytes) {
+    add(Counter.FILLED_BYTES, sizeBytes);
+    copyKeys.filled(keyHash, sizeBytes);
+  }
+
   /** Notes that an entry has been packed or unpacked. */
   public void resized(long keyHash, int sizeBytes) {
     homeKeys.resized(keyHash, sizeBytes);

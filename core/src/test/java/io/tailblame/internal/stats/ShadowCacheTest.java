@@ -101,6 +101,18 @@ class ShadowCacheTest {
   }
 
   @Test
+  void aCopyThatTheRealStoreIsNotOfferedStaysOutOfTheModel() {
+    sampleEveryKey();
+    starved.filled(7, Tier.COPY, VALUE_BYTES);
+    starved.passedOver(8, VALUE_BYTES);
+
+    note(starved, 7, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isZero();
+    note(starved, 8, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(1);
+  }
+
+  @Test
   void hitsOnACacheThatOutlivedItsProcessAreNoMisses() {
     sampleEveryKey();
     for (int key = 0; key < 100; key++) {
