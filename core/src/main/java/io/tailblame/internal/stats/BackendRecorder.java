@@ -118,7 +118,9 @@ public final class BackendRecorder {
     }
   }
 
-  /** Notes that a peer's value arrived, and was not offered to the store. Nor is it to the shadow. */
+  /**
+   * Notes that a peer's value arrived, and was not offered to the store. Nor is it to the shadow.
+   */
   public void passedOver(long keyHash, int sizeBytes) {
     add(Counter.FILLED_BYTES, sizeBytes);
     copyKeys.filled(keyHash, sizeBytes);
@@ -137,6 +139,10 @@ public final class BackendRecorder {
   /** Notes a home entry that is being taken over from a peer, and has had this many uses. */
   public void inherited(long keyHash, int sizeBytes, int uses) {
     homeKeys.inherited(keyHash, sizeBytes, uses);
+    ShadowPartition sampling = shadowOf(keyHash);
+    if (sampling != null) {
+      sampling.inherited(keyHash, sizeBytes, uses);
+    }
   }
 
   /** Returns the samples behind its miss curves, for this server's next process. */
@@ -237,7 +243,7 @@ public final class BackendRecorder {
   BackendMeasurements measure(Usage usage, long capacityBytes, ShadowCache shared, long nowNanos) {
     ShadowPartition itsShadow = shadow;
     if (itsShadow == null) {
-      itsShadow = shared.open(this, salt);
+      itsShadow = shared.open(this, salt, usage.entries());
       shadow = itsShadow;
     }
     long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;
