@@ -60,6 +60,8 @@ public final class LatencyModel implements Inheritable {
   /** The throughput, when well, at which it last queued; or 0. */
   private double queuedAtPerSecond;
 
+  private final Average servedWhileQueueing = new Average();
+
   private double slowdown = 1;
   private boolean queueing;
   private long queuedWindows;
@@ -152,6 +154,16 @@ public final class LatencyModel implements Inheritable {
     return queuedAtPerSecond * CALM > provenPerSecond;
   }
 
+  /**
+   * Returns whether its queues have come while it served far less than it had proved, and so was
+   * slow. Such a queue shows what it can bear in a spell, but not what it can bear when well.
+   */
+  boolean hasQueuedOnlyWhenSlow() {
+    return !queuedAtColdStart()
+        && !servedWhileQueueing.isEmpty()
+        && CALM * servedWhileQueueing.get() < provenPerSecond;
+  }
+
   /** Returns the part of its fetches that take longer than this when well, by a log-normal fit. */
   double partOver(double nanos) {
     if (usualNanos == 0) {
@@ -242,10 +254,17 @@ public final class LatencyModel implements Inheritable {
       provenPerSecond = Math.max(perSecond, proof);
       provenAtNanos = perSecond > proof ? medianNanos : 0;
     }
-    // The second case is a queue from a cold start, before the usual latency was known.
-    if (queuedWindows > 1 || provenAtNanos > 4 * usualNanos) {
+    if (queuedWindows > 1) {
+      servedWhileQueueing.add(perSecond, windowSeconds, 1);
+    }
+    if (queuedWindows > 1 || queuedAtColdStart()) {
       queuedAtPerSecond = provenPerSecond;
     }
+  }
+
+  /** Returns whether its proof comes from a queue, before the usual latency was known. */
+  private boolean queuedAtColdStart() {
+    return provenAtNanos > 4 * usualNanos;
   }
 
   @Override

@@ -50,7 +50,8 @@ public final class TailCostModel {
   private static final double WAIT_WEIGHT = 0.002;
 
   /** Its load is lookups a second times slowdown: its fetches if all missed and it were well. */
-  private record State(double chance, double load, double partOverGoal) {}
+  private record State(
+      double chance, double load, double partOverGoal, ThroughputCeiling ceiling) {}
 
   private final ThroughputCeiling ceiling;
 
@@ -106,7 +107,7 @@ public final class TailCostModel {
     double harm = harmPerRatio * fetchRatio + ofRegret(fetchRatio);
     for (State state : states) {
       double overload =
-          ceiling.chanceOfOverload(fetchRatio * state.load)
+          state.ceiling.chanceOfOverload(fetchRatio * state.load)
               - doubt * ceiling.chanceOfOverload(ordinaryRatio * state.load);
       double excess = 1 - Math.sqrt(Math.sqrt(1 - overload));
       double overloaded = overload + SLOW_PAGE_WEIGHT * missingPages * excess;
@@ -167,7 +168,14 @@ public final class TailCostModel {
   private void add(double chance, double slowdown, double lookupsPerSecond) {
     if (chance > NEGLIGIBLE_CHANCE) {
       double partOverGoal = model.speed.partOver(outlook.goalNanos() / slowdown);
-      states.add(new State(chance, lookupsPerSecond * slowdown, partOverGoal));
+      boolean untried =
+          slowdown == 1 && !model.speed.isQueueing() && model.speed.hasQueuedOnlyWhenSlow();
+      states.add(
+          new State(
+              chance,
+              lookupsPerSecond * slowdown,
+              partOverGoal,
+              untried ? ceiling.asGuess() : ceiling));
     }
   }
 }

@@ -18,6 +18,11 @@ public record ThroughputCeiling(double proven, boolean measured, double guess) {
         model.speed.provenPerSecond(), model.speed.hasKnownCeiling(), guess + 1e-9);
   }
 
+  /** Returns what would be believed had it never queued. */
+  ThroughputCeiling asGuess() {
+    return new ThroughputCeiling(proven, false, guess);
+  }
+
   /** Returns a load as a part of the ceiling, measured or assumed. */
   public double used(double load) {
     return load / (measured ? proven : Math.max(proven, guess));

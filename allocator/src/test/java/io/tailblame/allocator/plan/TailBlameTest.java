@@ -158,6 +158,17 @@ class TailBlameTest {
   }
 
   @Test
+  void aBackendThatQueuedInOneBriefSlowdownLeavesSpaceForTheNextOffender() {
+    ToyFleet.Backend reviews = fleet.run(60).backend("reviews");
+    reviews.ceilingPerSecond = 3 * reviews.fetchesPerSecond;
+    reviews.slowdown = 5;
+    fleet.run(5).backend("reviews").slowdown = 1;
+    fleet.run(120).backend("media").slowdown = 10;
+
+    assertThat(fleet.run(60).held("media")).isGreaterThan(1.5 * fleet.held("reviews"));
+  }
+
+  @Test
   void holdsHeadroomForARepeatOffender() {
     slowReviewsTwice();
 
