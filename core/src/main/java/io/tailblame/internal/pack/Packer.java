@@ -27,10 +27,10 @@ public final class Packer {
   private static final int MAX_AT_ONCE_BYTES = 256 << 10;
 
   /** Packing an entry again costs what three hits on it do, so this wastes a tenth at worst. */
-  private static final int HITS_TO_UNPACK_A_HOME = 32;
+  private static final int HITS_TO_UNPACK_A_HOME = Integer.getInteger("pack.home", 32);
 
   /** A copy is never packed again, but takes more space. */
-  private static final int HITS_TO_UNPACK_A_COPY = 4;
+  private static final int HITS_TO_UNPACK_A_COPY = Integer.getInteger("pack.copy", 4);
 
   /** A shorter value takes up to six times as long for each byte that it saves. */
   private static final int LARGE_BYTES = 8 << 10;
