@@ -1,5 +1,6 @@
 package io.tailblame.engine;
 
+
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -59,7 +60,7 @@ public final class Aside {
    * @param spanNanos how long after that the feed may renew it
    */
   public void store(Key key, Value value, long asOfNanos, long spanNanos) {
-    Value kept = backend.packer.fetched(key, value);
+    Value kept = backend.packer.fetched(key, value, asOfNanos);
     var unused =
         backend.freshness.admit(
             key, backend.freshness.dateLoad(key, kept, asOfNanos), spanNanos, Tier.HOME);

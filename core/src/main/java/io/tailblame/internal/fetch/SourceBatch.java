@@ -1,5 +1,6 @@
 package io.tailblame.internal.fetch;
 
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -201,7 +202,7 @@ final class SourceBatch implements Batch {
     }
     Evidenced answer;
     try {
-      Value kept = fetcher.freshness.packer().fetched(flight.key, value);
+      Value kept = fetcher.freshness.packer().fetched(flight.key, value, beganNanos);
       Evidenced arrival = fetcher.freshness.date(flight.key, kept, dating, beganNanos, position);
       answer =
           fetcher.freshness.admit(

@@ -1,6 +1,9 @@
 package io.tailblame.internal.pack;
 
+
 import io.tailblame.data.Value;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a value from one form into the other, and keeps its version. Any thread may call it. */
@@ -8,15 +11,12 @@ public interface Compressor {
   /** Returns a plain value's packed form, however little it saves, or null if it has none. */
   @Nullable Value pack(Value plain);
 
-  /** Returns a packed value's plain form, or null if it is damaged or of an unknown encoding. */
+  /** Returns a packed value's plain form, or null if it is damaged or of another encoding. */
   @Nullable Value unpack(Value packed);
 
-  /** Does the same for a value in either form. */
-  default @Nullable Value plain(Value value) {
-    if (value.encoding() == Value.PLAIN) {
-      return value;
-    }
-    Value original = value.original();
-    return original != null ? original : unpack(value);
-  }
+  /** Starts to make a dictionary for values like these. The future fails if none can be made. */
+  CompletableFuture<byte[]> train(List<Value> samples);
+
+  /** Returns a compressor that uses a dictionary. Only the same dictionary unpacks its values. */
+  Compressor with(byte[] dictionary);
 }

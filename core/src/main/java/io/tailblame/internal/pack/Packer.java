@@ -1,5 +1,6 @@
 package io.tailblame.internal.pack;
 
+
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -32,17 +33,15 @@ public final class Packer {
   /** A copy is never packed again, but takes more space. */
   private static final int HITS_TO_UNPACK_A_COPY = Integer.getInteger("pack.copy", 4);
 
-  /** A shorter value takes up to six times as long for each byte that it saves. */
-  private static final int LARGE_BYTES = 8 << 10;
-
   private static final int MAX_WAITING = 1024;
 
-  private final Compressor compressor;
+  private final LearningCompressor compressor;
   private final Repacker repacker;
   private final Partition partition;
   private final BackendRecorder recorder;
   private final Shortage shortage;
   private final PackingOdds odds = new PackingOdds();
+  private final FetchCost fetchCost = new FetchCost();
 
   /** Keys to pack ahead of the hand. */
   private final Queue<Key> waiting = new LinkedBlockingQueue<>(MAX_WAITING);
@@ -54,7 +53,7 @@ public final class Packer {
   private long dice;
 
   public Packer(Repacker repacker, Partition partition, BackendRecorder recorder) {
-    this.compressor = repacker.compressor;
+    this.compressor = new LearningCompressor(repacker.compressor, partition);
     this.repacker = repacker;
     this.partition = partition;
     this.recorder = recorder;
@@ -72,10 +71,13 @@ public final class Packer {
     this.pooled = pooled;
   }
 
-  /** Returns the form in which to store and send a value that has just been fetched. */
-  public Value fetched(Key key, Value plain) {
-    if (!partition.isTight()
-        || !wouldGain(plain.sizeBytes())
+  /** Returns the form in which to store and send a value whose fetch has just ended. */
+  public Value fetched(Key key, Value plain, long beganNanos) {
+    if (plain.sizeBytes() < PackingOdds.MIN_BYTES || !partition.isTight()) {
+      return plain;
+    }
+    fetchCost.fetched(plain.sizeBytes(), repacker.scheduler.nanos() - beganNanos);
+    if (!wouldGain(plain.sizeBytes())
         || !odds.worthTrying(plain.sizeBytes())) {
       return plain;
     }
@@ -88,7 +90,13 @@ public final class Packer {
   }
 
   private boolean wouldGain(int sizeBytes) {
-    return sizeBytes >= LARGE_BYTES ? lasting || pooled : lasting && repacker.isShortOfSpace();
+    return sizeBytes >= LearningCompressor.SHORT_BYTES
+        ? pooled || gainsFromSpace()
+        : repacker.isShortOfSpace() && gainsFromSpace();
+  }
+
+  private boolean gainsFromSpace() {
+    return lasting && fetchCost.isDearerThanPacking();
   }
 
   private boolean isPromising(int sizeBytes) {
@@ -97,12 +105,16 @@ public final class Packer {
 
   /** See {@link Shortage#hasShownAgain}. */
   boolean showsShortage() {
-    return lasting && shortage.hasShownAgain();
+    return shortage.hasShownAgain() && gainsFromSpace();
   }
+
+  void tick() {
+ compressor.tick();
+}
 
   /** Notes that a peer was sent a plain entry. */
   public void sentPlain(Key key, int sizeBytes) {
-    if (isPromising(sizeBytes) && partition.isTight()) {
+    if (sizeBytes >= LearningCompressor.SHORT_BYTES && isPromising(sizeBytes) && partition.isTight()) {
       packSoon(key);
     }
   }
@@ -113,6 +125,9 @@ public final class Packer {
 
   /** Returns the packed form if it saves a quarter, which Base64 alone does not. */
   private @Nullable Value tryToPack(Value plain) {
+    if (compressor.learnsFrom(plain)) {
+ return null;
+}
     Value packed = compressor.pack(plain);
     if (packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes()) {
       odds.tried(plain.sizeBytes(), false);

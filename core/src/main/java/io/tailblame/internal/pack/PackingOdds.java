@@ -1,13 +1,14 @@
 package io.tailblame.internal.pack;
 
+
 /**
  * Says whether one backend's values of about some size are worth trying to pack. After n failures
  * in a row it passes over 2<sup>n - 4</sup> values, and at most 256. It is only a hint, so races on
  * it are harmless.
  */
 final class PackingOdds {
-  /** A shorter value has too few repeats within itself. */
-  static final int MIN_BYTES = 256;
+  /** A shorter value saves little beside what its key and headers take. */
+  static final int MIN_BYTES = 128;
 
   private static final int FORGIVEN_FAILURES = 4;
   private static final int MOST_FAILURES = FORGIVEN_FAILURES + 8;

@@ -1,5 +1,6 @@
 package io.tailblame.internal.pack;
 
+
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.time.Scheduler;
@@ -23,7 +24,7 @@ public final class Repacker {
   private static final long SHORTAGE_LASTS_NANOS = MINUTES.toNanos(30);
 
   final Compressor compressor;
-  private final Scheduler scheduler;
+  final Scheduler scheduler;
 
   /** Those that may have more to pack. Guarded by this. */
   private final Queue<Packer> turns = new ArrayDeque<>();
@@ -43,6 +44,7 @@ public final class Repacker {
     behind = resting;
     long nowNanos = scheduler.nanos();
     for (Packer packer : packers) {
+      packer.tick();
       if (packer.showsShortage()) {
         shortUntilNanos = nowNanos + SHORTAGE_LASTS_NANOS;
       }

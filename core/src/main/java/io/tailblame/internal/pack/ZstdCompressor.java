@@ -1,9 +1,21 @@
 package io.tailblame.internal.pack;
 
+import java.util.List;
+import com.github.luben.zstd.ZstdDictTrainer;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.concurrent.CompletableFuture;
+import io.tailblame.time.Tasks;
+import java.util.concurrent.LinkedBlockingQueue;
+import com.github.luben.zstd.ZstdDictCompress;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executor;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdDictCompress;
+import com.github.luben.zstd.ZstdDictDecompress;
+import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.util.Native;
 import io.tailblame.data.Value;
 import java.nio.ByteBuffer;
@@ -13,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Packs each value by itself, with zstd. A packed value is
+ * Packs each value with zstd, by itself or with a dictionary. A packed value is
  *
  * <pre>
  * plain length 4 | CRC-32C of the plain bytes 4 | a zstd frame with no magic number
@@ -22,7 +34,14 @@ import org.slf4j.LoggerFactory;
  * <p>Where zstd's native library cannot be loaded, it packs and unpacks nothing.
  */
 public final class ZstdCompressor implements Compressor {
+  /** The encoding of a value that was packed by itself, and that any server can unpack. */
   public static final int ENCODING = 1;
+
+  /** The encoding of a value that needs its partition's dictionary. */
+  public static final int DICTIONARY_ENCODING = 2;
+
+  /** Twice this saves 3% more. Half of it is slower, and has larger tables. */
+  private static final int DICTIONARY_BYTES = 16 << 10;
 
   /** No longer value is packed, so a damaged length cannot take more memory than this. */
   static final int MAX_PLAIN_BYTES = 2_000_000;
@@ -35,16 +54,53 @@ public final class ZstdCompressor implements Compressor {
   /** Whether this process can pack and unpack. */
   public static final boolean AVAILABLE = load();
 
-  public static final ZstdCompressor INSTANCE = new ZstdCompressor();
+  private record Contexts(
+      ContextPool<ZstdCompressCtx> packing, ContextPool<ZstdDecompressCtx> unpacking) {
+    Contexts() {
+      this(
+          new ContextPool<>(
+              () ->
+                  new ZstdCompressCtx()
+                      .setLevel(LEVEL)
+                      .setMagicless(true)
+                      .setContentSize(false)
+                      .setDictID(false),
+              ZstdCompressCtx::close),
+          new ContextPool<>(
+              () -> new ZstdDecompressCtx().setMagicless(true), ZstdDecompressCtx::close));
+    }
+  }
 
-  private final ContextPool<ZstdCompressCtx> packing =
-      new ContextPool<>(
-          () -> new ZstdCompressCtx().setLevel(LEVEL).setMagicless(true).setContentSize(false),
-          ZstdCompressCtx::close);
-  private final ContextPool<ZstdDecompressCtx> unpacking =
-      new ContextPool<>(() -> new ZstdDecompressCtx().setMagicless(true), ZstdDecompressCtx::close);
+  /** A dictionary as zstd uses it. Its native memory is freed when it is collected. */
+  private record DictionaryTables(ZstdDictCompress packing, ZstdDictDecompress unpacking) {}
 
-  private ZstdCompressor() {}
+  private static final Contexts ALONE = new Contexts();
+
+  /** Each of these keeps the dictionary of its last use, until it is given the next. */
+  private static final Contexts PRIMED = new Contexts();
+
+  /** Trains on a thread that lives only while it has work, since a dictionary takes 30 ms. */
+  public static final ZstdCompressor INSTANCE =
+      new ZstdCompressor(
+          new ThreadPoolExecutor(
+              0, 1, 0, SECONDS, new LinkedBlockingQueue<>(), task -> Tasks.daemons("tailblame-dictionary").newThread(task)));
+
+  private final Executor training;
+  private final @Nullable DictionaryTables tables;
+  private final Contexts contexts;
+  private final int encoding;
+
+  /** Takes what to train dictionaries on. */
+  public ZstdCompressor(Executor training) {
+    this(training, null);
+  }
+
+  private ZstdCompressor(Executor training, @Nullable DictionaryTables tables) {
+    this.training = training;
+    this.tables = tables;
+    this.contexts = tables == null ? ALONE : PRIMED;
+    this.encoding = tables == null ? ENCODING : DICTIONARY_ENCODING;
+  }
 
   private static boolean load() {
     try {
@@ -72,15 +128,15 @@ public final class ZstdCompressor implements Compressor {
     ByteBuffer.wrap(out).putInt(bytes.length).putInt(checksum(bytes));
     int length =
         HEADER_BYTES
-            + packing.use(
-                zstd -> zstd.compressByteArray(out, HEADER_BYTES, room, bytes, 0, bytes.length));
-    return plain.packedAs(ENCODING, Arrays.copyOf(out, length), length);
+            + contexts.packing().use(
+                zstd -> (tables == null ? zstd : zstd.loadDict(tables.packing())).compressByteArray(out, HEADER_BYTES, room, bytes, 0, bytes.length));
+    return plain.packedAs(encoding, Arrays.copyOf(out, length), length);
   }
 
   @Override
   public @Nullable Value unpack(Value packed) {
     byte[] bytes = packed.bytes();
-    if (!AVAILABLE || packed.encoding() != ENCODING || bytes.length <= HEADER_BYTES) {
+    if (!AVAILABLE || packed.encoding() != encoding || bytes.length <= HEADER_BYTES) {
       return null;
     }
     ByteBuffer header = ByteBuffer.wrap(bytes);
@@ -92,14 +148,39 @@ public final class ZstdCompressor implements Compressor {
     int frameBytes = bytes.length - HEADER_BYTES;
     try {
       int filled =
-          unpacking.use(
-              zstd -> zstd.decompressByteArray(out, 0, length, bytes, HEADER_BYTES, frameBytes));
+          contexts.unpacking().use(
+              zstd -> (tables == null ? zstd : zstd.loadDict(tables.unpacking())).decompressByteArray(out, 0, length, bytes, HEADER_BYTES, frameBytes));
       return filled == length && checksum(out) == header.getInt()
           ? Value.wrap(out).withVersion(packed.version())
           : null;
     } catch (ZstdException damaged) {
       return null;
     }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> train(List<Value> samples) {
+    return AVAILABLE
+        ? CompletableFuture.supplyAsync(() -> dictionaryOf(samples), training)
+        : CompletableFuture.failedFuture(new UnsupportedOperationException("zstd did not load"));
+  }
+
+  private static byte[] dictionaryOf(List<Value> samples) {
+    int sampledBytes = samples.stream().mapToInt(sample -> sample.bytes().length).sum();
+    ZstdDictTrainer trainer = new ZstdDictTrainer(sampledBytes, DICTIONARY_BYTES, LEVEL);
+    samples.forEach(sample -> trainer.addSample(sample.bytes()));
+    return trainer.trainSamples();
+  }
+
+  @Override
+  public Compressor with(byte[] dictionary) {
+    if (!AVAILABLE) {
+      return this;
+    }
+    return new ZstdCompressor(
+        training,
+        new DictionaryTables(
+            new ZstdDictCompress(dictionary, LEVEL), new ZstdDictDecompress(dictionary)));
   }
 
   private static int checksum(byte[] bytes) {

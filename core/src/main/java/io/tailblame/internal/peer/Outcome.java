@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.data.HeapSink;
@@ -136,13 +137,21 @@ record Outcome(
     public void beginTagged(int length, int size, int encoding, long version) {
       begin(length, size);
       packed = encoding != Value.PLAIN;
-      if (packed && plainOnly) {
+      if (packed && (plainOnly || encoding != ZstdCompressor.ENCODING)) {
         heldBack = new HeapSink();
         heldBack.beginTagged(length, size, encoding, version);
       } else if (formatThree) {
         new ValueTag(encoding, version)
             .write(frame.room(ValueTag.MAX_BYTES))
             .put(start + Short.BYTES, TAGGED);
+      }
+    }
+
+    @Override
+    public void accept(Value value) {
+      ValueSink.super.accept(value);
+      if (heldBack != null) {
+        heldBack.accept(value); // It may still have its original.
       }
     }
 
@@ -180,9 +189,10 @@ record Outcome(
       return sizeBytes;
     }
 
-    void found(long ageNanos, @Nullable Position goodAt) {
+    /** Ends an outcome with its value, which is unpacked first if the asker could not do so. */
+    void found(long ageNanos, @Nullable Position goodAt, Function<Value, @Nullable Value> unpack) {
       if (heldBack != null) {
-        Value plain = ZstdCompressor.INSTANCE.unpack(heldBack.value());
+        Value plain = unpack.apply(heldBack.value());
         if (plain == null) {
           declined();
           return;

@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+
 import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
 import io.tailblame.internal.fetch.Dispatch;
@@ -121,7 +122,7 @@ final class PeerServer {
       return;
     }
 
-    Waiter waiter = new PeerWaiter(request, index, key, need, oldestNanos, backend.deadlineNanos());
+    Waiter waiter = new PeerWaiter(request, index, key, need, oldestNanos, backend);
     boolean stuck = request.kind() == MessageKind.SECOND_ASK && backend.fetcher().isStuck(waiter);
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
     Predicate<Dispatch> fetch =
@@ -163,7 +164,7 @@ final class PeerServer {
     backend.recorder.hopServed(
         gateway || need.fromOtherCell(), hit || backend.fetcher().isFetching(key));
     if (hit) {
-      found(request, entry.evidenceNanos(), entry.goodAt());
+      found(request, backend, key, entry.evidenceNanos(), entry.goodAt());
       if (!out.isPacked()) {
         backend.freshness.packer().sentPlain(key, out.sizeBytes());
       }
@@ -184,7 +185,7 @@ final class PeerServer {
   private void answerPull(Request request, PooledBackend backend, Key key, long oldestNanos) {
     Reading entry = backend.freshness.peek(key, out);
     if (entry.renewed() && entry.satisfies(oldestNanos)) {
-      found(request, entry.evidenceNanos(), entry.goodAt());
+      found(request, backend, key, entry.evidenceNanos(), entry.goodAt());
     } else {
       out.declined();
     }
@@ -194,11 +195,11 @@ final class PeerServer {
     frame.begin(MessageKind.REPLY).putLong(request.id());
   }
 
-  private void found(Request request, long evidenceNanos, @Nullable Position goodAt) {
+  private void found(Request request, PooledBackend backend, Key key, long evidenceNanos, @Nullable Position goodAt) {
     if (out.sizeBytes() > LARGE_BYTES && network.backlogBytes(request.from()) > MAX_BACKLOG_BYTES) {
       out.declined();
     } else {
-      out.found(request.arrivedNanos() - evidenceNanos, goodAt);
+      out.found(request.arrivedNanos() - evidenceNanos, goodAt, packed -> backend.freshness.packer().plain(key, packed));
     }
   }
 
@@ -206,14 +207,12 @@ final class PeerServer {
     private final Request request;
     private final int index;
     private final Need need;
-
-    private final long deadlineNanos;
+    private final PooledBackend backend;
 
     PeerWaiter(
-        Request request, int index, Key key, Need need, long oldestNanos, long deadlineNanos) {
-      super(key, oldestNanos, request.arrivedNanos() + need.remainingNanosOr(deadlineNanos));
-      this.deadlineNanos = deadlineNanos;
-
+        Request request, int index, Key key, Need need, long oldestNanos, PooledBackend backend) {
+      super(key, oldestNanos, request.arrivedNanos() + need.remainingNanosOr(backend.deadlineNanos()));
+      this.backend = backend;
       this.request = request;
       this.index = index;
       this.need = need;
@@ -237,7 +236,7 @@ final class PeerServer {
         // With the fetch's own start, the peer can tell whether what it holds is newer.
         long ownNanos = answer.fetchedNanos();
         found(
-            request, ownNanos >= oldestNanos ? ownNanos : answer.evidenceNanos(), answer.goodAt());
+            request, backend, key, ownNanos >= oldestNanos ? ownNanos : answer.evidenceNanos(), answer.goodAt());
         network.send(request.from(), frame);
       }
     }
@@ -260,7 +259,7 @@ final class PeerServer {
     private void begin() {
       long waitedNanos = clock.nanos() - request.arrivedNanos();
       frame.begin(MessageKind.FETCHED).putLong(request.id()).putLong(waitedNanos);
-      frame.setLastChance(waitedNanos > deadlineNanos / 5);
+      frame.setLastChance(waitedNanos > backend.deadlineNanos() / 5);
       out.start(index, need);
     }
   }

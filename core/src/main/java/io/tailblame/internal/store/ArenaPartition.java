@@ -1,5 +1,6 @@
 package io.tailblame.internal.store;
 
+
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
@@ -23,6 +24,9 @@ final class ArenaPartition implements Partition {
 
   /** No entry is recast to take more than one part in this many of the space that it may use. */
   private static final int LARGEST_RECAST_PARTS = 16;
+
+  /** A dictionary is refused if it would be more than one part in this many of the partition. */
+  private static final int DICTIONARY_PARTS = 4;
 
   enum State {
     /** It came from an earlier process, and nobody has opened it. Its entries may be evicted. */
@@ -148,6 +152,30 @@ final class ArenaPartition implements Partition {
   @Override
   public synchronized @Nullable Key nextPlain(IntPredicate sizes) {
     return closed() ? null : hand.nextPlain(upkeep.laps(), sizes);
+  }
+
+  @Override
+  public boolean holdDictionary(byte[] dictionary) {
+    if (heldBytes() < (long) DICTIONARY_PARTS * Table.DICTIONARY_CHARGE_BYTES) {
+      return false;
+    }
+    int attempts = 0;
+    do {
+      synchronized (this) {
+        if (closed() || table.dictionary().length > 0) {
+          return false;
+        }
+        if (table.holdDictionary(dictionary)) {
+          return true;
+        }
+      }
+    } while (attempts++ < MAX_ATTEMPTS && evictFor(accounts[0], false) > 0);
+    return false;
+  }
+
+  @Override
+  public synchronized byte[] dictionary() {
+    return table.dictionary();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tailblame.internal.store;
 
+
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
@@ -71,6 +72,20 @@ public interface Partition {
    */
   default @Nullable Key nextPlain(IntPredicate sizes) {
     return null;
+  }
+
+  /**
+   * Takes the dictionary that entries will be packed with, and returns whether there was room. It
+   * counts against the capacity, and is {@linkplain #keep kept} with the entries. It cannot be
+   * replaced.
+   */
+  default boolean holdDictionary(byte[] dictionary) {
+    return false;
+  }
+
+  /** Returns the dictionary that it holds, or no bytes if none. */
+  default byte[] dictionary() {
+    return new byte[0];
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tailblame.internal.store;
 
+
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -12,6 +13,9 @@ import java.util.function.DoubleSupplier;
  * keeps the index at the right size. The partition's lock guards it.
  */
 final class Table {
+  /** A dictionary, with the tables that zstd makes of it. That much of the arena is left unused. */
+  static final int DICTIONARY_CHARGE_BYTES = 128 << 10;
+
   private static final double MAX_LOAD = 0.86;
 
   /** The index is halved when it needs less than this much of its size. */
@@ -37,6 +41,7 @@ final class Table {
   private final Ledger ledger;
   private final Account[] accounts;
   private final Victims[] victims = {new Victims(), new Victims()};
+  private byte[] dictionary = {};
   private int reviews;
   private int targetBuckets;
   private long evictions;
@@ -331,7 +336,22 @@ final class Table {
     return count;
   }
 
+  byte[] dictionary() {
+    return dictionary.clone();
+  }
+
+  /** Charges for a dictionary and takes it, unless there is no free space. */
+  boolean holdDictionary(byte[] bytes) {
+    boolean fits = bytes.length == 0 || ledger.tryGrow(accounts[0], 0, DICTIONARY_CHARGE_BYTES);
+    if (fits) {
+      dictionary = bytes.clone();
+    }
+    return fits;
+  }
+
   void clear() {
+    ledger.shrink(accounts[0], dictionary.length == 0 ? 0 : DICTIONARY_CHARGE_BYTES, 0);
+    dictionary = new byte[0];
     long indexBytes = Index.start(index.buckets());
     index.clear();
     ledger.shrink(accounts[0], indexBytes, 0);
@@ -343,6 +363,7 @@ final class Table {
     index.save(out);
     slabs.save(out);
     ranking.save(out);
+    out.putBytes(dictionary);
   }
 
   void load(Layout in, BitSet unclaimed) {
@@ -351,6 +372,7 @@ final class Table {
     Layout.require(ledger.tryGrow(accounts[0], 0, Index.start(index.buckets())));
     slabs.load(in, unclaimed);
     ranking.load(in);
+    Layout.require(holdDictionary(in.getBytes()));
   }
 
   /** Returns the writes so far. The count is here to be off the cache lines that readers need. */

@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +35,7 @@ class OutcomeTest {
     Outcome.Writer out = new Outcome.Writer(frame);
     out.start(0, need);
     out.accept(value);
-    out.found(5, IN_TWO_LOGS);
+    out.found(5, IN_TWO_LOGS, ZstdCompressor.INSTANCE::unpack);
     return Outcome.read(ByteBuffer.wrap(frame.array(), 0, frame.length()));
   }
 
