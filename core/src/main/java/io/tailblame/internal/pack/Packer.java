@@ -33,6 +33,7 @@ public final class Packer {
   /** A copy is never packed again, but takes more space. */
   private static final int HITS_TO_UNPACK_A_COPY = Integer.getInteger("pack.copy", 4);
 
+  private static final boolean LAZY = Boolean.getBoolean("pack.lazy");
   private static final int MAX_WAITING = 1024;
 
   private final LearningCompressor compressor;
@@ -173,7 +174,7 @@ public final class Packer {
   /** Packs an entry that is due, and returns how many bytes it worked on, or -1 if none is due. */
   int packNext() {
     Key key = waiting.poll();
-    if (key == null && lasting) {
+    if (key == null && lasting && (!LAZY || repacker.isShortOfSpace())) {
       key = partition.nextPlain(this::isPromising);
     }
     if (key == null) {
