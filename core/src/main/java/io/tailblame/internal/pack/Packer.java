@@ -31,16 +31,15 @@ public final class Packer {
   private static final int HITS_TO_UNPACK_A_HOME = Integer.getInteger("pack.home", 32);
 
   /** A copy is never packed again, but takes more space. */
-  private static final int HITS_TO_UNPACK_A_COPY = Integer.getInteger("pack.copy", 4);
+  private static final int HITS_TO_UNPACK_A_COPY = Integer.getInteger("pack.copy", 16);
 
-  private static final boolean LAZY = Boolean.getBoolean("pack.lazy");
   private static final int MAX_WAITING = 1024;
 
   private final LearningCompressor compressor;
   private final Repacker repacker;
   private final Partition partition;
   private final BackendRecorder recorder;
-  private final Shortage shortage;
+  private final Reuse reuse;
   private final PackingOdds odds = new PackingOdds();
   private final FetchCost fetchCost = new FetchCost();
 
@@ -58,7 +57,7 @@ public final class Packer {
     this.repacker = repacker;
     this.partition = partition;
     this.recorder = recorder;
-    this.shortage = new Shortage(recorder);
+    this.reuse = new Reuse(recorder, partition);
   }
 
   /**
@@ -78,7 +77,8 @@ public final class Packer {
       return plain;
     }
     fetchCost.fetched(plain.sizeBytes(), repacker.scheduler.nanos() - beganNanos);
-    if (!wouldGain(plain.sizeBytes())
+    boolean gains = needsSpace() || (travelsPacked(plain.sizeBytes()) && reuse.isSentOften());
+ if (!gains
         || !odds.worthTrying(plain.sizeBytes())) {
       return plain;
     }
@@ -90,32 +90,27 @@ public final class Packer {
     return packed == null ? plain : packed;
   }
 
-  private boolean wouldGain(int sizeBytes) {
-    return sizeBytes >= LearningCompressor.SHORT_BYTES
-        ? pooled || gainsFromSpace()
-        : repacker.isShortOfSpace() && gainsFromSpace();
+  private boolean needsSpace() {
+    return repacker.isShortOfSpace() && gainsFromSpace();
   }
 
   private boolean gainsFromSpace() {
     return lasting && fetchCost.isDearerThanPacking();
   }
 
-  private boolean isPromising(int sizeBytes) {
-    return wouldGain(sizeBytes) && odds.areGood(sizeBytes);
+  private boolean travelsPacked(int sizeBytes) {
+    return pooled && sizeBytes >= LearningCompressor.SHORT_BYTES;
   }
 
-  /** See {@link Shortage#hasShownAgain}. */
-  boolean showsShortage() {
-    return shortage.hasShownAgain() && gainsFromSpace();
+  /** Brings its choices up to date, and returns whether the backend has just shown a shortage. */
+  boolean tick() {
+    compressor.tick();
+    return reuse.judge() && gainsFromSpace();
   }
-
-  void tick() {
- compressor.tick();
-}
 
   /** Notes that a peer was sent a plain entry. */
   public void sentPlain(Key key, int sizeBytes) {
-    if (sizeBytes >= LearningCompressor.SHORT_BYTES && isPromising(sizeBytes) && partition.isTight()) {
+    if (travelsPacked(sizeBytes) && odds.areGood(sizeBytes) && partition.isTight()) {
       packSoon(key);
     }
   }
@@ -174,8 +169,8 @@ public final class Packer {
   /** Packs an entry that is due, and returns how many bytes it worked on, or -1 if none is due. */
   int packNext() {
     Key key = waiting.poll();
-    if (key == null && lasting && (!LAZY || repacker.isShortOfSpace())) {
-      key = partition.nextPlain(this::isPromising);
+    if (key == null && needsSpace() && partition.isTight()) {
+      key = partition.nextPlain(odds::areGood);
     }
     if (key == null) {
       return -1;

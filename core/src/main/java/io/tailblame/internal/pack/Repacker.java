@@ -44,8 +44,7 @@ public final class Repacker {
     behind = resting;
     long nowNanos = scheduler.nanos();
     for (Packer packer : packers) {
-      packer.tick();
-      if (packer.showsShortage()) {
+      if (packer.tick()) {
         shortUntilNanos = nowNanos + SHORTAGE_LASTS_NANOS;
       }
     }

@@ -28,9 +28,6 @@ final class ArenaPartition implements Partition {
   /** A dictionary is refused if it would be more than one part in this many of the partition. */
   private static final int DICTIONARY_PARTS = 4;
 
-  static final int USES = Integer.getInteger("pack.uses", 0);
-  static final int MARGIN = Integer.getInteger("pack.margin", 0);
-
   enum State {
     /** It came from an earlier process, and nobody has opened it. Its entries may be evicted. */
     INHERITED,
@@ -113,6 +110,11 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
+  public synchronized double rememberedForEachEntry() {
+    return table.spareSlotsAnEntry();
+  }
+
+  @Override
   public boolean isFull() {
     return !ledger.isHard() && !ledger.hasSpace(0);
   }
@@ -141,11 +143,6 @@ final class ArenaPartition implements Partition {
           return false;
         }
         account = accounts[Slot.tier(index.get(position))];
-        long slot = index.get(position);
-        if (to.sizeBytes() > from.sizeBytes() && account.tier == Tier.COPY
-            && (History.uses(Slot.history(slot)) < USES || (isFull() && table.ranking.worth(1, sizeClass, Slot.history(slot)) < MARGIN * account.victimWorth))) {
-          return false;
-        }
         outcome = table.recast(position, key, from, to, sizeClass);
       }
     } while (outcome == Outcome.NO_SPACE

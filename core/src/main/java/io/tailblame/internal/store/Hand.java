@@ -35,7 +35,7 @@ final class Hand {
       position = position + Long.BYTES < end ? position + Long.BYTES : 0;
       long slot = index.get(position);
       if (Slot.isLive(slot)
-          && (Upkeep.COPIES || Slot.tier(slot) == ArenaPartition.number(Tier.HOME)) && !(SPARE == 1 && History.isSaturated(History.kind(Slot.history(slot)))) && !(SPARE == 2 && Slot.tier(slot) == 1 && History.isInUse(Slot.history(slot)))
+          && Slot.tier(slot) == ArenaPartition.number(Tier.HOME) && !(SPARE == 1 && History.isSaturated(History.kind(Slot.history(slot))))
           && sizes.test(SizeClass.bytes(Slot.sizeClass(slot)))) {
         Slab slab = slabs.of(slot);
         int ordinal = Slot.ordinal(slot);

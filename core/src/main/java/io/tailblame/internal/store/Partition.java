@@ -48,6 +48,11 @@ public interface Partition {
     return false;
   }
 
+  /** Returns about how many such keys it can remember, for each entry that it holds. */
+  default double rememberedForEachEntry() {
+    return 1;
+  }
+
   /** Returns whether a new entry would have to displace another. */
   default boolean isFull() {
     return false;

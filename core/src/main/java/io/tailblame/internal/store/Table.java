@@ -296,6 +296,11 @@ final class Table {
     return neededBuckets * heldBytes <= SHRINK_BELOW * targetBuckets * (heldBytes - freedBytes);
   }
 
+  double spareSlotsAnEntry() {
+    double slots = (double) index.buckets() * Index.BUCKET_SLOTS;
+    return Math.max(1 / MAX_LOAD, slots / Math.max(1, slabs.entries())) - 1;
+  }
+
   private double neededBytes() {
     long entries = slabs.entries();
     // Even with no entries it needs ghosts, or no key could prove its worth.

@@ -13,7 +13,6 @@ final class Upkeep {
   private static final double SWEPT_BUCKETS_PER_WRITE = 4;
 
   private static final int PLAIN_PACE = Integer.getInteger("pack.pace", 8);
- static final boolean COPIES = Boolean.getBoolean("pack.copies");
   private static final int PACKED_PACE = 2;
 
   private final LongAdder lappedBytes = new LongAdder();
@@ -40,7 +39,7 @@ final class Upkeep {
 
   /** Notes a value that has been stored. */
   void stored(Account account, Value value) {
-    if ((COPIES || account.tier == Tier.HOME) && ledger.isTight(account)) {
+    if (account.tier == Tier.HOME && ledger.isTight(account)) {
       lappedBytes.add(
           (long) value.sizeBytes() * (value.encoding() == Value.PLAIN ? PLAIN_PACE : PACKED_PACE));
     }
