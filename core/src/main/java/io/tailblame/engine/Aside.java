@@ -60,7 +60,8 @@ public final class Aside {
    * @param spanNanos how long after that the feed may renew it
    */
   public void store(Key key, Value value, long asOfNanos, long spanNanos) {
-    Value kept = backend.packer.fetched(key, value, asOfNanos);
+    backend.packer.timeFetch(value, asOfNanos);
+    Value kept = backend.packer.fetched(key, value);
     var unused =
         backend.freshness.admit(
             key, backend.freshness.dateLoad(key, kept, asOfNanos), spanNanos, Tier.HOME);

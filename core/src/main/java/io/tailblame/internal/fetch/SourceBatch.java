@@ -1,5 +1,6 @@
 package io.tailblame.internal.fetch;
 
+import io.tailblame.internal.pack.Packer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -202,7 +203,11 @@ final class SourceBatch implements Batch {
     }
     Evidenced answer;
     try {
-      Value kept = fetcher.freshness.packer().fetched(flight.key, value, beganNanos);
+      Packer packer = fetcher.freshness.packer();
+      if (index == 0) {
+        packer.timeFetch(value, beganNanos);
+      }
+      Value kept = packer.fetched(flight.key, value);
       Evidenced arrival = fetcher.freshness.date(flight.key, kept, dating, beganNanos, position);
       answer =
           fetcher.freshness.admit(

@@ -39,7 +39,7 @@ public final class Packer {
   private final Repacker repacker;
   private final Partition partition;
   private final BackendRecorder recorder;
-  private final Reuse reuse;
+  private final RecentFetches recent;
   private final PackingOdds odds = new PackingOdds();
   private final FetchCost fetchCost = new FetchCost();
 
@@ -48,6 +48,7 @@ public final class Packer {
 
   private volatile boolean lasting;
   private volatile boolean pooled;
+  private volatile boolean sentAgain;
 
   /** Races on it are harmless. */
   private long dice;
@@ -57,7 +58,7 @@ public final class Packer {
     this.repacker = repacker;
     this.partition = partition;
     this.recorder = recorder;
-    this.reuse = new Reuse(recorder, partition);
+    this.recent = new RecentFetches(recorder);
   }
 
   /**
@@ -71,13 +72,19 @@ public final class Packer {
     this.pooled = pooled;
   }
 
-  /** Returns the form in which to store and send a value whose fetch has just ended. */
-  public Value fetched(Key key, Value plain, long beganNanos) {
-    if (plain.sizeBytes() < PackingOdds.MIN_BYTES || !partition.isTight()) {
+  /** Notes that a fetch's first value has just come. A later one may have waited for packing. */
+  public void timeFetch(Value first, long beganNanos) {
+    if (!hasRoomToSpare()) {
+      fetchCost.fetched(first.sizeBytes(), repacker.scheduler.nanos() - beganNanos);
+    }
+  }
+
+  /** Returns the form in which to store and send a value that has just been fetched. */
+  public Value fetched(Key key, Value plain) {
+    if (plain.sizeBytes() < PackingOdds.MIN_BYTES || hasRoomToSpare()) {
       return plain;
     }
-    fetchCost.fetched(plain.sizeBytes(), repacker.scheduler.nanos() - beganNanos);
-    boolean gains = needsSpace() || (travelsPacked(plain.sizeBytes()) && reuse.isSentOften());
+    boolean gains = needsSpace() || (sentAgain && travelsPacked(plain.sizeBytes()));
  if (!gains
         || !odds.worthTrying(plain.sizeBytes())) {
       return plain;
@@ -88,6 +95,11 @@ public final class Packer {
     }
     Value packed = tryToPack(plain);
     return packed == null ? plain : packed;
+  }
+
+  /** Room that packing has made does not count. */
+  private boolean hasRoomToSpare() {
+    return !repacker.isShortOfSpace() && !partition.isTight();
   }
 
   private boolean needsSpace() {
@@ -102,15 +114,19 @@ public final class Packer {
     return pooled && sizeBytes >= LearningCompressor.SHORT_BYTES;
   }
 
-  /** Brings its choices up to date, and returns whether the backend has just shown a shortage. */
-  boolean tick() {
+  /** Brings its choices up to date, and reports the fetches that more space might have saved. */
+  void tick(Shortage shortage) {
     compressor.tick();
-    return reuse.judge() && gainsFromSpace();
+    Shortage.Fetches fetches = recent.tick();
+    sentAgain = recent.areSentAgain();
+    if (fetches.all() > 0 && gainsFromSpace() && partition.isTight()) {
+      shortage.add(fetches, partition.rememberedForEachEntry());
+    }
   }
 
   /** Notes that a peer was sent a plain entry. */
   public void sentPlain(Key key, int sizeBytes) {
-    if (travelsPacked(sizeBytes) && odds.areGood(sizeBytes) && partition.isTight()) {
+    if (travelsPacked(sizeBytes) && odds.areGood(sizeBytes) && !hasRoomToSpare()) {
       packSoon(key);
     }
   }

@@ -20,17 +20,14 @@ public final class Repacker {
 
   private static final int REST_NANOS_A_BYTE = 10;
 
-  /** Packing may end a shortage, which would come back if packing stopped. */
-  private static final long SHORTAGE_LASTS_NANOS = MINUTES.toNanos(30);
-
   final Compressor compressor;
   final Scheduler scheduler;
 
   /** Those that may have more to pack. Guarded by this. */
   private final Queue<Packer> turns = new ArrayDeque<>();
 
+  private final Shortage shortage = new Shortage();
   private boolean resting;
-  private long shortUntilNanos = Long.MIN_VALUE;
   private volatile boolean behind;
   private volatile boolean shortOfSpace;
 
@@ -42,13 +39,8 @@ public final class Repacker {
   /** Starts on whatever has come due for these backends. */
   public synchronized void tick(Collection<Packer> packers) {
     behind = resting;
-    long nowNanos = scheduler.nanos();
-    for (Packer packer : packers) {
-      if (packer.tick()) {
-        shortUntilNanos = nowNanos + SHORTAGE_LASTS_NANOS;
-      }
-    }
-    shortOfSpace = nowNanos < shortUntilNanos;
+    packers.forEach(packer -> packer.tick(shortage));
+    shortOfSpace = shortage.holdsAt(scheduler.nanos());
     packers.stream().filter(packer -> !turns.contains(packer)).forEach(turns::add);
     if (!resting) {
       slice();
@@ -60,7 +52,7 @@ public final class Repacker {
     return behind;
   }
 
-  /** Returns whether any backend has lately shown a {@link Shortage}. */
+  /** Returns whether there has lately been a {@link Shortage}. */
   boolean isShortOfSpace() {
     return shortOfSpace;
   }
