@@ -15,10 +15,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the form of one backend's values. Any thread may call it.
  *
- * <p>While the store is {@linkplain Partition#isTight tight}, a large value is packed as it is
- * fetched. So is a small one, during a {@link Shortage}. A plain home entry is packed in the
- * background, when a peer asks for it or the store's {@linkplain Partition#nextPlain hand} comes
- * round to it.
+ * <p>Nothing is packed until the store is {@linkplain Partition#isTight tight}. After that a value
+ * is packed as it is fetched, for either of two reasons:
+ *
+ * <ul>
+ *   <li>To save traffic, if it is long and its backend is pooled. A plain entry of that kind is
+ *       packed in the background when a peer asks for it.
+ *   <li>To save space, during a {@link Shortage}, unless it is {@linkplain FetchCost quicker to
+ *       fetch again}. The store's {@linkplain Partition#nextPlain hand} then finds the plain home
+ *       entries, for as long as the store stays tight.
+ * </ul>
  *
  * <p>Now and then, a hit that had to unpack its entry leaves it plain. So an entry is mostly plain
  * if this server's pages read it many times between two visits of a peer or the hand.
@@ -28,10 +34,10 @@ public final class Packer {
   private static final int MAX_AT_ONCE_BYTES = 256 << 10;
 
   /** Packing an entry again costs what three hits on it do, so this wastes a tenth at worst. */
-  private static final int HITS_TO_UNPACK_A_HOME = Integer.getInteger("pack.home", 32);
+  private static final int HITS_TO_UNPACK_A_HOME = 32;
 
   /** A copy is never packed again, but takes more space. */
-  private static final int HITS_TO_UNPACK_A_COPY = Integer.getInteger("pack.copy", 16);
+  private static final int HITS_TO_UNPACK_A_COPY = 8;
 
   private static final int MAX_WAITING = 1024;
 
@@ -39,7 +45,7 @@ public final class Packer {
   private final Repacker repacker;
   private final Partition partition;
   private final BackendRecorder recorder;
-  private final RecentFetches recent;
+  private final Shortage.Witness shortage;
   private final PackingOdds odds = new PackingOdds();
   private final FetchCost fetchCost = new FetchCost();
 
@@ -48,7 +54,6 @@ public final class Packer {
 
   private volatile boolean lasting;
   private volatile boolean pooled;
-  private volatile boolean sentAgain;
 
   /** Races on it are harmless. */
   private long dice;
@@ -58,7 +63,7 @@ public final class Packer {
     this.repacker = repacker;
     this.partition = partition;
     this.recorder = recorder;
-    this.recent = new RecentFetches(recorder);
+    this.shortage = repacker.shortage.new Witness(recorder, partition);
   }
 
   /**
@@ -84,7 +89,7 @@ public final class Packer {
     if (plain.sizeBytes() < PackingOdds.MIN_BYTES || hasRoomToSpare()) {
       return plain;
     }
-    boolean gains = needsSpace() || (sentAgain && travelsPacked(plain.sizeBytes()));
+    boolean gains = needsSpace() || travelsPacked(plain.sizeBytes());
  if (!gains
         || !odds.worthTrying(plain.sizeBytes())) {
       return plain;
@@ -114,14 +119,9 @@ public final class Packer {
     return pooled && sizeBytes >= LearningCompressor.SHORT_BYTES;
   }
 
-  /** Brings its choices up to date, and reports the fetches that more space might have saved. */
-  void tick(Shortage shortage) {
+  void tick() {
     compressor.tick();
-    Shortage.Fetches fetches = recent.tick();
-    sentAgain = recent.areSentAgain();
-    if (fetches.all() > 0 && gainsFromSpace() && partition.isTight()) {
-      shortage.add(fetches, partition.rememberedForEachEntry());
-    }
+    shortage.report(gainsFromSpace());
   }
 
   /** Notes that a peer was sent a plain entry. */

@@ -23,10 +23,12 @@ public final class Repacker {
   final Compressor compressor;
   final Scheduler scheduler;
 
+  /** Guarded by this. */
+  final Shortage shortage = new Shortage();
+
   /** Those that may have more to pack. Guarded by this. */
   private final Queue<Packer> turns = new ArrayDeque<>();
 
-  private final Shortage shortage = new Shortage();
   private boolean resting;
   private volatile boolean behind;
   private volatile boolean shortOfSpace;
@@ -39,7 +41,7 @@ public final class Repacker {
   /** Starts on whatever has come due for these backends. */
   public synchronized void tick(Collection<Packer> packers) {
     behind = resting;
-    packers.forEach(packer -> packer.tick(shortage));
+    packers.forEach(Packer::tick);
     shortOfSpace = shortage.holdsAt(scheduler.nanos());
     packers.stream().filter(packer -> !turns.contains(packer)).forEach(turns::add);
     if (!resting) {

@@ -1,5 +1,11 @@
 package io.tailblame.internal.pack;
 
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.stats.BackendRecorder;
+import java.util.EnumMap;
+import java.util.Map;
+import io.tailblame.internal.stats.Counter;
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 /**
@@ -8,11 +14,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
  * spent on fetches is for evicted keys. For one thread at a time.
  */
 final class Shortage {
-  /** Some fetches from one backend. */
-  record Fetches(long all, long ofEvictedKeys, double microsEach) {}
-
   private static final int FETCHES_A_VERDICT = 512;
-  private static final int WASTED_PARTS = Integer.getInteger("pack.wasted", 16);
+  private static final int WASTED_PARTS = 16;
 
   /** The index usually remembers about this many evicted keys for each entry. */
   private static final double USUALLY_REMEMBERED = 0.5;
@@ -27,12 +30,38 @@ final class Shortage {
 
   private long untilNanos = Long.MIN_VALUE;
 
-  /** Counts fetches, and allows for evicted keys that a crowded index could not remember. */
-  void add(Fetches more, double rememberedForEachEntry) {
-    double noticed = Math.min(1, rememberedForEachEntry / USUALLY_REMEMBERED);
-    fetches += more.all();
-    allMicros += (double) more.all() * more.microsEach();
-    wastedMicros += (double) more.ofEvictedKeys() * more.microsEach() / noticed;
+  /** Follows one backend's counters. */
+  final class Witness {
+    private final BackendRecorder recorder;
+    private final Partition partition;
+    private final Map<Counter, Long> seen = new EnumMap<>(Counter.class);
+    private double microsEach;
+
+    Witness(BackendRecorder recorder, Partition partition) {
+      this.recorder = recorder;
+      this.partition = partition;
+    }
+
+    /** Adds the backend's new fetches to the next verdict, if packing could save any. */
+    void report(boolean gainsFromSpace) {
+      long all = rise(Counter.FETCHES);
+      double evicted = (double) rise(Counter.EVICTION_FETCHES);
+      double micros = (double) rise(Counter.FETCH_MICROS);
+      long ended = rise(Counter.FETCHES_ENDED);
+      microsEach = ended == 0 ? microsEach : micros / ended;
+      if (all > 0 && gainsFromSpace && partition.isTight()) {
+        // A crowded index has forgotten some of the keys that came back.
+        double noticed = Math.min(1, partition.rememberedForEachEntry() / USUALLY_REMEMBERED);
+        fetches += all;
+        allMicros += all * microsEach;
+        wastedMicros += evicted / noticed * microsEach;
+      }
+    }
+
+    private long rise(Counter counter) {
+      long total = recorder.total(counter);
+      return total - Objects.requireNonNullElse(seen.put(counter, total), 0L);
+    }
   }
 
   /** Judges the fetches so far, if there are enough, and returns whether space is short. */

@@ -54,9 +54,9 @@ public final class ZstdCompressor implements Compressor {
   /** Whether this process can pack and unpack. */
   public static final boolean AVAILABLE = load();
 
-  private record Contexts(
+  private record ContextPools(
       ContextPool<ZstdCompressCtx> packing, ContextPool<ZstdDecompressCtx> unpacking) {
-    Contexts() {
+    ContextPools() {
       this(
           new ContextPool<>(
               () ->
@@ -74,10 +74,10 @@ public final class ZstdCompressor implements Compressor {
   /** A dictionary as zstd uses it. Its native memory is freed when it is collected. */
   private record DictionaryTables(ZstdDictCompress packing, ZstdDictDecompress unpacking) {}
 
-  private static final Contexts ALONE = new Contexts();
+  private static final ContextPools ALONE = new ContextPools();
 
   /** Each of these keeps the dictionary of its last use, until it is given the next. */
-  private static final Contexts PRIMED = new Contexts();
+  private static final ContextPools PRIMED = new ContextPools();
 
   /** Trains on a thread that lives only while it has work, since a dictionary takes 30 ms. */
   public static final ZstdCompressor INSTANCE =
@@ -87,7 +87,7 @@ public final class ZstdCompressor implements Compressor {
 
   private final Executor training;
   private final @Nullable DictionaryTables tables;
-  private final Contexts contexts;
+  private final ContextPools contexts;
   private final int encoding;
 
   /** Takes what to train dictionaries on. */

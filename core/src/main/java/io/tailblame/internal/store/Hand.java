@@ -12,7 +12,6 @@ final class Hand {
   /** Bounds how long a search holds the lock. */
   private static final int MAX_STEPS = 1 << 14;
 
-  private static final int SPARE = Integer.getInteger("pack.spare", 0);
   private final Index index;
   private final Slabs slabs;
   private long position;
@@ -35,7 +34,7 @@ final class Hand {
       position = position + Long.BYTES < end ? position + Long.BYTES : 0;
       long slot = index.get(position);
       if (Slot.isLive(slot)
-          && Slot.tier(slot) == ArenaPartition.number(Tier.HOME) && !(SPARE == 1 && History.isSaturated(History.kind(Slot.history(slot))))
+          && Slot.tier(slot) == ArenaPartition.number(Tier.HOME)
           && sizes.test(SizeClass.bytes(Slot.sizeClass(slot)))) {
         Slab slab = slabs.of(slot);
         int ordinal = Slot.ordinal(slot);

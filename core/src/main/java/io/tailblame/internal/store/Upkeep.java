@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class Upkeep {
   private static final double SWEPT_BUCKETS_PER_WRITE = 4;
 
-  private static final int PLAIN_PACE = Integer.getInteger("pack.pace", 8);
+  private static final int PLAIN_PACE = 8;
   private static final int PACKED_PACE = 2;
 
   private final LongAdder lappedBytes = new LongAdder();
