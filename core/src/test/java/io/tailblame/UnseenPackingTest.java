@@ -30,8 +30,10 @@ class UnseenPackingTest {
   private final Tailblame cache = Tailblame.builder().capacityBytes(8 << 20).build();
   private final Engine engine = cache.engine();
 
+  /** A pooled backend's long values are then packed at once. */
   @BeforeEach
-  void nearlyFillTheStore() {
+  void joinACellAndNearlyFillTheStore() {
+    var unused = engine.joinCell("alone", (peer, frame) -> {}, engine.scheduler());
     Partition ballast = engine.store().open("ballast");
     for (int key = 0; !ballast.isTight(); key++) {
       ballast.write(Key.of("k" + key), VALUE, 1, Tier.HOME);
@@ -53,6 +55,7 @@ class UnseenPackingTest {
             .backend("stock", Codec.utf8())
             .deadline(Duration.ofMillis(1500))
             .maxStaleness(BOUND)
+            .version("1")
             .build(key -> text);
 
     assertThat(stock.get("k")).contains(text);

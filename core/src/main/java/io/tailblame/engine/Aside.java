@@ -1,6 +1,5 @@
 package io.tailblame.engine;
 
-
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;

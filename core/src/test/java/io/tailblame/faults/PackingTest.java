@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
+import io.tailblame.source.Source;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When values are packed, and what must not notice. Every reply is checked byte for byte. */
 class PackingTest {
@@ -88,16 +92,6 @@ class PackingTest {
   }
 
   @Test
-  void aStoreThatFillsPacksWhatItHeldBeforeItEvictsAny() {
-    Server server = start("a");
-    int keys = 2 * CAPACITY_BYTES / VALUE_BYTES;
-
-    readKeys(server, 0, keys);
-
-    assertThat(usage(server).entries()).isEqualTo(keys);
-  }
-
-  @Test
   void valuesThatNoFeedRenewsAndNoPeerGetsAreNotPacked() {
     Server server = cell.start("a", each -> each.withFeed(null).withPooled(false));
     tighten(server);
@@ -108,17 +102,85 @@ class PackingTest {
     assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isZero();
   }
 
-  @Test
-  void smallValuesArePackedOnlyOnceEvictedKeysComeBack() {
-    origin.paddingBytes = key -> SMALL_BYTES;
-    Server server = start("a");
-    int keys = 3 * CAPACITY_BYTES / 2 / SMALL_BYTES;
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_BYTES, VALUE_BYTES})
+  void valuesThatNoPeerGetsArePackedOnlyOnceEvictedKeysComeBack(int valueBytes) {
+    origin.paddingBytes = key -> valueBytes;
+    Server server = cell.start("a", each -> each.withPooled(false));
+    int keys = 2 * CAPACITY_BYTES / valueBytes;
 
     readKeys(server, 0, keys);
     assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isZero();
 
     IntStream.range(0, 3).forEach(pass -> readKeys(server, 0, keys));
     assertThat(usage(server).entries()).isEqualTo(keys);
+  }
+
+  @Test
+  void valuesThatAreQuickerToFetchThanToPackAreEvictedInstead() {
+    Source free = batch -> batch.answer(0, origin.value(batch.keys().get(0).toString()));
+    Server server =
+        cell.start(
+            "a",
+            each -> BackendSettings.of(origin.name, free).withFeed(each.feed()).withPooled(false));
+
+    for (int page = 0; page < 15_000; page++) {
+      server.read(origin, "k" + page % 1200);
+      time.pass(MS);
+    }
+
+    assertThat(count(server, Counter.EVICTION_FETCHES)).isGreaterThan(1000);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isZero();
+  }
+
+  /** Returns a server whose entries k0 to k99 need its dictionary. */
+  private Server startWithADictionary(String name) {
+    origin.paddingBytes = key -> SMALL_BYTES;
+    Server server = start(name);
+    readKeys(server, 100, 280);
+    tighten(server);
+    showShortage(server);
+    readKeys(server, 400, 500);
+    time.pass(SECOND);
+    int bytesAlone = ZstdCompressor.INSTANCE.pack(origin.value("k0")).sizeBytes();
+    long before = count(server, Counter.BYTES_AFTER_PACKING);
+    IntStream.range(0, 3).forEach(pass -> readKeys(server, 0, 100));
+    assertThat(count(server, Counter.BYTES_AFTER_PACKING) - before).isBetween(1L, 80L * bytesAlone);
+    return server;
+  }
+
+  @Test
+  void aPeerGetsEntriesThatNeedTheHomesDictionary() {
+    Server home = startWithADictionary("b");
+    int fetches = home.fetches;
+    Server asker = start("a");
+
+    readKeys(asker, 0, 100);
+
+    assertThat(count(asker, Counter.PEER_HITS)).isGreaterThan(30);
+    assertThat(home.fetches).isEqualTo(fetches);
+    assertThat(count(asker, Counter.UNREADABLE_VALUES)).isZero();
+  }
+
+  @Test
+  void aPeerGetsValuesThatTheHomeFetchesAndPacksWithItsDictionary() {
+    Server home = startWithADictionary("b");
+    int fetches = home.fetches;
+    Server asker = start("a");
+
+    readKeys(asker, 1000, 1100);
+
+    assertThat(home.fetches - fetches).isGreaterThan(30).isEqualTo(100 - asker.fetches);
+  }
+
+  @Test
+  void aKeptCacheKeepsItsDictionary() {
+    Server next = cell.start("a", 1, startWithADictionary("a").stop(), each -> each);
+    cell.join();
+
+    readKeys(next, 0, 100);
+
+    assertThat(next.fetches).isZero();
   }
 
   @Test
@@ -217,12 +279,8 @@ class PackingTest {
   @Test
   void aCarriedValueTakesAPackedEntrysPlaceAndARepeatOfItsOwnLeavesIt() {
     origin.carriesValues = true;
-    origin.paddingBytes = key -> SMALL_BYTES;
-    Server server = startTight("a");
-    showShortage(server);
+    Server server = startWithADictionary("a");
     int fetches = server.fetches;
-    readKeys(server, 0, 2);
-    assertThat(bytesAnEntry(server)).isLessThan(SMALL_BYTES / 2);
     time.pass(SECOND);
 
     origin.write("k0");
@@ -230,14 +288,14 @@ class PackingTest {
     time.pass(3 * SECOND);
 
     assertThat(server.peek(origin, "k0", "k1")).containsExactly("v1", "v0");
-    assertThat(server.fetches - fetches).isEqualTo(2);
+    assertThat(server.fetches).isEqualTo(fetches);
   }
 
   /** The store remembers a dropped key as it does an evicted one. */
   private void showShortage(Server server) {
-    for (int fetch = 0; fetch < 130; fetch++) {
-      server.read(origin, "gone");
-      server.drop(origin, "gone");
+    for (int fetch = 0; fetch < 520; fetch++) {
+      server.read(origin, "gone" + fetch % 8);
+      server.drop(origin, "gone" + fetch % 8);
       time.pass(10 * SECOND);
     }
   }

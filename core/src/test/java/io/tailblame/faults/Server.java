@@ -13,6 +13,7 @@ import io.tailblame.engine.Engine;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.CellMap;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
@@ -129,7 +130,7 @@ final class Server {
     fetchReplies = cell.wire();
     feedRequests = cell.wire();
     feedReplies = cell.wire();
-    engine = new Engine(store, host, cell.random.nextLong());
+    engine = new Engine(store, new ZstdCompressor(Runnable::run), host, cell.random.nextLong());
     pool = engine.joinCell(name, this::sendToPeer, host);
     cell.origins.values().forEach(origin -> add(origin, settings));
   }

@@ -1,6 +1,5 @@
 package io.tailblame.cluster.memory;
 
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package io.tailblame.internal.fetch;
 
-import io.tailblame.internal.pack.Packer;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +9,7 @@ import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Tracing;
 import io.tailblame.source.Batch;

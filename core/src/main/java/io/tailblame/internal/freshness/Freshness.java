@@ -299,10 +299,11 @@ public final class Freshness {
 
   /**
    * Returns whether a peer's value, for a key that has no entry, should be used and forgotten. A
-   * hot key is soon offered all the same, and most others would only be evicted unread.
+   * hot key is soon offered all the same, and most others would only be evicted unread. A packed
+   * value is always offered, since that costs far less than getting it again.
    */
   public boolean passesOverCopy(Key key, Value value) {
-    if (!partition.isFull() || ++copies % COPIES_AN_OFFER == 0) {
+    if (value.encoding() != Value.PLAIN || !partition.isFull() || ++copies % COPIES_AN_OFFER == 0) {
       return false;
     }
     recorder.passedOver(key.hash(), value.sizeBytes());

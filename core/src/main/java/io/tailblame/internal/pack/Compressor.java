@@ -1,6 +1,5 @@
 package io.tailblame.internal.pack;
 
-
 import io.tailblame.data.Value;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

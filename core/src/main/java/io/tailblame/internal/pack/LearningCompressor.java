@@ -1,6 +1,5 @@
 package io.tailblame.internal.pack;
 
-
 import io.tailblame.data.Value;
 import io.tailblame.internal.store.Partition;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.tailblame.internal.pack;
 
-
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -90,8 +89,7 @@ public final class Packer {
       return plain;
     }
     boolean gains = needsSpace() || travelsPacked(plain.sizeBytes());
- if (!gains
-        || !odds.worthTrying(plain.sizeBytes())) {
+    if (!gains || !odds.worthTrying(plain.sizeBytes())) {
       return plain;
     }
     if (plain.sizeBytes() > MAX_AT_ONCE_BYTES) {
@@ -138,8 +136,8 @@ public final class Packer {
   /** Returns the packed form if it saves a quarter, which Base64 alone does not. */
   private @Nullable Value tryToPack(Value plain) {
     if (compressor.learnsFrom(plain)) {
- return null;
-}
+      return null;
+    }
     Value packed = compressor.pack(plain);
     if (packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes()) {
       odds.tried(plain.sizeBytes(), false);

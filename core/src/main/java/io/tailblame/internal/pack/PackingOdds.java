@@ -1,6 +1,5 @@
 package io.tailblame.internal.pack;
 
-
 /**
  * Says whether one backend's values of about some size are worth trying to pack. After n failures
  * in a row it passes over 2<sup>n - 4</sup> values, and at most 256. It is only a hint, so races on

@@ -1,8 +1,5 @@
 package io.tailblame.internal.pack;
 
-
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Collection;

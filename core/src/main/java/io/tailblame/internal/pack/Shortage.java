@@ -1,12 +1,13 @@
 package io.tailblame.internal.pack;
 
-import io.tailblame.internal.store.Partition;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Partition;
 import java.util.EnumMap;
 import java.util.Map;
-import io.tailblame.internal.stats.Counter;
 import java.util.Objects;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 /**
  * Tells whether a server is missing for want of space. A full store does not show that, since it

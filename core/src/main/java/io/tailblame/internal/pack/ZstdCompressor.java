@@ -1,25 +1,24 @@
 package io.tailblame.internal.pack;
 
-import java.util.List;
-import com.github.luben.zstd.ZstdDictTrainer;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.concurrent.CompletableFuture;
-import io.tailblame.time.Tasks;
-import java.util.concurrent.LinkedBlockingQueue;
-import com.github.luben.zstd.ZstdDictCompress;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.Executor;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdDictCompress;
 import com.github.luben.zstd.ZstdDictDecompress;
 import com.github.luben.zstd.ZstdDictTrainer;
+import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import io.tailblame.data.Value;
+import io.tailblame.time.Tasks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -83,7 +82,12 @@ public final class ZstdCompressor implements Compressor {
   public static final ZstdCompressor INSTANCE =
       new ZstdCompressor(
           new ThreadPoolExecutor(
-              0, 1, 0, SECONDS, new LinkedBlockingQueue<>(), task -> Tasks.daemons("tailblame-dictionary").newThread(task)));
+              0,
+              1,
+              0,
+              SECONDS,
+              new LinkedBlockingQueue<>(),
+              task -> Tasks.daemons("tailblame-dictionary").newThread(task)));
 
   private final Executor training;
   private final @Nullable DictionaryTables tables;
@@ -128,8 +132,12 @@ public final class ZstdCompressor implements Compressor {
     ByteBuffer.wrap(out).putInt(bytes.length).putInt(checksum(bytes));
     int length =
         HEADER_BYTES
-            + contexts.packing().use(
-                zstd -> (tables == null ? zstd : zstd.loadDict(tables.packing())).compressByteArray(out, HEADER_BYTES, room, bytes, 0, bytes.length));
+            + contexts
+                .packing()
+                .use(
+                    zstd ->
+                        (tables == null ? zstd : zstd.loadDict(tables.packing()))
+                            .compressByteArray(out, HEADER_BYTES, room, bytes, 0, bytes.length));
     return plain.packedAs(encoding, Arrays.copyOf(out, length), length);
   }
 
@@ -148,8 +156,12 @@ public final class ZstdCompressor implements Compressor {
     int frameBytes = bytes.length - HEADER_BYTES;
     try {
       int filled =
-          contexts.unpacking().use(
-              zstd -> (tables == null ? zstd : zstd.loadDict(tables.unpacking())).decompressByteArray(out, 0, length, bytes, HEADER_BYTES, frameBytes));
+          contexts
+              .unpacking()
+              .use(
+                  zstd ->
+                      (tables == null ? zstd : zstd.loadDict(tables.unpacking()))
+                          .decompressByteArray(out, 0, length, bytes, HEADER_BYTES, frameBytes));
       return filled == length && checksum(out) == header.getInt()
           ? Value.wrap(out).withVersion(packed.version())
           : null;

@@ -1,6 +1,5 @@
 package io.tailblame.internal.peer;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.data.HeapSink;
@@ -11,6 +10,7 @@ import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.store.ValueTag;
 import io.tailblame.source.Position;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.tailblame.internal.peer;
 
-
 import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
 import io.tailblame.internal.fetch.Dispatch;
@@ -195,11 +194,19 @@ final class PeerServer {
     frame.begin(MessageKind.REPLY).putLong(request.id());
   }
 
-  private void found(Request request, PooledBackend backend, Key key, long evidenceNanos, @Nullable Position goodAt) {
+  private void found(
+      Request request,
+      PooledBackend backend,
+      Key key,
+      long evidenceNanos,
+      @Nullable Position goodAt) {
     if (out.sizeBytes() > LARGE_BYTES && network.backlogBytes(request.from()) > MAX_BACKLOG_BYTES) {
       out.declined();
     } else {
-      out.found(request.arrivedNanos() - evidenceNanos, goodAt, packed -> backend.freshness.packer().plain(key, packed));
+      out.found(
+          request.arrivedNanos() - evidenceNanos,
+          goodAt,
+          packed -> backend.freshness.packer().plain(key, packed));
     }
   }
 
@@ -211,7 +218,10 @@ final class PeerServer {
 
     PeerWaiter(
         Request request, int index, Key key, Need need, long oldestNanos, PooledBackend backend) {
-      super(key, oldestNanos, request.arrivedNanos() + need.remainingNanosOr(backend.deadlineNanos()));
+      super(
+          key,
+          oldestNanos,
+          request.arrivedNanos() + need.remainingNanosOr(backend.deadlineNanos()));
       this.backend = backend;
       this.request = request;
       this.index = index;
@@ -236,7 +246,11 @@ final class PeerServer {
         // With the fetch's own start, the peer can tell whether what it holds is newer.
         long ownNanos = answer.fetchedNanos();
         found(
-            request, backend, key, ownNanos >= oldestNanos ? ownNanos : answer.evidenceNanos(), answer.goodAt());
+            request,
+            backend,
+            key,
+            ownNanos >= oldestNanos ? ownNanos : answer.evidenceNanos(),
+            answer.goodAt());
         network.send(request.from(), frame);
       }
     }

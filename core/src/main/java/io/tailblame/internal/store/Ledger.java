@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Ledger {
   private static final int RESERVE_PARTS = 512;
   private static final int SHARED_COPY_PARTS = 10;
-  private static final int TIGHT_PARTS = 32;
+  private static final int TIGHT_PARTS = 8;
 
   /** An account within one part in this many of its target counts as full. */
   private static final int NEARLY_PARTS = 128;

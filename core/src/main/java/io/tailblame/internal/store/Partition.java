@@ -1,6 +1,5 @@
 package io.tailblame.internal.store;
 
-
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;

@@ -56,6 +56,43 @@ class ZstdCompressorFuzzTest {
     assertThat(unpack(ByteBuffer.wrap(packed).putInt(statedBytes).array())).isNull();
   }
 
+  private static Compressor trainedOn(IntStream counts) {
+    return ZSTD.with(ZSTD.train(counts.mapToObj(ZstdCompressorFuzzTest::prices).toList()).join());
+  }
+
+  @Test
+  void aDamagedValueWithADictionaryUnpacksExactlyOrNotAtAll() {
+    Compressor primed = trainedOn(IntStream.range(30, 130));
+    Value plain = prices(20);
+    Value packed = primed.pack(plain);
+
+    Fuzzer.of(List.of(packed.bytes()))
+        .allowingBytes(ZstdCompressor.MAX_PLAIN_BYTES + (64 << 10))
+        .run(
+            damaged -> {
+              Value unpacked = primed.unpack(Value.wrap(damaged).withEncoding(packed.encoding()));
+              assertThat((unpacked == null ? primed.unpack(packed) : unpacked).bytes())
+                  .isEqualTo(plain.bytes());
+            });
+  }
+
+  @Test
+  void threadsThatTakeTurnsWithDictionariesUnpackAValueOnlyWithItsOwn() {
+    Compressor[] primed = {
+      trainedOn(IntStream.range(30, 130)), trainedOn(IntStream.range(130, 200))
+    };
+
+    IntStream.range(30, 500)
+        .parallel()
+        .forEach(
+            count -> {
+              Value packed = primed[count % 2].pack(prices(count));
+              assertThat(primed[1 - count % 2].unpack(packed)).isNull();
+              assertThat(ZSTD.unpack(packed)).isNull();
+              assertThat(primed[count % 2].unpack(packed).bytes()).isEqualTo(prices(count).bytes());
+            });
+  }
+
   @Test
   void aValueTooLongToUnpackIsNotPacked() {
     byte[] longest = new byte[ZstdCompressor.MAX_PLAIN_BYTES];

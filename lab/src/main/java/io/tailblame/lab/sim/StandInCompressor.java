@@ -1,8 +1,5 @@
 package io.tailblame.lab.sim;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,8 +9,11 @@ import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.lab.backend.Values;
 import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.scenario.Scenario.Content;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -39,7 +39,8 @@ final class StandInCompressor implements Compressor {
   private StandInCompressor(Content content, int encoding, int mostBytes, IntUnaryOperator packed) {
     this.content = content;
     this.encoding = encoding;
-    plainBytes = IntStream.iterate(LEAST_BYTES, size -> size <= mostBytes, size -> 2 * size).toArray();
+    plainBytes =
+        IntStream.iterate(LEAST_BYTES, size -> size <= mostBytes, size -> 2 * size).toArray();
     packedBytes = Arrays.stream(plainBytes).map(packed).toArray();
   }
 

@@ -91,6 +91,7 @@ class LimitsTest {
   @Test
   void aPackedValueCountsAgainstAReplysLimitAtItsFullLength() throws IOException {
     try (Rig rig = rig(10, 5 << 19, 256 << 20, LONG)) {
+      var unused = rig.engine.joinCell("alone", (peer, frame) -> {}, rig.engine.scheduler());
       Partition ballast = rig.engine.store().open("ballast");
       for (int key = 0; !ballast.isTight(); key++) {
         ballast.write(Key.of("k" + key), Value.wrap(new byte[10_000]), 1, Tier.HOME);
