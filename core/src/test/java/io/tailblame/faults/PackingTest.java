@@ -296,7 +296,7 @@ class PackingTest {
     for (int fetch = 0; fetch < 520; fetch++) {
       server.read(origin, "gone" + fetch % 8);
       server.drop(origin, "gone" + fetch % 8);
-      time.pass(10 * SECOND);
+      time.pass(SECOND);
     }
   }
 
