@@ -81,8 +81,8 @@ final class LearningCompressor {
   private static long packedBytes(Compressor compressor, List<Value> values) {
     long bytes = 0;
     for (Value plain : values) {
-      Value packed = compressor.pack(plain);
-      bytes += Math.min(plain.sizeBytes(), (packed == null ? plain : packed).sizeBytes());
+      Value packed = pack(compressor, plain);
+      bytes += (packed == null ? plain : packed).sizeBytes();
     }
     return bytes;
   }
@@ -100,10 +100,15 @@ final class LearningCompressor {
     learned = true;
   }
 
-  /** See {@link Compressor#pack}. */
+  /** Returns the packed form if it saves a quarter, which Base64 alone does not. */
   @Nullable Value pack(Value plain) {
     Compressor primed = withDictionary;
-    return (primed != null && plain.sizeBytes() < SHORT_BYTES ? primed : alone).pack(plain);
+    return pack(primed != null && plain.sizeBytes() < SHORT_BYTES ? primed : alone, plain);
+  }
+
+  private static @Nullable Value pack(Compressor compressor, Value plain) {
+    Value packed = compressor.pack(plain);
+    return packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes() ? null : packed;
   }
 
   /** Returns the plain form of a value in any form, or null if it cannot be unpacked. */

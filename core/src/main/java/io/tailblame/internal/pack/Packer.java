@@ -133,13 +133,12 @@ public final class Packer {
     waiting.offer(Key.wrap(key.toBytes()));
   }
 
-  /** Returns the packed form if it saves a quarter, which Base64 alone does not. */
   private @Nullable Value tryToPack(Value plain) {
     if (compressor.learnsFrom(plain)) {
       return null;
     }
     Value packed = compressor.pack(plain);
-    if (packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes()) {
+    if (packed == null) {
       odds.tried(plain.sizeBytes(), false);
       return null;
     }

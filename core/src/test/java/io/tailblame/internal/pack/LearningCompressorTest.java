@@ -67,14 +67,14 @@ class LearningCompressorTest {
   @Test
   void aSmallPartitionTakesItsDictionaryOnceItGrowsAndStillUnpacksEarlierValues() {
     learnFrom(LearningCompressorTest::product);
-    Value earlier = compressor.pack(product(0)).withVersion(1);
+    Value earlier = compressor.pack(Value.wrap(new byte[500])).withVersion(1);
     assertThat(partition.dictionary()).isEmpty();
 
     fill(partition, 600);
     compressor.tick();
 
     assertThat(partition.dictionary()).isNotEmpty();
-    assertThat(compressor.plain(earlier).bytes()).isEqualTo(product(0).bytes());
+    assertThat(compressor.plain(earlier).bytes()).isEqualTo(new byte[500]);
   }
 
   @Test

@@ -15,7 +15,8 @@ final class RandomText implements Filling {
   /** Too varied to be worth compressing, where letters alone would shrink by two fifths. */
   static final RandomText PRINTABLE = new RandomText('!', '~');
 
-  private static final int PLACE_BITS = 16;
+  /** Slices start at so many places that a dictionary could hold only a thirtieth of them. */
+  private static final int PLACE_BITS = 19;
 
   private final byte[] text = new byte[BackendSpec.MAX_VALUE_BYTES + (1 << PLACE_BITS)];
 

@@ -42,13 +42,6 @@ import java.util.function.DoubleSupplier;
 
 /** Real engines and a real controller in virtual time. Each page reads a key of every backend. */
 public final class VirtualFleet implements Scheduler {
-  /** Random, or compression would leave every cache with room to spare. */
-  private static final Value VALUE = Value.wrap(new byte[1000]);
-
-  static {
-    new SplittableRandom(1).nextBytes(VALUE.bytes());
-  }
-
   private static final long MS = 1_000_000;
   private static final ControllerSettings SETTINGS =
       new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(150 * MS), false);
@@ -122,13 +115,20 @@ public final class VirtualFleet implements Scheduler {
           serveOrCutOff(batch, index);
         } else if (Math.floorMod(batch.keys().get(i).hash() >> 32, 100) < 100 * slowPart) {
           long takesNanos = MS * random.nextLong(500, 1500);
-          schedule(takesNanos, () -> batch.answer(index, VALUE));
+          schedule(takesNanos, () -> answer(batch, index));
         } else if (Math.floorMod(batch.keys().get(i).hash() >> 16, 100) < 100 * quickPart) {
-          schedule(MS, () -> batch.answer(index, VALUE));
+          schedule(MS, () -> answer(batch, index));
         } else if (Math.floorMod(batch.keys().get(i).hash(), 100) >= 100 * hungPart) {
-          schedule(serve() + MS * delayMillis, () -> batch.answer(index, VALUE));
+          schedule(serve() + MS * delayMillis, () -> answer(batch, index));
         }
       }
+    }
+
+    /** Each key has random bytes of its own, or compression would leave room to spare. */
+    private static void answer(Batch batch, int index) {
+      byte[] bytes = new byte[1000];
+      new SplittableRandom(batch.keys().get(index).hash()).nextBytes(bytes);
+      batch.answer(index, Value.wrap(bytes));
     }
 
     private void serveOrCutOff(Batch batch, int index) {
@@ -138,7 +138,7 @@ public final class VirtualFleet implements Scheduler {
       if (takesNanos > mostNanos) {
         schedule(mostNanos, () -> batch.fail(index, Fault.OVERLOAD, "it timed out", null));
       } else {
-        schedule(takesNanos, () -> batch.answer(index, VALUE));
+        schedule(takesNanos, () -> answer(batch, index));
       }
     }
 
