@@ -10,6 +10,7 @@ import io.tailblame.cluster.link.Ticker;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.peer.PeerNetwork;
+import io.tailblame.internal.peer.Trial;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
@@ -163,6 +164,9 @@ final class Router implements PeerNetwork {
           ? forward(self, peer, length)
           : soon(via, Records.TO, peer.id, length);
     }
+    if (Trial.number(3) > 0 && !peer.dialled.isEmpty() && !peer.accepted.isEmpty()) {
+      answer = self.id < peer.id;
+    }
     PeerLink direct = answer ? peer.forAnswers() : peer.forRequests();
     return direct == null ? null : soon(direct, Records.DIRECT, 0, length);
   }
@@ -179,7 +183,7 @@ final class Router implements PeerNetwork {
    */
   private static boolean mayBeRelayed(Frame frame) {
     return frame.length() <= MAX_RELAYED_BYTES
-        && frame.kind() != MessageKind.FETCHED
+        && (frame.kind() != MessageKind.FETCHED || Trial.number(2) > 0)
         && frame.kind() != MessageKind.PING
         && frame.kind() != MessageKind.DROP
         && !frame.isRepeat();

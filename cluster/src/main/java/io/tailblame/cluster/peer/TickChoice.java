@@ -2,6 +2,7 @@ package io.tailblame.cluster.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.internal.peer.Trial;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -46,8 +47,10 @@ final class TickChoice {
     if (forwards >= BUSY_HUB_FORWARDS) {
       long fittingNanos = (long) (hubTickNanos * worked / HUB_WORKS);
       hubTickNanos = Math.max(HUB_TICK_NANOS, Math.min(LONGEST_HUB_TICK_NANOS, fittingNanos));
-      return hubTickNanos;
+      return Trial.number(1) > 0 ? Trial.number(1) * 100_000L : hubTickNanos;
     }
-    return requests >= HubChoice.MIN_REQUESTS && mostlyLong ? TICK_NANOS : 0;
+    return requests >= HubChoice.MIN_REQUESTS && mostlyLong
+        ? Math.max(TICK_NANOS, Trial.number(0) * 100_000L)
+        : 0;
   }
 }
