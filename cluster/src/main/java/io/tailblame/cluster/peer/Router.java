@@ -300,10 +300,12 @@ final class Router implements PeerNetwork {
   /** Decides from the traffic since the last review. */
   private void chooseHubAndTicks() {
     long nowNanos = clock.nanos();
-    double worked = ticker.takeWorkedNanos() / (double) HubChoice.REVIEW_NANOS;
+    Ticker.Turns turns = ticker.takeTurns();
+    double worked = turns.workedNanos() / (double) HubChoice.REVIEW_NANOS;
     full = worked >= FULL;
     hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
-    long tickNanos = ticks.review(requests, forwards, worked);
+    long tickNanos = ticks.review(requests, forwards, worked, turns.meanWaitNanos());
+    Trial.note(turns.meanWaitNanos() / 1000, tickNanos / 1000);
     if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }

@@ -11,6 +11,8 @@ public final class Trial {
   @SuppressWarnings("VolatileArrayField")
   private static volatile int[] numbers = {};
 
+  private static volatile String noted = "0 0";
+
   static {
     String file = System.getProperty("tailblame.trial");
     if (file != null) {
@@ -19,6 +21,10 @@ public final class Trial {
   }
 
   private Trial() {}
+
+  public static void note(long first, long second) {
+    noted = first + " " + second;
+  }
 
   public static int number(int index) {
     int[] now = numbers;
@@ -30,7 +36,12 @@ public final class Trial {
       while (true) {
         String[] words = Files.readString(file).trim().split(" ", -1);
         numbers = Arrays.stream(words).mapToInt(Integer::parseInt).toArray();
-        Thread.sleep(200);
+        Files.writeString(
+            file.resolveSibling("noted"),
+            noted + "\n",
+            java.nio.file.StandardOpenOption.CREATE,
+            java.nio.file.StandardOpenOption.APPEND);
+        Thread.sleep(250);
       }
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
