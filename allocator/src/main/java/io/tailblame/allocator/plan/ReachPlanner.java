@@ -20,7 +20,11 @@ import java.util.Set;
  *
  * <p>Skipping a hop spends a backend's headroom, which cannot be seen until it is gone. So keys
  * leave a hop slowly, and all return to it at the first sign of strain. Some keys always make the
- * hop, to show what it is worth. See journal/reach.md.
+ * hop, to show what it is worth.
+ *
+ * <p>Processor time is most often short in a surge, when the fleet is not calm. So in a shortage, a
+ * hop that is {@linkplain #VERY_POOR very poor} is skipped as long as its own backend is well. See
+ * journal/reach.md.
  */
 final class ReachPlanner {
   /** With fewer asks a second, a server spends under a tenth of a core on hops. */
@@ -62,10 +66,16 @@ final class ReachPlanner {
   private static final double POOR_IN_CELL = 0.5;
   private static final double POOR_BETWEEN_CELLS = 0.3;
 
+  /** Skipping a hop that saves less than this adds under a fifth to its backend's fetches. */
+  private static final double VERY_POOR = 0.15;
+
   /** A hop that has been given up is taken back once it is this many times better than that. */
   private static final double HYSTERESIS = 1.2;
 
+  // Either pace raises a backend's fetches by at most 3% a second.
   private static final double KEYS_A_SECOND = 1 / 32.0;
+  private static final double VERY_POOR_KEYS_A_SECOND = 1 / 8.0;
+
   private static final double MOST_SKIPPED = 15 / 16.0;
 
   /** One backend's hops of one kind. */
@@ -79,10 +89,19 @@ final class ReachPlanner {
       saved = saved * kept + newSaved;
     }
 
-    void move(double poor, boolean allowed, double seconds) {
-      boolean leaving = allowed && saved < asks * poor * (skipped > 0 ? HYSTERESIS : 1);
-      double step = KEYS_A_SECOND * seconds;
-      skipped = leaving ? Math.min(MOST_SKIPPED, skipped + step) : Math.max(0, skipped - step);
+    boolean savesUnder(double part) {
+      return saved < asks * part * (skipped > 0 ? HYSTERESIS : 1);
+    }
+
+    void takeBackUnlessVeryPoor() {
+      skipped = savesUnder(VERY_POOR) ? skipped : 0;
+    }
+
+    /** Moves keys off the hop if it saves under {@code poor} of its asks, and otherwise back. */
+    void move(double poor, double seconds) {
+      double step = seconds * (savesUnder(VERY_POOR) ? VERY_POOR_KEYS_A_SECOND : KEYS_A_SECOND);
+      skipped =
+          savesUnder(poor) ? Math.min(MOST_SKIPPED, skipped + step) : Math.max(0, skipped - step);
     }
   }
 
@@ -90,7 +109,9 @@ final class ReachPlanner {
   private static final class Hops {
     private final Hop toHome = new Hop();
     private final Hop toFleetHome = new Hop();
-    private double warySeconds;
+
+    /** How long it must yet be well before any key may leave a hop. */
+    private double warySeconds = CALM_SECONDS;
 
     void takeBack() {
       toHome.skipped = 0;
@@ -145,18 +166,24 @@ final class ReachPlanner {
         (name, hops) -> {
           boolean strained = paced.contains(name) || isStrained(fleet.of(name).speed());
           boolean blamed = strained && !hops.reach().equals(Reach.FLEET);
-          hops.warySeconds = blamed ? WARY_SECONDS : hops.warySeconds - seconds;
-          if (strained || !steady) {
+          hops.warySeconds -= seconds;
+          if (strained) {
+            hops.warySeconds = Math.max(hops.warySeconds, blamed ? WARY_SECONDS : CALM_SECONDS);
             hops.takeBack();
+          }
+          if (strained || !steady) {
+            hops.toHome.takeBackUnlessVeryPoor();
+            hops.toFleetHome.takeBackUnlessVeryPoor();
             calmSeconds = 0;
           }
         });
 
-    boolean calm = calmSeconds >= CALM_SECONDS;
     slowHopSeconds = hasSlowHops(observation) ? slowHopSeconds + seconds : 0;
+    boolean started = backends.values().stream().anyMatch(hops -> hops.warySeconds <= 0);
     shortageLeftSeconds =
-        calm && slowHopSeconds >= SLOW_SECONDS ? SHORTAGE_SECONDS : shortageLeftSeconds - seconds;
-    boolean shortage = shortageLeftSeconds > 0;
+        started && slowHopSeconds >= SLOW_SECONDS
+            ? SHORTAGE_SECONDS
+            : shortageLeftSeconds - seconds;
     Map<String, Reach> reaches = new HashMap<>();
     observation
         .backends()
@@ -164,13 +191,22 @@ final class ReachPlanner {
             (name, backend) -> {
               Hops hops = requireNonNull(backends.get(name));
               boolean allowed =
-                  calm && busy && hops.warySeconds <= 0 && hasRoom(backend, fleet.of(name).speed());
-              hops.toHome.move(shortage ? POOR_IN_CELL : USELESS, allowed, seconds);
-              hops.toFleetHome.move(shortage ? POOR_BETWEEN_CELLS : USELESS, allowed, seconds);
+                  busy && hops.warySeconds <= 0 && hasRoom(backend, fleet.of(name).speed());
+              hops.toHome.move(allowed ? poor(POOR_IN_CELL) : 0, seconds);
+              hops.toFleetHome.move(allowed ? poor(POOR_BETWEEN_CELLS) : 0, seconds);
               reaches.put(name, hops.reach());
             });
     reaches.values().removeIf(Reach.FLEET::equals);
     return reaches;
+  }
+
+  /** Returns the part of its asks that a hop must save to be kept, as the fleet is now. */
+  private double poor(double inCalmShortage) {
+    boolean calm = calmSeconds >= CALM_SECONDS;
+    if (shortageLeftSeconds > 0) {
+      return calm ? inCalmShortage : VERY_POOR;
+    }
+    return calm ? USELESS : 0;
   }
 
   private static boolean isStrained(LatencyModel speed) {

@@ -170,6 +170,46 @@ class ReachPlannerTest {
     assertThat(run(16)).isEmpty();
   }
 
+  @Test
+  void aShortageInASurgeSoonSkipsAVeryPoorHopThoughAnotherBackendIsSlow() {
+    surgeWithAVeryPoorHop();
+
+    assertThat(run(4)).isEmpty();
+    assertThat(run(8)).isEqualTo(Map.of("ads", NOWHERE));
+
+    pagesPerSecond *= 2;
+    assertThat(run(1)).isEqualTo(Map.of("ads", NOWHERE));
+  }
+
+  @Test
+  void aSurgeWithProcessorTimeToSpareKeepsAVeryPoorHop() {
+    surgeWithAVeryPoorHop();
+    hopMillis = 5;
+
+    assertThat(run(100)).isEmpty();
+  }
+
+  @Test
+  void aVeryPoorHopIsTakenBackAtOnceIfItsOwnBackendQueues() {
+    surgeWithAVeryPoorHop();
+    assertThat(run(20)).isNotEmpty();
+
+    ads.queueSeconds = 0.02;
+    assertThat(run(1)).isEmpty();
+    ads.queueSeconds = 0;
+    assertThat(run(600)).isEmpty();
+  }
+
+  private void surgeWithAVeryPoorHop() {
+    ads.savedByCell = 0.05;
+    ads.savedByFleet = 0.05;
+    hopMillis = 5;
+    run(100);
+    pagesPerSecond *= 4;
+    prices.serviceSeconds *= 3;
+    hopMillis = 15;
+  }
+
   private Map<String, Reach> run(int seconds) {
     var none = new Latencies(Latencies.empty());
     double[] pages = Latencies.empty();
