@@ -25,17 +25,6 @@ public final class Ticker {
   /** It stops unless it is asked again within this time. */
   private static final long LEASE_NANOS = MILLISECONDS.toNanos(300);
 
-  /** No wait for a core counts as longer than this, so one pause cannot pass for a full machine. */
-  private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(4);
-
-  /**
-   * How a ticking loop has spent some time.
-   *
-   * @param workedNanos all its time at work or waiting for a core
-   * @param meanWaitNanos how long it waited for a core after each sleep, or 0 if it never slept
-   */
-  public record Turns(long workedNanos, long meanWaitNanos) {}
-
   private final EventLoop loop;
   private final Runnable endTurn = this::endTurn;
 
@@ -49,8 +38,6 @@ public final class Ticker {
   private long wokeNanos;
   private long dueNanos;
   private long workedNanos;
-  private long waitedNanos;
-  private int sleeps;
 
   Ticker(EventLoop loop) {
     this.loop = loop;
@@ -80,13 +67,14 @@ public final class Ticker {
     }
   }
 
-  /** Returns how the loop has spent its ticks since the last call. Call it on the loop. */
-  public Turns takeTurns() {
-    Turns turns = new Turns(workedNanos, waitedNanos / Math.max(1, sleeps));
+  /**
+   * Returns how much of its ticks the loop has spent working, or waiting for a core, since the last
+   * call. Call it on the loop.
+   */
+  public long takeWorkedNanos() {
+    long nanos = workedNanos;
     workedNanos = 0;
-    waitedNanos = 0;
-    sleeps = 0;
-    return turns;
+    return nanos;
   }
 
   private void endTurn() {
@@ -103,10 +91,6 @@ public final class Ticker {
     dueNanos = Math.max(nowNanos, wokeNanos + tickNanos);
     LockSupport.parkNanos(dueNanos - nowNanos);
     wokeNanos = Clock.SYSTEM.nanos();
-    if (dueNanos > nowNanos) {
-      sleeps++;
-      waitedNanos += Math.max(0, Math.min(wokeNanos - dueNanos, LONGEST_WAIT_NANOS));
-    }
     if (wokeNanos < untilNanos && !loop.isShuttingDown()) {
       // A timer that is due runs after the sockets have been read, and keeps the loop from
       // blocking.

@@ -2,7 +2,6 @@ package io.tailblame.cluster.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailblame.internal.peer.Trial;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -120,8 +119,7 @@ final class HubChoice {
    */
   void review(long requests, Consumer<Neighbour> probe, long nowNanos) {
     boolean pays =
-        Trial.number(1) >= 0
-            && requests >= (hub == null ? MIN_REQUESTS : MIN_REQUESTS / 2)
+        requests >= (hub == null ? MIN_REQUESTS : MIN_REQUESTS / 2)
             && answeredBytes <= requests * MAX_BYTES_A_REQUEST;
     answeredBytes = 0;
     if (!pays) {

@@ -10,7 +10,6 @@ import io.tailblame.cluster.link.Ticker;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.peer.PeerNetwork;
-import io.tailblame.internal.peer.Trial;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
@@ -164,9 +163,6 @@ final class Router implements PeerNetwork {
           ? forward(self, peer, length)
           : soon(via, Records.TO, peer.id, length);
     }
-    if (Trial.number(3) > 0 && !peer.dialled.isEmpty() && !peer.accepted.isEmpty()) {
-      answer = self.id < peer.id;
-    }
     PeerLink direct = answer ? peer.forAnswers() : peer.forRequests();
     return direct == null ? null : soon(direct, Records.DIRECT, 0, length);
   }
@@ -183,7 +179,7 @@ final class Router implements PeerNetwork {
    */
   private static boolean mayBeRelayed(Frame frame) {
     return frame.length() <= MAX_RELAYED_BYTES
-        && (frame.kind() != MessageKind.FETCHED || Trial.number(2) > 0)
+        && frame.kind() != MessageKind.FETCHED
         && frame.kind() != MessageKind.PING
         && frame.kind() != MessageKind.DROP
         && !frame.isRepeat();
@@ -300,12 +296,10 @@ final class Router implements PeerNetwork {
   /** Decides from the traffic since the last review. */
   private void chooseHubAndTicks() {
     long nowNanos = clock.nanos();
-    Ticker.Turns turns = ticker.takeTurns();
-    double worked = turns.workedNanos() / (double) HubChoice.REVIEW_NANOS;
+    double worked = ticker.takeWorkedNanos() / (double) HubChoice.REVIEW_NANOS;
     full = worked >= FULL;
     hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
-    long tickNanos = ticks.review(requests, forwards, worked, turns.meanWaitNanos());
-    Trial.note(turns.meanWaitNanos() / 1000, tickNanos / 1000);
+    long tickNanos = ticks.review(requests, forwards, worked);
     if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }

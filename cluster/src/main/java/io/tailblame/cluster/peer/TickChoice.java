@@ -2,7 +2,6 @@ package io.tailblame.cluster.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailblame.internal.peer.Trial;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -28,7 +27,6 @@ final class TickChoice {
 
   private final LongUnaryOperator longPagesLessShort;
   private long lastBalance;
-  private long tickNanos = TICK_NANOS;
   private long hubTickNanos = HUB_TICK_NANOS;
 
   /** Takes {@code Engine.longPagesLessShort}. */
@@ -41,19 +39,15 @@ final class TickChoice {
    *
    * @param worked the part of that time for which the loop worked, if it was ticking
    */
-  long review(long requests, long forwards, double worked, long waitNanos) {
-    long wantedNanos =
-        Math.min(5 * TICK_NANOS, TICK_NANOS + Trial.number(4) * (waitNanos - 200_000));
-    tickNanos = Math.max(TICK_NANOS, Math.max(wantedNanos, tickNanos * 15 / 16));
-    tickNanos = Trial.number(0) > 0 ? Trial.number(0) * 100_000L : tickNanos;
+  long review(long requests, long forwards, double worked) {
     long balance = longPagesLessShort.applyAsLong(LONG_PAGE_NANOS);
     boolean mostlyLong = balance > lastBalance;
     lastBalance = balance;
     if (forwards >= BUSY_HUB_FORWARDS) {
       long fittingNanos = (long) (hubTickNanos * worked / HUB_WORKS);
       hubTickNanos = Math.max(HUB_TICK_NANOS, Math.min(LONGEST_HUB_TICK_NANOS, fittingNanos));
-      return Trial.number(1) > 0 ? Trial.number(1) * 100_000L : Math.max(hubTickNanos, tickNanos);
+      return hubTickNanos;
     }
-    return requests >= HubChoice.MIN_REQUESTS && mostlyLong ? tickNanos : 0;
+    return requests >= HubChoice.MIN_REQUESTS && mostlyLong ? TICK_NANOS : 0;
   }
 }

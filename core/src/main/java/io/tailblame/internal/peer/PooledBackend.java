@@ -116,11 +116,8 @@ public final class PooledBackend implements KeyHomes {
    */
   public void limitReach(Reach next, boolean fleetSavesHops, long nowNanos) {
     reachSetNanos = nowNanos;
-    reach =
-        Trial.number(5) > 0 && name.matches("ads|profile|loyalty")
-            ? new Reach(0.94f, 0.94f)
-            : Trial.number(5) < 0 ? Reach.FLEET : next;
-    savingHops = Trial.number(5) == 0 ? fleetSavesHops : Trial.number(5) > 1;
+    reach = next;
+    savingHops = fleetSavesHops;
   }
 
   /** Lets misses travel all the way again, if no controller has renewed the limit. */
