@@ -201,8 +201,8 @@ class ReachPlannerTest {
   }
 
   private void surgeWithAVeryPoorHop() {
-    ads.savedByCell = 0.05;
-    ads.savedByFleet = 0.05;
+    ads.savedByCell = 0.07;
+    ads.savedByFleet = 0.07;
     hopMillis = 5;
     run(100);
     pagesPerSecond *= 4;
