@@ -183,6 +183,7 @@ public final class Cell implements AutoCloseable {
       router.keepOnly(this::isOfThisCell);
       updateMembers();
     }
+    router.setCells(next.cells().size());
     gateways.follow(next);
   }
 

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A server to which there is a link. Guarded by the {@link Router}.
  *
- * <p>A server asks on the link that it dialled, and answers on the one that it accepted, so it can
- * answer a peer that it has yet to hear of. There are two of a kind while one replaces the other,
- * or if the peer has two addresses; then the newest is used.
+ * <p>Each of two peers dials the other. Their direct messages share the link that the one with the
+ * lower id dialled, so that one write carries a turn's asks and answers. An answer takes the link
+ * that the last request came on, so a server can answer a peer that it has yet to hear of. There
+ * are two links of a kind while one replaces the other, or if the peer has two addresses; then the
+ * newest is used.
  */
 final class Neighbour {
   final String name;
@@ -20,6 +22,9 @@ final class Neighbour {
 
   final List<PeerLink> dialled = new ArrayList<>(1);
   final List<PeerLink> accepted = new ArrayList<>(1);
+
+  /** The link on which its last direct request came. */
+  @Nullable PeerLink askedOn;
 
   /** The link to the hub through which its last request came, if it came through one. */
   @Nullable PeerLink replyVia;
@@ -39,11 +44,27 @@ final class Neighbour {
     return Key.of(name).hash();
   }
 
-  @Nullable PeerLink forRequests() {
-    return dialled.isEmpty() ? null : dialled.get(dialled.size() - 1);
+  /** Returns the link for a direct request, which must not queue behind large answers. */
+  @Nullable PeerLink forRequestsOf(Neighbour self) {
+    PeerLink own = newestDialled();
+    PeerLink theirs = newestAccepted();
+    if (own == null || theirs == null) {
+      return own;
+    }
+    PeerLink shared = self.id < id ? own : theirs;
+    PeerLink spare = shared == own ? theirs : own;
+    return shared.link.backlogBytes() > Router.MAX_BATCH_BYTES ? spare : shared;
   }
 
   @Nullable PeerLink forAnswers() {
+    return askedOn == null ? newestAccepted() : askedOn;
+  }
+
+  @Nullable PeerLink newestDialled() {
+    return dialled.isEmpty() ? null : dialled.get(dialled.size() - 1);
+  }
+
+  @Nullable PeerLink newestAccepted() {
     return accepted.isEmpty() ? null : accepted.get(accepted.size() - 1);
   }
 }

@@ -84,6 +84,7 @@ final class Router implements PeerNetwork {
     Neighbour peer = link.peer;
     boolean dialled = peer.dialled.remove(link);
     peer.accepted.remove(link);
+    peer.askedOn = peer.askedOn == link ? null : peer.askedOn;
     if (peer.dialled.isEmpty() && peer.accepted.isEmpty() && byName.remove(peer.name, peer)) {
       byId.remove(peer.id);
     }
@@ -101,6 +102,12 @@ final class Router implements PeerNetwork {
    */
   synchronized void keepOnly(Predicate<String> members) {
     ofThisCell = members;
+    hubs.setPeers(dialledPeers(), clock.nanos());
+  }
+
+  /** Says how many cells the fleet has. */
+  synchronized void setCells(int cells) {
+    hubs.setCells(cells);
     hubs.setPeers(dialledPeers(), clock.nanos());
   }
 
@@ -155,15 +162,15 @@ final class Router implements PeerNetwork {
       if (hub == self && relayed) {
         return forward(self, peer, length);
       }
-      via = hub == null ? null : hub.forRequests();
+      via = hub == null ? null : hub.newestDialled();
     }
     if (via != null && relayed) {
       // A hub sends its own answers as it does those that it passes on.
-      return via.peer == peer && via == peer.forAnswers()
+      return via.peer == peer && via == peer.newestAccepted()
           ? forward(self, peer, length)
           : soon(via, Records.TO, peer.id, length);
     }
-    PeerLink direct = answer ? peer.forAnswers() : peer.forRequests();
+    PeerLink direct = answer ? peer.forAnswers() : peer.forRequestsOf(self);
     return direct == null ? null : soon(direct, Records.DIRECT, 0, length);
   }
 
@@ -207,16 +214,19 @@ final class Router implements PeerNetwork {
     }
     if (MessageKind.of(in.getByte(in.readerIndex())).isAnswer()) {
       hubs.answered(length);
+    } else if (kind == Records.DIRECT) {
+      from.askedOn = link;
+      from.replyVia = null;
     } else {
-      from.replyVia = kind == Records.DIRECT ? null : link;
-      from.lastVia = kind == Records.DIRECT ? from.lastVia : link;
+      from.replyVia = link;
+      from.lastVia = link;
     }
     return from.name;
   }
 
   /** Starts a record that this server passes on, as a hub. */
   private @Nullable ByteBuf forward(Neighbour from, Neighbour to, int length) {
-    PeerLink link = to.forAnswers();
+    PeerLink link = to.newestAccepted();
     forwards++;
     keepReviewing();
     return link == null ? null : soon(link, Records.FROM, from.id, length);
@@ -258,7 +268,10 @@ final class Router implements PeerNetwork {
   @Override
   public synchronized long backlogBytes(String name) {
     Neighbour peer = byName.get(name);
-    PeerLink link = peer == null ? null : peer.forAnswers();
+    return peer == null ? 0 : backlogOf(peer.newestDialled()) + backlogOf(peer.newestAccepted());
+  }
+
+  private static long backlogOf(@Nullable PeerLink link) {
     return link == null ? 0 : link.link.backlogBytes();
   }
 
@@ -306,7 +319,7 @@ final class Router implements PeerNetwork {
   }
 
   private void probe(Neighbour candidate, long nowNanos) {
-    PeerLink link = candidate.forRequests();
+    PeerLink link = candidate.newestDialled();
     if (link != null) {
       soon(link, Records.PROBE, nowNanos, 0);
     }

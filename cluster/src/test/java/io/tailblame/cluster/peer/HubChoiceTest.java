@@ -71,6 +71,19 @@ class HubChoiceTest {
   }
 
   @Test
+  void aCellOfTwelveHasAHubOnlyWhileItIsTheWholeFleet() {
+    assertThat(after(20, BUSY)).isEqualTo(ranked.get(0));
+
+    choice.setCells(3);
+    choice.setPeers(ranked.subList(0, 11), nowNanos);
+    assertThat(after(20, BUSY)).isNull();
+
+    choice.setCells(1);
+    choice.setPeers(ranked.subList(0, 11), nowNanos);
+    assertThat(after(20, BUSY)).isEqualTo(ranked.get(0));
+  }
+
+  @Test
   void usersLeaveHubsThatLagUntilTheyGoDirect() {
     after(20, BUSY);
     slow(1, 10);

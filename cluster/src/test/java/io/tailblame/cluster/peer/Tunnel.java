@@ -7,12 +7,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Passes connections on to a port, and drops their bytes once it is cut. */
 final class Tunnel implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   final Address target;
+  final LongAdder bytes = new LongAdder();
   volatile boolean cut;
 
   Tunnel() throws IOException {
@@ -53,6 +55,7 @@ final class Tunnel implements AutoCloseable {
       to.setTcpNoDelay(true);
       byte[] bytes = new byte[64 << 10];
       for (int read; (read = from.getInputStream().read(bytes)) >= 0; ) {
+        this.bytes.add(read);
         to.getOutputStream().write(bytes, 0, cut ? 0 : read);
       }
     } catch (IOException ignored) {

@@ -1,0 +1,127 @@
+package io.tailblame.cluster.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.cluster.Await;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Round;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.source.Batch;
+import io.tailblame.time.SystemScheduler;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Two servers on real sockets, each of which is dialled through a tunnel. */
+class SharedLinkTest {
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final List<String> names =
+      Stream.of("a", "b").sorted(Comparator.comparingLong(Neighbour::idOf)).toList();
+  private final Member lower = new Member(names.get(0));
+  private final Member higher = new Member(names.get(1));
+  private int nextKey;
+
+  private final class Member implements AutoCloseable {
+    final Tunnel dialledThrough = new Tunnel();
+    final AtomicInteger fetches = new AtomicInteger();
+    final Network network = new Network(Security.NONE.withFleetName("test"), 1);
+    final Engine engine;
+    final Backend backend;
+    final Cell cell;
+
+    Member(String name) throws IOException {
+      engine = new Engine(new ArenaStore(1 << 20), scheduler, name.hashCode());
+      backend =
+          engine.addBackend(
+              BackendSettings.of("b", this::fetch).withDeadlineNanos(MILLISECONDS.toNanos(1500)));
+      CellSettings settings =
+          CellSettings.of("east", dialledThrough.target).withAdvertise(dialledThrough.address());
+      cell = Cell.join(engine, network, name, settings);
+    }
+
+    private void fetch(Batch batch) {
+      fetches.incrementAndGet();
+      for (int i = 0; i < batch.keys().size(); i++) {
+        batch.answer(i, Value.wrap(valueOf(batch.keys().get(i))));
+      }
+    }
+
+    /** Reads new keys until another server has fetched this many of them. */
+    void readThrough(Member home, int keys) {
+      int wanted = home.fetches.get() + keys;
+      Await.until(
+          "its peer fetches for it",
+          () -> {
+            Key key = Key.of("k" + nextKey++);
+            Round round = engine.openPage().round();
+            Miss miss = round.lookup(backend, key, new HeapSink());
+            CompletableFuture<Void> answered = new CompletableFuture<>();
+            round.send(() -> answered.complete(null));
+            answered.join();
+            assertThat(miss.valueOrThrow().bytes()).isEqualTo(valueOf(key));
+            return home.fetches.get() >= wanted;
+          });
+    }
+
+    @Override
+    public void close() throws IOException {
+      cell.close();
+      engine.close();
+      network.close();
+      dialledThrough.close();
+    }
+  }
+
+  SharedLinkTest() throws IOException {
+    lower.cell.discover(names.get(1), higher.cell.advertised());
+    lower.readThrough(higher, 1);
+    higher.readThrough(lower, 1);
+  }
+
+  private static byte[] valueOf(Key key) {
+    byte[] incompressible = new byte[10_000];
+    new SplittableRandom(key.hash()).nextBytes(incompressible);
+    return incompressible;
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    lower.close();
+    higher.close();
+    scheduler.close();
+  }
+
+  @Test
+  void valuesGoBothWaysOnTheLinkThatTheLowerIdDialled() {
+    long sharedBefore = higher.dialledThrough.bytes.sum();
+    long spareBefore = lower.dialledThrough.bytes.sum();
+
+    lower.readThrough(higher, 10);
+    higher.readThrough(lower, 10);
+
+    assertThat(higher.dialledThrough.bytes.sum() - sharedBefore).isGreaterThan(200_000);
+    assertThat(lower.dialledThrough.bytes.sum() - spareBefore).isLessThan(10_000);
+  }
+
+  @Test
+  void whenTheSharedLinkIsCutNoLookupFailsAndTheOtherLinkTakesOver() {
+    higher.dialledThrough.cut = true;
+
+    higher.readThrough(lower, 10);
+  }
+}
