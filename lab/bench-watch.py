@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `bench` on this machine, and says what the fleet was doing in its slowest windows. Linux only.
 
-scripts/bench-watch SCENARIO BENCH_FLAG...
+lab/bench-watch.py SCENARIO BENCH_FLAG...
 
 The whole run goes to standard error. At the end it prints each scored window's p99, and then
 a line for each of the slowest windows: the machine's
@@ -12,7 +12,9 @@ fetches a second @ their mean milliseconds.
 import collections, glob, json, os, re, subprocess, sys, time, urllib.request
 
 WINDOWS_SHOWN = 10
-TOTALS = r"(windows_over_goal|slow_pages|failed_pages|p50_ms|miss_ratio|violations|cores|load_kept_up) "
+TOTALS = (
+    r"(windows_over_goal|slow_pages|failed_pages|p50_ms|miss_ratio|violations|cores|load_kept_up) "
+)
 ROW = re.compile(r" *(\d+)s +\d+ +([\d.]+) +([\d.]+) +([\d.]+)% +([\d.]+)%")
 TICKS = os.sysconf("SC_CLK_TCK")
 
@@ -33,13 +35,19 @@ def server_counts(process, address):
     for thread in glob.glob(process + "/task/*"):
         if "Compiler" in read(thread + "/comm"):
             counts["jit"] += int(read(thread + "/schedstat").split()[0]) / 1e9
-    return counts, {name: backend["fetches_in_flight"] for name, backend in status["backends"].items()}
+    return counts, {
+        name: backend["fetches_in_flight"] for name, backend in status["backends"].items()
+    }
 
 
 def sample(parent):
     """Returns the totals of the machine and of each server, and each backend's fetches in flight."""
     cpu = read("/proc/stat").split()
-    totals = {"machine": collections.Counter(time=time.monotonic(), idle=int(cpu[4]) / TICKS, stolen=int(cpu[8]) / TICKS)}
+    totals = {
+        "machine": collections.Counter(
+            time=time.monotonic(), idle=int(cpu[4]) / TICKS, stolen=int(cpu[8]) / TICKS
+        )
+    }
     in_flight = collections.Counter()
     for process in glob.glob("/proc/[0-9]*"):
         try:
@@ -54,10 +62,15 @@ def sample(parent):
 
 
 def describe(row, before, after, in_flight):
-    grown = sum((after[each] - before[each] for each in after if each in before), collections.Counter())
+    grown = sum(
+        (after[each] - before[each] for each in after if each in before), collections.Counter()
+    )
     rate = lambda name: grown[name] / grown["time"]
     # By Little's law, from one sample.
-    longest = sorted(((1000 * in_flight[name] / rate(name), name) for name in in_flight if rate(name) > 100), reverse=True)
+    longest = sorted(
+        ((1000 * in_flight[name] / rate(name), name) for name in in_flight if rate(name) > 100),
+        reverse=True,
+    )
     return (
         f"{row[1]}s slow {row[4]} p50 {float(row[2]):.0f} miss {row[5]} idle {rate('idle'):.0f} stolen {rate('stolen'):.0f} "
         f"jit {rate('jit'):.1f} shed {rate('shed'):.0f} byp {rate('bypassed'):.0f} asks {grown['asked'] / max(1, grown['pages']):.0f} "
