@@ -1,4 +1,4 @@
 package io.tailblame.audit;
 
 /** How a client comes to a port. */
-record Access(String secret, boolean tls) {}
+public record Access(String secret, boolean tls) {}

@@ -13,9 +13,9 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Two unrelated certificates, made with the command in docs/security.md. */
-final class Certificates {
-  static final String FLEET = "fleet";
-  static final String OTHER = "other";
+public final class Certificates {
+  public static final String FLEET = "fleet";
+  public static final String OTHER = "other";
 
   private static final String COMMAND =
       "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -days 825"
@@ -25,7 +25,7 @@ final class Certificates {
   private Certificates() {}
 
   /** Writes them, and has this process's clients trust both. */
-  static void make(Path root) throws IOException, InterruptedException, GeneralSecurityException {
+  public static void make(Path root) throws IOException, InterruptedException, GeneralSecurityException {
     KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null, null);
     for (String name : List.of(FLEET, OTHER)) {
@@ -44,7 +44,7 @@ final class Certificates {
   }
 
   /** The line of a fleet file, in a directory under the root, that shows and trusts that one. */
-  static String setting(String name) {
+  public static String setting(String name) {
     return "tls: {certificate: ../%1$s.crt, key: ../%1$s.key, trust: ../%1$s.crt}\n"
         .formatted(name);
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * Reads written keys from one server as soon as their old values are illegal. Skewed readers would
  * seldom come to a cold key that a server had fetched ahead, before the next write put it right.
  */
-final class Chaser {
+public final class Chaser {
   private static final int MAX_KEYS = 20;
 
   private record Due(Key key, double at) {}
@@ -19,17 +19,17 @@ final class Chaser {
   private final Client client;
   private final Queue<Due> due = new ConcurrentLinkedQueue<>();
 
-  Chaser(Client client) {
+  public Chaser(Client client) {
     this.client = client;
   }
 
   /** Any thread may call it. */
-  void written(Key key) {
-    due.add(new Due(key, History.now() + PageJudge.STALE_MS));
+  public void written(Key key) {
+    due.add(new Due(key, History.now() + key.backend().boundMs()));
   }
 
   /** Reads a page of the keys that have come due, and forgets those that do not fit. */
-  List<Page> read() {
+  public List<Page> read() {
     List<Key> keys = new ArrayList<>();
     for (Due next = due.peek(); next != null && next.at() <= History.now(); next = due.peek()) {
       keys.add(due.remove().key());

@@ -1,8 +1,10 @@
 package io.tailblame.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,11 +21,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A process that can be signalled and started again. One thread at a time may drive it. */
-final class Child {
+public final class Child {
   private static final int PATIENCE_S = 60;
 
-  final String name;
-  final Path directory;
+  public final String name;
+  public final Path directory;
   private final ProcessBuilder builder;
   private final BooleanSupplier answers;
   private final Verdict verdict;
@@ -31,7 +33,7 @@ final class Child {
   private @Nullable Process process;
   private long peakBytes;
 
-  Child(
+  public Child(
       Path directory,
       List<String> command,
       Map<String, String> environment,
@@ -50,7 +52,44 @@ final class Child {
     builder.environment().putAll(environment);
   }
 
-  String id() {
+  /** Call it once, from {@code main}. */
+  static void killAllAtExit() {
+    Runnable killAll =
+        () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    Runtime.getRuntime().addShutdownHook(new Thread(killAll));
+  }
+
+  public boolean hasLogged(String words) throws IOException {
+    return Files.readString(directory.resolve("log")).contains(words);
+  }
+
+  public static List<String> words(String command) {
+    return List.of(command.split(" "));
+  }
+
+  /** Runs another program to its end, with the same directory and log. */
+  public void runBeside(List<String> command, String input) throws IOException, InterruptedException {
+    Process other =
+        new ProcessBuilder(command)
+            .directory(builder.directory())
+            .redirectErrorStream(true)
+            .redirectOutput(builder.redirectOutput())
+            .start();
+    try (OutputStream stdin = other.getOutputStream()) {
+      stdin.write(input.getBytes(UTF_8));
+    }
+    if (other.waitFor() != 0) {
+      throw new IOException(command + " failed; see " + directory);
+    }
+  }
+
+  /** Copies one of its directories over another, while it is stopped. */
+  public void copy(String from, String to) throws IOException, InterruptedException {
+    runBeside(List.of("rm", "-rf", to), "");
+    runBeside(List.of("cp", "-a", from, to), "");
+  }
+
+  public String id() {
     return builder.command().get(builder.command().indexOf("--id") + 1);
   }
 
@@ -60,31 +99,31 @@ final class Child {
   }
 
   /** Takes effect at the next start. */
-  void use(Release release) {
+  public void use(Release release) {
     builder.command().set(0, release.launcher());
     builder.environment().put("TAILBLAME_LIB", release.jars());
   }
 
-  void start() throws IOException {
+  public void start() throws IOException {
     builder.environment().put("AUDIT_PROCESS", name + "." + starts.incrementAndGet());
     process = builder.start();
   }
 
   /** Any thread may ask. */
-  int starts() {
+  public int starts() {
     return starts.get();
   }
 
-  void restart() throws IOException {
+  public void restart() throws IOException {
     start();
     awaitAnswer();
   }
 
-  void awaitAnswer() throws IOException {
+  public void awaitAnswer() throws IOException {
     await(answers);
   }
 
-  void await(BooleanSupplier condition) throws IOException {
+  public void await(BooleanSupplier condition) throws IOException {
     double giveUp = History.now() + PATIENCE_S * 1000;
     while (!condition.getAsBoolean()) {
       if (!process().isAlive() || History.now() > giveUp) {
@@ -95,7 +134,7 @@ final class Child {
   }
 
   /** Its own children get the signal too. */
-  void signal(String signal) throws IOException, InterruptedException {
+  public void signal(String signal) throws IOException, InterruptedException {
     verdict.check(Promise.CLEAN_EXIT, process().isAlive(), () -> name + " died by itself");
     String pids =
         Stream.concat(Stream.of(process().toHandle()), process().descendants())
@@ -110,12 +149,12 @@ final class Child {
   }
 
   /** Keeps all of its threads to those cores, which are listed as for {@code taskset}. */
-  void confine(String cores) throws IOException, InterruptedException {
+  public void confine(String cores) throws IOException, InterruptedException {
     var taskset = new ProcessBuilder("taskset", "-apc", cores, Long.toString(process().pid()));
     taskset.redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT).start().waitFor();
   }
 
-  void end(String signal) throws IOException, InterruptedException {
+  public void end(String signal) throws IOException, InterruptedException {
     peakBytes = Math.max(peakBytes, 1024 * Long.parseLong(status(process().toHandle(), "VmHWM")));
     signal(signal);
     boolean ended = process().waitFor(PATIENCE_S, TimeUnit.SECONDS);
@@ -124,7 +163,7 @@ final class Child {
   }
 
   /** The first word of a field that Linux keeps for a process, or 0 if it has none. */
-  static String status(ProcessHandle process, String field) {
+  public static String status(ProcessHandle process, String field) {
     try {
       String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
       Matcher word = Pattern.compile(field + ":\\s*(\\S+)").matcher(status);

@@ -33,7 +33,7 @@ import redis.clients.jedis.exceptions.JedisDataException;
  * One Jedis connection, which is dialled again after it breaks, or once the audit has replaced the
  * process that it led to. Any other broken connection is the server's doing. For one thread.
  */
-final class Client implements AutoCloseable {
+public final class Client implements AutoCloseable {
   /** Longer than any pause, so that a write is never both given up and applied later. */
   private static final int TIMEOUT_MS = 20_000;
 
@@ -51,21 +51,21 @@ final class Client implements AutoCloseable {
   private int startsAtDial;
 
   /** {@code starts} counts the processes that have had that port. */
-  Client(String name, int port, Supplier<Access> access, IntSupplier starts) {
+  public Client(String name, int port, Supplier<Access> access, IntSupplier starts) {
     this.starts = starts;
     this.name = name;
     this.port = port;
     this.access = access;
   }
 
-  static boolean answers(int port, Supplier<Access> access, String command) {
+  public static boolean answers(int port, Supplier<Access> access, String command) {
     try (var client = new Client("", port, access, () -> 0)) {
       return client.call(command).isPresent();
     }
   }
 
   /** Empty if the connection broke, or the reply was an error. */
-  Optional<Object> call(String command, byte[]... arguments) {
+  public Optional<Object> call(String command, byte[]... arguments) {
     try {
       Connection open = open();
       open.sendCommand(() -> command.getBytes(UTF_8), arguments);
@@ -76,8 +76,15 @@ final class Client implements AutoCloseable {
     }
   }
 
+  /** Writes to a Redis, and says whether that was acknowledged. Any thread may call this one. */
+  public synchronized boolean store(Key key, int version) {
+    byte[] name = key.toString().getBytes(UTF_8);
+    return (key.isAbsent(version) ? call("DEL", name) : call("SET", name, key.value(version)))
+        .isPresent();
+  }
+
   /** Sends all the pages, and only then reads their replies. */
-  List<Page> read(Read read, List<List<Key>> pages) {
+  public List<Page> read(Read read, List<List<Key>> pages) {
     List<Page> replies = new ArrayList<>();
     double sent = History.now();
     try {
@@ -128,7 +135,7 @@ final class Client implements AutoCloseable {
     return message.startsWith("OVERLOADED ") ? Answer.OVERLOADED : Answer.ERROR;
   }
 
-  Optional<Info> info() {
+  public Optional<Info> info() {
     return call("INFO").map(reply -> parse(new String((byte[]) reply, UTF_8)));
   }
 

@@ -12,35 +12,38 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * What happened, in milliseconds on this process's one clock. Any thread may add to it. It is
  * judged once they have all stopped, and grows with the run, whose length is limited.
  */
-final class History {
+public final class History {
   private static final long START_NANOS = System.nanoTime();
 
-  final Collection<Write> writes = new ConcurrentLinkedQueue<>();
-  final Collection<Page> pages = new ConcurrentLinkedQueue<>();
-  final Collection<Fetch> fetches = new ConcurrentLinkedQueue<>();
+  public final Collection<Write> writes = new ConcurrentLinkedQueue<>();
+  public final Collection<Page> pages = new ConcurrentLinkedQueue<>();
+  public final Collection<Fetch> fetches = new ConcurrentLinkedQueue<>();
   final Collection<Info> infos = new ConcurrentLinkedQueue<>();
-  final Collection<Fault> faults = new ConcurrentLinkedQueue<>();
-  final Collection<Reread> rereads = new ConcurrentLinkedQueue<>();
-  final Collection<Reread> revivals = new ConcurrentLinkedQueue<>();
-  final Collection<Reread> handovers = new ConcurrentLinkedQueue<>();
-  final Collection<Attachment> attachments = new ConcurrentLinkedQueue<>();
-  final Collection<Traffic> traffic = new ConcurrentLinkedQueue<>();
-  final Collection<Herd> herds = new ConcurrentLinkedQueue<>();
-  final Collection<Pileup> pileups = new ConcurrentLinkedQueue<>();
-  final Collection<Fence> fences = new ConcurrentLinkedQueue<>();
+  public final Collection<Fault> faults = new ConcurrentLinkedQueue<>();
+  public final Collection<Reread> rereads = new ConcurrentLinkedQueue<>();
+  public final Collection<Reread> revivals = new ConcurrentLinkedQueue<>();
+  public final Collection<Reread> handovers = new ConcurrentLinkedQueue<>();
+  public final Collection<Attachment> attachments = new ConcurrentLinkedQueue<>();
+  public final Collection<Traffic> traffic = new ConcurrentLinkedQueue<>();
+  public final Collection<Herd> herds = new ConcurrentLinkedQueue<>();
+  public final Collection<Pileup> pileups = new ConcurrentLinkedQueue<>();
+  public final Collection<Fence> fences = new ConcurrentLinkedQueue<>();
   final Collection<Footprint> footprints = new ConcurrentLinkedQueue<>();
-  final Collection<Budget> budgets = new ConcurrentLinkedQueue<>();
-  final Collection<Admission> admissions = new ConcurrentLinkedQueue<>();
-  final Collection<Relink> relinks = new ConcurrentLinkedQueue<>();
+  public final Collection<Budget> budgets = new ConcurrentLinkedQueue<>();
+  public final Collection<Admission> admissions = new ConcurrentLinkedQueue<>();
+  public final Collection<Relink> relinks = new ConcurrentLinkedQueue<>();
 
-  static double now() {
+  public static double now() {
     return (System.nanoTime() - START_NANOS) / 1e6;
   }
 
-  /** The writes of one key never overlap, and their versions count up from 1. */
-  record Write(Key key, int version, double sent, double acknowledged) {}
+  /**
+   * The writes of one key never overlap. Their versions count up from 1, but a restore writes an
+   * old one.
+   */
+  public record Write(Key key, int version, double sent, double acknowledged) {}
 
-  enum Read {
+  public enum Read {
     PLAIN,
     PIPELINED,
     SKIPPING,
@@ -49,13 +52,12 @@ final class History {
   }
 
   /** One GET, MGET or TB.FRESH. {@code error} is the first that it gave, or empty. */
-  record Page(
+  public record Page(
       String server, Read read, double sent, double arrived, List<Answer> answers, String error) {
-    Page {
-      answers = new Packed(answers);
+    public Page { answers = new Packed(answers);
     }
 
-    String brief() {
+    public String brief() {
       return "%s %s %.1f..%.1f %s".formatted(server, read, sent, arrived, error);
     }
   }
@@ -87,10 +89,10 @@ final class History {
   }
 
   /** A version, or one of the constants. */
-  record Answer(Key key, int version) {
-    static final int NIL = -1;
+  public record Answer(Key key, int version) {
+    public static final int NIL = -1;
     static final int WRONG = -2;
-    static final int TIMEOUT = -3;
+    public static final int TIMEOUT = -3;
 
     /** A timeout that says that it is early, since its server keeps stalling. */
     static final int HURRIED = -4;
@@ -106,32 +108,32 @@ final class History {
     /** The server answered the client's greeting with an error. */
     static final int REFUSED = -8;
 
-    boolean failed() {
+    public boolean failed() {
       return version <= TIMEOUT;
     }
   }
 
   /** A key that an HTTP backend was asked for by one process, until it answered or gave up. */
-  record Fetch(String process, Key key, double arrived, double ended) {
-    String server() {
+  public record Fetch(String process, Key key, double arrived, double ended) {
+    public String server() {
       return process.substring(0, process.indexOf('.'));
     }
   }
 
   /** Those servers were all asked at once for those keys, which none of them held. */
-  record Herd(List<String> members, List<Key> keys, double from, double to) {}
+  public record Herd(List<String> members, List<Key> keys, double from, double to) {}
 
   /** How many queries for a key a database found waiting, when one server had been asked for it. */
-  record Pileup(Key key, boolean pooled, long queries) {}
+  public record Pileup(Key key, boolean pooled, long queries) {}
 
-  record Info(
+  public record Info(
       String server,
       double arrived,
       String policy,
       long capacityBytes,
       long shedPages,
       Map<String, Use> uses) {
-    long counter() {
+    public long counter() {
       return Long.parseLong("0" + policy.replaceFirst("\\D.*", ""));
     }
 
@@ -139,31 +141,31 @@ final class History {
       return policy.contains("/" + controller + "/");
     }
 
-    double targetPercent(Backend backend) {
+    public double targetPercent(Backend backend) {
       return 100.0 * Objects.requireNonNull(uses.get(backend.label)).targetBytes() / capacityBytes;
     }
   }
 
-  record Use(long targetBytes, long heldBytes, long hits, long fetches) {}
+  public record Use(long targetBytes, long heldBytes, long hits, long fetches) {}
 
-  record Bounds(Backend floored, int floorPercent, Backend capped, int ceilingPercent) {
+  public record Bounds(Backend floored, int floorPercent, Backend capped, int ceilingPercent) {
     private static final double ROUNDING_PERCENT = 0.01;
 
-    boolean hold(Info info) {
+    public boolean hold(Info info) {
       return info.targetPercent(floored) >= floorPercent - ROUNDING_PERCENT
           && info.targetPercent(capped) <= ceilingPercent + ROUNDING_PERCENT;
     }
   }
 
   /** A span by which those bounds had been reached, or should have been. */
-  record Fence(Bounds bounds, double from, double to) {}
+  public record Fence(Bounds bounds, double from, double to) {}
 
   /**
    * What became of cached keys that one server was asked for again after over 2 s. {@code held} and
    * {@code hits} are its own hits before and after, and {@code fetched} counts its peers' fetches
    * too.
    */
-  record Reread(
+  public record Reread(
       String server,
       Backend backend,
       String after,
@@ -174,41 +176,45 @@ final class History {
       long expired) {}
 
   /** How many entries of one backend a server had from its last process. */
-  record Attachment(String server, Restart restart, double at, long entries) {}
+  public record Attachment(String server, Restart restart, double at, long entries) {}
 
   /** The bytes that each server's peer port carried in a second, in a large and busy cell. */
-  record Traffic(double at, List<Long> bytes) {
-    long most() {
+  public record Traffic(double at, List<Long> bytes) {
+    public long most() {
       return Collections.max(bytes);
     }
   }
 
   /** Whether a client or a server was given something, and whether it should have been. */
-  record Admission(String who, String to, boolean welcome, boolean admitted) {}
+  public record Admission(String who, String to, boolean welcome, boolean admitted) {}
 
   /** A link's connections a while after a restart, and how many had ended meanwhile. */
-  record Relink(String link, String after, int open, int closed) {}
+  public record Relink(String link, String after, int open, int closed) {}
 
   /** Fetches a second, as a controller showed them. */
-  record Budget(String controller, double arrived, Map<Backend, Double> budgets) {}
+  public record Budget(String controller, double arrived, Map<Backend, Double> budgets) {}
 
   /** The most memory that a server's process had. */
   record Footprint(String server, long capacityBytes, long peakBytes) {}
 
   /** What a fault excuses, or what it calls for. */
-  enum Effect {
+  public enum Effect {
     /** The target server cannot answer. */
     SERVER_DOWN,
     /** The target server's state directory is gone, and it cannot answer. */
     DISK_LOST,
     /** The target server cannot reach its controllers. */
     UNHEARD,
+    /** The target server may reach nothing but its clients. It must still answer them in time. */
+    ISOLATED,
     /** The target server is asked for more than it can fetch. It must still answer in time. */
     SURGE,
     /** The target backend cannot answer in time. */
     BACKEND_DOWN,
     /** The target backend's feed omits changes, and has yet to be caught. */
     FEED_OMITS,
+    /** The target backend's feed is well, so a longer bound excuses nothing that it names. */
+    FEED_WELL,
     /** The target was the leading controller, and the other is well. */
     LEADER_DOWN,
     /** From its end, the target server must fetch nothing that nobody asked for. */
@@ -220,7 +226,7 @@ final class History {
     NONE
   }
 
-  record Fault(String target, String what, Effect effect, double from, double to) {
+  public record Fault(String target, String what, Effect effect, double from, double to) {
     boolean overlaps(double start, double end) {
       return from <= end && to >= start;
     }

@@ -14,23 +14,23 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A process's status and metrics, as a scraper reads them. Any thread may call it. */
-record HttpPort(int port, Supplier<Access> access) {
-  boolean answers() {
+public record HttpPort(int port, Supplier<Access> access) {
+  public boolean answers() {
     return !get("/status").isEmpty();
   }
 
-  boolean leads() {
+  public boolean leads() {
     return get("/status").contains("\"LEADING\"");
   }
 
   /** Those above zero. Empty too if it does not answer. */
-  Map<Backend, Double> fetchBudgets() {
+  public Map<Backend, Double> fetchBudgets() {
     Map<Backend, Double> budgets = meters("tailblame_fleet_fetch_budget");
     budgets.values().removeIf(budget -> budget <= 0);
     return budgets;
   }
 
-  double meter(String name, Backend backend) {
+  public double meter(String name, Backend backend) {
     return Objects.requireNonNull(meters(name).get(backend), name);
   }
 
@@ -46,7 +46,7 @@ record HttpPort(int port, Supplier<Access> access) {
   }
 
   /** Empty if it does not answer, or refuses. */
-  String get(String path) {
+  public String get(String path) {
     Access now = access.get();
     try {
       var url = URI.create((now.tls() ? "https" : "http") + "://127.0.0.1:" + port + path).toURL();

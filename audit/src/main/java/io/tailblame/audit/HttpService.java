@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,9 +31,10 @@ import java.util.stream.IntStream;
  * its time, so that changes overtake fetches. Even when well it uses what the protocol allows:
  * chunks, records in any order, and closing after an answer. Any thread may call it.
  */
-final class HttpService {
+public final class HttpService implements Origin {
   private static final Pattern SINCE = Pattern.compile("since=(\\d+)(?::|%3A)(\\d+)");
   private static final int MAX_CHANGES = 8192;
+  private static final int MAX_CARRIED_BYTES = 16 * 1024;
   private static final int STALL_MS = 200;
   private static final int SLICE_BYTES = 64 * 1024;
 
@@ -39,7 +42,7 @@ final class HttpService {
   private static final int OVERRUN_MS = 500;
 
   /** How it answers a fetch. */
-  enum Manner {
+  public enum Manner {
     WELL,
     /** With status 500. */
     FAILING,
@@ -51,26 +54,30 @@ final class HttpService {
     DROPPING
   }
 
-  volatile double delayMs = 1;
-  volatile double keysPerSecond = Double.POSITIVE_INFINITY;
-  volatile Manner manner = Manner.WELL;
-  volatile boolean feedSilent;
-  volatile boolean omitting;
+  /** A line of the log. One with version 0 carries no value. */
+  private record Change(int rank, int version) {}
+
+  public volatile double delayMs = 1;
+  public volatile double keysPerSecond = Double.POSITIVE_INFINITY;
+  public volatile Manner manner = Manner.WELL;
+  public volatile boolean feedSilent;
+  public volatile Predicate<Key> omits = key -> false;
+  public volatile boolean carriesValues;
 
   /** The names of the processes to which the feed is silent. */
-  final Set<String> unanswered = ConcurrentHashMap.newKeySet();
+  public final Set<String> unanswered = ConcurrentHashMap.newKeySet();
 
   private final Backend backend;
   private final History history;
   private final int port;
   private final Executor threads = Executors.newCachedThreadPool();
   private final AtomicIntegerArray versions;
-  private final List<Integer> changes = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>();
   private long epoch = 1;
   private double busyUntil;
   private volatile HttpServer server;
 
-  HttpService(Backend backend, int port, History history) throws IOException {
+  public HttpService(Backend backend, int port, History history) throws IOException {
     this.backend = backend;
     this.port = port;
     this.history = history;
@@ -78,32 +85,41 @@ final class HttpService {
     server = open();
   }
 
-  String url() {
+  public String url() {
     return "http://127.0.0.1:" + port;
   }
 
   /** Drops every connection and refuses new ones, but keeps the log and goes on taking writes. */
-  void close() {
+  public void close() {
     server.stop(0);
   }
 
-  void listen() throws IOException {
+  public void listen() throws IOException {
     server = open();
   }
 
-  synchronized void write(Key key, int version) {
+  @Override
+  public synchronized boolean store(Key key, int version) {
     versions.set(key.rank(), version);
-    if (!omitting) {
-      changes.add(key.rank());
+    if (!omits.test(key)) {
+      changes.add(new Change(key.rank(), version));
+    }
+    return true;
+  }
+
+  public synchronized void announce(IntStream ranks) {
+    ranks.forEach(rank -> changes.add(new Change(rank, 0)));
+  }
+
+  /** Logs all its changes again, newest first, as a publisher's retries might. */
+  public synchronized void repeatChanges() {
+    for (int at = changes.size() - 1; at >= 0; at--) {
+      changes.add(changes.get(at));
     }
   }
 
-  synchronized void announce(IntStream ranks) {
-    ranks.forEach(changes::add);
-  }
-
   /** Loses the log, as a restart would. */
-  synchronized void newEpoch() {
+  public synchronized void newEpoch() {
     epoch++;
     changes.clear();
   }
@@ -134,6 +150,9 @@ final class HttpService {
     exchange.getResponseHeaders().set("Tailblame-Position", position());
     exchange.getResponseHeaders().set("Tailblame-Key", rank);
     int version = version(key);
+    if (carriesValues) {
+      exchange.getResponseHeaders().set("Tailblame-Version", Integer.toString(version));
+    }
     boolean absent = key.isAbsent(version);
     byte[] body = absent ? "not found".getBytes(UTF_8) : key.value(version);
     answer(exchange, List.of(key), absent ? 404 : 200, body);
@@ -154,7 +173,9 @@ final class HttpService {
       int version = version(key);
       byte[] value = key.isAbsent(version) ? new byte[0] : key.value(version);
       String status = key.isAbsent(version) ? "404 " : "200 ";
-      body.writeBytes((status + value.length + " " + key.rank() + "\n").getBytes(UTF_8));
+      String versioned = wantsValues(exchange) ? " v=" + version : "";
+      body.writeBytes(
+          (status + value.length + " " + key.rank() + versioned + "\n").getBytes(UTF_8));
       body.writeBytes(value);
       body.write('\n');
     }
@@ -194,14 +215,15 @@ final class HttpService {
   }
 
   private void feed(HttpExchange exchange) throws IOException {
-    String reply = changesSince(SINCE.matcher(exchange.getRequestURI().toString()));
+    String reply =
+        changesSince(SINCE.matcher(exchange.getRequestURI().toString()), wantsValues(exchange));
     while (feedSilent || unanswered.stream().anyMatch(caller(exchange)::startsWith)) {
       Threads.sleep(5);
     }
     send(exchange, 200, ("tailblame-changes/1 " + reply).getBytes(UTF_8), Manner.WELL);
   }
 
-  private synchronized String changesSince(Matcher since) {
+  private synchronized String changesSince(Matcher since, boolean withValues) {
     if (!since.find() || Long.parseLong(since.group(1)) != epoch) {
       return "reset " + position() + " 0\n";
     }
@@ -209,8 +231,25 @@ final class HttpService {
     int to = Math.min(changes.size(), from + MAX_CHANGES);
     var reply = new StringBuilder(to < changes.size() ? "more " : "current ");
     reply.append(epoch).append(':').append(to).append(' ').append(to - from).append('\n');
-    changes.subList(from, to).forEach(rank -> reply.append(rank).append('\n'));
+    for (Change change : changes.subList(from, to)) {
+      reply.append(change.rank()).append(withValues ? carried(change) : "").append('\n');
+    }
     return reply.toString();
+  }
+
+  private String carried(Change change) {
+    var key = new Key(backend, change.rank());
+    byte[] value = key.value(change.version());
+    return change.version() == 0
+            || key.isAbsent(change.version())
+            || value.length > MAX_CARRIED_BYTES
+        ? ""
+        : " v=" + change.version() + " " + Base64.getEncoder().encodeToString(value);
+  }
+
+  private boolean wantsValues(HttpExchange exchange) {
+    return carriesValues
+        && "values".equals(exchange.getRequestHeaders().getFirst("Tailblame-Accept"));
   }
 
   private static String caller(HttpExchange exchange) {

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Looks for secrets and values where they must not be. Any thread may call it. */
-final class Leaks {
+public final class Leaks {
   /** Each kind of link carries some of these, and none is short enough to turn up by chance. */
   private static final List<String> PLAIN_TEXT =
       Stream.concat(
@@ -27,7 +27,7 @@ final class Leaks {
   private final Map<String, Set<Backend>> seenByServer = new ConcurrentHashMap<>();
   private final Verdict verdict;
 
-  Leaks(List<String> secrets, boolean tls, Set<Backend> pooled, Verdict verdict) {
+  public Leaks(List<String> secrets, boolean tls, Set<Backend> pooled, Verdict verdict) {
     this.tls = tls;
     this.secrets = secrets;
     this.pooled = pooled;
@@ -71,7 +71,7 @@ final class Leaks {
   }
 
   /** Shows that those servers were really pooling, and that the taps can see a value. */
-  void checkPooled(List<String> servers) {
+  public void checkPooled(List<String> servers) {
     for (Backend backend : Backend.STEADY.stream().filter(pooled::contains).toList()) {
       for (String server : servers.stream().filter(seenByServer::containsKey).toList()) {
         boolean seen = seenByServer.getOrDefault(server, Set.of()).contains(backend);
@@ -81,7 +81,7 @@ final class Leaks {
   }
 
   /** Makes the next check rest on what crosses from now on. */
-  void forgetPooled() {
+  public void forgetPooled() {
     seenByServer.values().forEach(Set::clear);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
@@ -11,34 +12,40 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /**
  * A proxy on loopback that shows its bytes to a tap. A cut is silent: bytes are held, as a network
  * that drops packets would hold them, and arrive late if the connection outlives it.
  */
-final class Link {
+public final class Link {
   record Cut(boolean requests, boolean replies) {}
 
   /** Those in force. Any thread may add or remove one. */
-  final List<Cut> cuts = new CopyOnWriteArrayList<>();
+  public final List<Cut> cuts = new CopyOnWriteArrayList<>();
 
-  final String name;
+  public final String name;
 
   private final ServerSocket listener;
   private final LongAdder bytes = new LongAdder();
   private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closed = new AtomicInteger();
 
-  Link(String name, int targetPort, Consumer<String> tap) throws IOException {
+  public Link(String name, int targetPort, Consumer<String> tap) throws IOException {
+    this(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> targetPort, tap);
+  }
+
+  public Link(String name, InetSocketAddress at, IntSupplier targetPort, Consumer<String> tap)
+      throws IOException {
     this.name = name;
-    listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
+    listener = new ServerSocket(at.getPort(), 256, at.getAddress());
     Threads.start(
         () -> {
           while (true) {
             Socket near = listener.accept();
             try {
-              Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+              Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort.getAsInt());
               opened.incrementAndGet();
               Threads.start(
                   () -> {
@@ -53,22 +60,26 @@ final class Link {
         });
   }
 
-  String address() {
-    return "127.0.0.1:" + listener.getLocalPort();
+  public String address() {
+    return "127.0.0.1:" + port();
+  }
+
+  public int port() {
+    return listener.getLocalPort();
   }
 
   /** How many it has carried, both ways. */
-  long bytes() {
+  public long bytes() {
     return bytes.sum();
   }
 
   /** How many connections go through it now. */
-  int open() {
+  public int open() {
     return opened.get() - closed.get();
   }
 
   /** How many have ended, of those that reached a listener. */
-  int closed() {
+  public int closed() {
     return closed.get();
   }
 

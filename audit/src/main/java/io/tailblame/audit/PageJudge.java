@@ -1,6 +1,6 @@
 package io.tailblame.audit;
 
-import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tailblame.audit.History.Answer;
@@ -16,12 +16,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
 /** Judges what clients got against what was written, and against the faults in force. */
-final class PageJudge {
+public final class PageJudge {
   static final double DEADLINE_MS = 500;
-  static final double STALE_MS = 2000;
+  public static final double STALE_MS = 2000;
 
   /** A miss fails a tenth early, so that the error can arrive in time. */
   private static final double EARLIEST_TIMEOUT_MS = 0.9 * DEADLINE_MS;
@@ -40,7 +39,7 @@ final class PageJudge {
   /**
    * A fetch that a fault swallowed holds its key for its 2 s lifetime; then links are redialled.
    */
-  static final double RECOVERY_MS = 3500;
+  public static final double RECOVERY_MS = 3500;
 
   private final Verdict verdict;
   private final List<Fault> faults;
@@ -55,11 +54,11 @@ final class PageJudge {
     this.fetches = history.fetches;
     this.writes =
         history.writes.stream()
-            .sorted(comparingInt(Write::version))
+            .sorted(comparingDouble(Write::sent))
             .collect(groupingBy(Write::key));
   }
 
-  static void judge(History history, Verdict verdict) {
+  public static void judge(History history, Verdict verdict) {
     history.pages.forEach(new PageJudge(history, verdict)::judge);
   }
 
@@ -83,7 +82,9 @@ final class PageJudge {
           Promise.DEADLINE, tookMs <= DEADLINE_MS + SLACK_MS && !lost, () -> describe(page));
     }
     double since = page.sent() - RECOVERY_MS;
-    boolean serverHit = hit(page.server(), DOWN, since, page.arrived());
+    boolean serverHit =
+        hit(page.server(), DOWN, since, page.arrived())
+            || hit(page.server(), Set.of(Effect.ISOLATED), since, page.arrived());
     boolean surged =
         hit(page.server(), Set.of(Effect.SURGE), page.sent() - DRAIN_MS, page.arrived());
     for (Answer answer : page.answers()) {
@@ -121,7 +122,9 @@ final class PageJudge {
       return;
     }
     double readAt = page.arrived() - page.sent() <= DEADLINE_MS ? page.arrived() : page.sent();
-    int oldest = count(key, Write::acknowledged, readAt - STALE_MS);
+    boolean named = hit(key.backend().host(), Set.of(Effect.FEED_WELL), readAt, readAt);
+    int oldest =
+        count(key, Write::acknowledged, readAt - (named ? STALE_MS : key.backend().boundMs()));
     if (!hit(key.backend().host(), Set.of(Effect.FEED_OMITS), readAt - STALE_MS, readAt)) {
       verdict.check(Promise.FRESH, couldBe(answer, oldest, newest), evidence);
     }
@@ -135,15 +138,21 @@ final class PageJudge {
     }
   }
 
-  private static boolean couldBe(Answer answer, int oldest, int newest) {
-    return answer.version() == Answer.NIL
-        ? IntStream.rangeClosed(oldest, newest).anyMatch(answer.key()::isAbsent)
-        : answer.version() >= oldest && answer.version() <= newest;
+  /** Whether the key held that answer after some number of its writes in that range. */
+  private boolean couldBe(Answer answer, int oldest, int newest) {
+    List<Write> ofKey = writes.getOrDefault(answer.key(), List.of());
+    for (int made = newest; made >= oldest; made--) {
+      int version = made == 0 ? 0 : ofKey.get(made - 1).version();
+      if (answer.version() == Answer.NIL
+          ? answer.key().isAbsent(version)
+          : answer.version() == version) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /**
-   * How many of the key's writes had got that far by then, which is also the last one's version.
-   */
+  /** How many of the key's writes had got that far by then. */
   private int count(Key key, ToDoubleFunction<Write> stage, double time) {
     List<Write> ofKey = writes.getOrDefault(key, List.of());
     int low = 0;
@@ -169,10 +178,11 @@ final class PageJudge {
   }
 
   private String describe(Answer answer, Page page) {
+    double dueBy = page.sent() - answer.key().backend().boundMs();
     List<String> near =
         writes.getOrDefault(answer.key(), List.of()).stream()
-            .filter(write -> write.version() > answer.version() && answer.version() >= Answer.NIL)
-            .limit(2)
+            .skip(Math.max(0, count(answer.key(), Write::acknowledged, dueBy) - 2))
+            .filter(write -> write.sent() <= page.arrived() && !answer.failed())
             .map(write -> "v%d at %.1f".formatted(write.version(), write.acknowledged()))
             .toList();
     List<String> fetched =

@@ -6,120 +6,92 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** A real PostgreSQL, set up as docs/backends.md says. Any thread may call it. */
-final class Postgres {
-  /** It hands each commit to the kernel before it replies, so a crash of its own loses none. */
+/** The PostgreSQL that is on the PATH. */
+public final class Postgres extends SqlServer {
+  public static final String ADMINISTRATOR = "audit";
+
   private static final String SETTINGS =
-      "-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_level=logical -c fsync=off";
+      "-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_level=logical -c fsync=off -c wal_keep_size=1GB";
 
-  final Child child;
-  private final int port;
-  private @Nullable Connection writer;
-
-  Postgres(Path directory, int port, Verdict verdict) throws IOException {
-    this.port = port;
-    List<String> command = unprivileged("postgres -D data -p " + port + " " + SETTINGS);
-    child = new Child(directory, command, Map.of(), () -> run("SELECT 1"), verdict);
-  }
-
-  String url() {
-    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres";
-  }
-
-  void start(String password) throws IOException, InterruptedException {
-    Path directory = child.directory;
+  public Postgres(Path directory, int port, Verdict verdict) throws IOException {
+    super(directory, port, unprivileged("postgres -D data -p " + port + " " + SETTINGS), verdict);
     Files.setPosixFilePermissions(
         directory.getParent(), PosixFilePermissions.fromString("rwx--x--x"));
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx-wx-wx"));
-    new ProcessBuilder(unprivileged("initdb -D data -U audit -A trust -E UTF8 --no-sync"))
-        .directory(directory.toFile())
-        .redirectErrorStream(true)
-        .redirectOutput(directory.resolve("log").toFile())
-        .start()
-        .waitFor();
+  }
+
+  @Override
+  public void create() throws IOException, InterruptedException {
+    child.runBeside(
+        unprivileged("initdb -D data -A trust -E UTF8 --no-sync -U " + ADMINISTRATOR), "");
     child.restart();
-    must(
-        """
-        CREATE TABLE orders (id integer PRIMARY KEY, body bytea NOT NULL);
-        CREATE PUBLICATION tailblame FOR TABLE orders;
-        CREATE ROLE cache LOGIN REPLICATION PASSWORD '%s';
-        GRANT SELECT ON orders TO cache
-        """
-            .formatted(password));
+    must("CREATE ROLE cache LOGIN PASSWORD '%s'".formatted(Fleet.BACKEND_PASSWORD));
   }
 
-  /** Returns whether the write was acknowledged. */
-  synchronized boolean write(Key key, int version) {
-    String sql =
-        key.isAbsent(version)
-            ? "DELETE FROM orders WHERE id = ?"
-            : "INSERT INTO orders VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET body = excluded.body";
-    try {
-      if (writer == null || writer.isClosed()) {
-        writer = connect();
-      }
-      try (PreparedStatement statement = writer.prepareStatement(sql)) {
-        statement.setInt(1, key.rank());
-        if (!key.isAbsent(version)) {
-          statement.setBytes(2, key.value(version));
-        }
-        statement.execute();
-        return true;
-      }
-    } catch (SQLException down) {
-      return false;
-    }
+  @Override
+  public String type() {
+    return "postgres";
   }
 
-  void set(String setting, String value) throws IOException {
-    must("ALTER SYSTEM SET %s = '%s'".formatted(setting, value));
-    must("SELECT pg_reload_conf()");
+  @Override
+  public String url(String address) {
+    return "jdbc:postgresql://" + address + "/postgres";
   }
 
-  /** Copies one data directory over another, while it is stopped. */
-  void copy(String from, String to) throws IOException, InterruptedException {
-    for (String command : List.of("rm -rf " + to, "cp -a " + from + " " + to)) {
-      var builder = new ProcessBuilder(unprivileged(command)).directory(child.directory.toFile());
-      if (builder.inheritIO().start().waitFor() != 0) {
-        throw new IOException(command + " failed in " + child.directory);
-      }
-    }
+  @Override
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection(url(), ADMINISTRATOR, "");
   }
 
-  void startAsStandbyAndPromote() throws IOException {
+  @Override
+  public List<String> client() {
+    return Child.words(
+        "psql -v ON_ERROR_STOP=1 -h 127.0.0.1 -p %d -U %s postgres".formatted(port, ADMINISTRATOR));
+  }
+
+  @Override
+  public String orUpdate() {
+    return "ON CONFLICT (id) DO UPDATE SET body = excluded.body";
+  }
+
+  @Override
+  public void crash() throws IOException, InterruptedException {
+    child.end("QUIT");
+  }
+
+  @Override
+  public void shutDown() throws IOException, InterruptedException {
+    child.end("INT");
+  }
+
+  @Override
+  public void follow(int primaryPort) throws IOException {
+    Files.writeString(
+        child.directory.resolve("data/postgresql.auto.conf"),
+        "primary_conninfo = 'host=127.0.0.1 port=%d user=%s'\nwal_retrieve_retry_interval = 200ms\n"
+            .formatted(primaryPort, ADMINISTRATOR));
+    startAsStandby();
+  }
+
+  public void startAsStandby() throws IOException {
     Files.setPosixFilePermissions(
         Files.createFile(child.directory.resolve("data/standby.signal")),
         PosixFilePermissions.fromString("rw-rw-rw-"));
     child.restart();
+  }
+
+  @Override
+  public void promote() throws IOException {
     must("SELECT pg_promote()");
   }
 
-  /** Runs on a connection of its own. */
-  void must(String sql) throws IOException {
-    if (!run(sql)) {
-      throw new IOException("PostgreSQL refused a statement; see " + child.directory);
-    }
-  }
-
-  private boolean run(String sql) {
-    try (var connection = connect();
-        var statement = connection.createStatement()) {
-      statement.execute(sql);
-      return true;
-    } catch (SQLException e) {
-      return false;
-    }
-  }
-
-  private Connection connect() throws SQLException {
-    return DriverManager.getConnection(url(), "audit", "");
+  public void set(String setting, String value) throws IOException {
+    must("ALTER SYSTEM SET %s = '%s'".formatted(setting, value));
+    must("SELECT pg_reload_conf()");
   }
 
   /** PostgreSQL does not run as root. */
@@ -128,7 +100,7 @@ final class Postgres {
     if (System.getProperty("user.name").equals("root")) {
       words.addAll(List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"));
     }
-    words.addAll(List.of(command.split(" ")));
+    words.addAll(Child.words(command));
     return words;
   }
 }

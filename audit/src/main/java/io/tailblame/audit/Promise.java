@@ -1,7 +1,7 @@
 package io.tailblame.audit;
 
 /** What is judged. Each is a line of the verdict, and docs/audit.md has the limits. */
-enum Promise {
+public enum Promise {
   RIGHT("a value is, byte for byte, a version of its key"),
   FRESH("no value is served 2 s after it was replaced"),
   NEVER_NIL("nil means not found, and never stands for an error"),
@@ -11,6 +11,9 @@ enum Promise {
   NO_DATA_LOST("after the faults, every server gives the last write"),
   RESTORED("what a restore or a failover undid is not served 2 s later"),
   FEEDS_RETURN("after the faults, entries outlive 2 s again"),
+  HITS("with no fault, 95% of lookups hit, and 95% cost no fetch"),
+  CARRIED("a change that carries its value costs no fetch"),
+  REPLICA_READ("a replica serves some of the misses"),
   ENTRIES_KEPT("a silent feed, a restarted relay or a deploy empties no cache"),
   REATTACHED("a clean stop's file is used, and no doubtful one is"),
   HANDED_OVER("replacing every server in turn costs no hot key a fetch"),
@@ -26,6 +29,7 @@ enum Promise {
   ONE_FETCH("a server has one fetch of a key outstanding"),
   ONE_QUERY("the same, as Redis and PostgreSQL see it"),
   CELL_FETCH("a key that a whole cell misses is fetched once"),
+  FLEET_FETCH("a key that every zone misses is fetched once, or once for each side"),
   HOMES_STAY("only a lost server's keys move, and they come back with it"),
   FETCH_CAP("a server keeps within max_fetches"),
   NO_REFRESH("with refresh off, a server fetches no key that nobody asked for"),
@@ -42,7 +46,7 @@ enum Promise {
   MEMORY("a server never takes 1.5GB beyond its cache"),
   CLEAN_EXIT("no process dies by itself, and each stops on SIGTERM");
 
-  final String text;
+  public final String text;
 
   Promise(String text) {
     this.text = text;

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 
 /** The ways in which a server stops, and what becomes of its cache file before it starts again. */
-enum Restart {
+public enum Restart {
   CLEAN,
   CRASH,
   /** With the file of the clean stop before this one, which has missed more changes. */
@@ -26,12 +26,14 @@ enum Restart {
   /** Under a new id, with no file. */
   REPLACED;
 
+  public static final String SHARED_MEMORY = "TAILBLAME_SHARED_MEMORY";
+
   /** Whether the server must have entries from its last process. If not, it must have none. */
   boolean reattaches() {
     return this == CLEAN || this == OLD_COPY;
   }
 
-  void stop(Child server) throws IOException, InterruptedException {
+  public void stop(Child server) throws IOException, InterruptedException {
     server.end(this == CRASH ? "KILL" : "TERM");
     Path file = file(server, ".cache");
     if (this == SWAPPED || this == REPLACED) {
@@ -58,8 +60,11 @@ enum Restart {
 
   /** Where docs/deploying.md says it is. */
   private static Path file(Child server, String suffix) {
-    String memory = System.getenv().getOrDefault("TAILBLAME_SHARED_MEMORY", "/dev/shm");
-    return Path.of(memory, "tailblame-" + new UnixSystem().getUid(), server.id() + suffix);
+    return sharedMemory().resolve("tailblame-" + new UnixSystem().getUid()).resolve(server.id() + suffix);
+  }
+
+  public static Path sharedMemory() {
+    return Path.of(System.getenv().getOrDefault(SHARED_MEMORY, "/dev/shm"));
   }
 
   private static String flip(String bytes, int at) {

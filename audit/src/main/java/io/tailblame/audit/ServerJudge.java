@@ -23,16 +23,16 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Judges what each server said in INFO, and what it asked of the HTTP backends. */
-final class ServerJudge {
-  static final int MAX_FETCHES = 64;
+public final class ServerJudge {
+  public static final int MAX_FETCHES = 64;
 
   /** The promised 5 s, and one period of reading INFO. */
-  private static final double TAKEOVER_MS = 5000 + Load.INFO_PERIOD_MS;
+  private static final double TAKEOVER_MS = 5000 + Callers.INFO_PERIOD_MS;
 
   private static final long BEYOND_CACHE_BYTES = 1536L << 20;
 
   private static final Set<Effect> OUT_OF_REACH =
-      Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.UNHEARD);
+      Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.UNHEARD, Effect.ISOLATED);
 
   private final History history;
   private final Verdict verdict;
@@ -42,7 +42,7 @@ final class ServerJudge {
     this.verdict = verdict;
   }
 
-  static void judge(History history, Verdict verdict) {
+  public static void judge(History history, Verdict verdict) {
     var judge = new ServerJudge(history, verdict);
     history.infos.forEach(judge::capacity);
     history.rereads.forEach(reread -> judge.feed(Promise.FEEDS_RETURN, reread));

@@ -7,20 +7,20 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Begins a fault, holds it, undoes it and records it. Only one thread may make its draws. */
-final class Striker {
-  final SplittableRandom random;
+public final class Striker {
+  public final SplittableRandom random;
   private final History history;
 
-  Striker(History history, SplittableRandom random) {
+  public Striker(History history, SplittableRandom random) {
     this.history = history;
     this.random = random;
   }
 
-  void end(Child child, String signal, Effect effect, double millis) throws Exception {
+  public void end(Child child, String signal, Effect effect, double millis) throws Exception {
     hold(child.name, signal, effect, millis, () -> child.end(signal), child::restart);
   }
 
-  void pause(Child child, Effect effect, double millis) throws Exception {
+  public void pause(Child child, Effect effect, double millis) throws Exception {
     Task resume =
         () -> {
           child.signal("CONT");
@@ -29,16 +29,27 @@ final class Striker {
     hold(child.name, "STOP", effect, millis, () -> child.signal("STOP"), resume);
   }
 
-  void cut(String name, String from, List<Link> links, Effect effect, double millis)
+  public void cut(String name, String from, List<Link> links, Effect effect, double millis)
       throws Exception {
     String what = pick(List.of("requests", "replies", "both"));
-    var cut = new Link.Cut(!what.equals("replies"), !what.equals("requests"));
-    Task begin = () -> links.forEach(link -> link.cuts.add(cut));
-    Task heal = () -> links.forEach(link -> link.cuts.remove(cut));
-    hold(name, "cut from " + from + " (" + what + ")", effect, millis, begin, heal);
+    whileCut(name, from, links, what, effect, () -> Threads.sleep(millis));
   }
 
-  void hold(String target, String what, Effect effect, double millis, Task begin, Task undo)
+  /** {@code what} is held up: "requests", "replies" or "both". */
+  public void whileCut(
+      String name, String from, List<Link> links, String what, Effect effect, Task meanwhile)
+      throws Exception {
+    var cut = new Link.Cut(!what.equals("replies"), !what.equals("requests"));
+    Task begin =
+        () -> {
+          links.forEach(link -> link.cuts.add(cut));
+          meanwhile.run();
+        };
+    Task heal = () -> links.forEach(link -> link.cuts.remove(cut));
+    hold(name, "cut from " + from + " (" + what + ")", effect, 0, begin, heal);
+  }
+
+  public void hold(String target, String what, Effect effect, double millis, Task begin, Task undo)
       throws Exception {
     double from = History.now();
     begin.run();
@@ -48,20 +59,20 @@ final class Striker {
   }
 
   /** Records a fault that lasts as long as the task. */
-  void during(String target, String what, Effect effect, Task task) throws Exception {
+  public void during(String target, String what, Effect effect, Task task) throws Exception {
     hold(target, what, effect, 0, task, () -> {});
   }
 
   /** Half are shorter than the 2 s lease, and half longer. */
-  double length() {
+  public double length() {
     return random.nextBoolean() ? random.nextDouble(100, 2000) : random.nextDouble(2000, 6000);
   }
 
-  void rest(int minSeconds, int maxSeconds) {
+  public void rest(int minSeconds, int maxSeconds) {
     Threads.sleep(1000 * random.nextDouble(minSeconds, maxSeconds));
   }
 
-  <T> T pick(List<T> choices) {
+  public <T> T pick(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }
 }

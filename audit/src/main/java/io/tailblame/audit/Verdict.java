@@ -3,13 +3,14 @@ package io.tailblame.audit;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the cases and the violations of each promise. Any thread may call it. */
-final class Verdict {
+public final class Verdict {
   private static final int EXAMPLES = 8;
 
   private static final class Tally {
@@ -21,7 +22,7 @@ final class Verdict {
 
   private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
 
-  synchronized void check(Promise promise, boolean kept, Supplier<String> evidence) {
+  public synchronized void check(Promise promise, boolean kept, Supplier<String> evidence) {
     Tally tally = tally(promise);
     tally.cases++;
     if (kept) {
@@ -35,7 +36,7 @@ final class Verdict {
     tally.last = shown ? null : evidence;
   }
 
-  synchronized List<Promise> broken() {
+  public synchronized List<Promise> broken() {
     return tallies.keySet().stream().filter(promise -> tally(promise).violations > 0).toList();
   }
 
@@ -43,10 +44,13 @@ final class Verdict {
     return tally(promise).violations;
   }
 
+  /** Ends with the promises that had no case. */
   synchronized void print(PrintStream out) {
-    for (Promise promise : Promise.values()) {
+    EnumSet<Promise> unseen = EnumSet.allOf(Promise.class);
+    unseen.removeIf(promise -> tally(promise).cases > 0);
+    for (Promise promise : EnumSet.complementOf(unseen)) {
       Tally tally = tally(promise);
-      String state = tally.violations > 0 ? "BROKEN" : tally.cases > 0 ? "kept" : "unseen";
+      String state = tally.violations > 0 ? "BROKEN" : "kept";
       out.printf(
           "%-6s %-13s %,11d cases %,7d violations  %s%n",
           state, promise, tally.cases, tally.violations, promise.text);
@@ -55,6 +59,7 @@ final class Verdict {
         out.println("         " + tally.last.get());
       }
     }
+    out.println("unseen " + unseen);
   }
 
   private Tally tally(Promise promise) {

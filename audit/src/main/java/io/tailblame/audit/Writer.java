@@ -1,60 +1,98 @@
 package io.tailblame.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.tailblame.audit.History.Answer;
 import io.tailblame.audit.History.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
 
-/** The one writer of a backend, which goes straight to it. Any thread may call it. */
-final class Writer {
-  final Backend backend;
+/** Makes and records all of a backend's writes. Any thread may call it. */
+public final class Writer {
+  /**
+   * Something that may take the data back, such as a restore. It returns the values that are left.
+   */
+  public interface Rewind {
+    Map<Key, byte[]> run(List<Key> written) throws Exception;
+  }
 
-  private final Fleet fleet;
+  /** Its lock is held throughout each write of its group. */
+  private static final class Versions {
+    volatile int current;
+    int highest;
+  }
+
+  public final Backend backend;
+
+  private final Origin origin;
   private final History history;
-  private final Client redis;
-  private final int[] versions;
+  private final Map<Key, Versions> byGroup = new ConcurrentHashMap<>();
+  private final ReadWriteLock rewinding = new ReentrantReadWriteLock(true);
 
-  /** Puts version 0 of every key in place. */
-  Writer(Backend backend, Fleet fleet, History history) {
+  public Writer(Backend backend, Origin origin, History history) {
     this.backend = backend;
-    this.fleet = fleet;
+    this.origin = origin;
     this.history = history;
-    redis = fleet.redisClient();
-    versions = new int[backend.keys + 1];
-    if (!backend.isHttp()) {
-      IntStream.rangeClosed(1, backend.keys).forEach(rank -> store(new Key(backend, rank), 0));
+  }
+
+  /** The version that was written last, or is being written. */
+  public int version(Key key) {
+    return versions(key).current;
+  }
+
+  /** Changes every key of that key's group. Returns the new version, once it is acknowledged. */
+  public int write(Key key) {
+    Versions versions = versions(key);
+    rewinding.readLock().lock();
+    try {
+      synchronized (versions) {
+        int version = ++versions.highest;
+        versions.current = version;
+        double sent = History.now();
+        origin.insist(key, version);
+        record(key, version, sent, History.now());
+        return version;
+      }
+    } finally {
+      rewinding.readLock().unlock();
     }
   }
 
-  synchronized int version(Key key) {
-    return versions[key.rank()];
+  /** Holds all writes back meanwhile. Each value that went back counts as written again. */
+  public void rewind(Rewind rewind) throws Exception {
+    Threads.holding(
+        rewinding.writeLock(),
+        () -> {
+          List<Key> written = List.copyOf(byGroup.keySet());
+          double from = History.now();
+          Map<Key, byte[]> left = rewind.run(written);
+          double to = History.now();
+          for (Key key : written) {
+            Versions versions = versions(key);
+            byte[] value = left.get(key);
+            int version = value == null ? lastAbsent(key, versions.current) : key.versionOf(value);
+            if (version < 0) {
+              throw new IllegalStateException("the backend itself holds no version of " + key);
+            }
+            if (version != versions.current) {
+              versions.current = version;
+              record(key, version, from, to);
+            }
+          }
+        });
   }
 
-  /** Returns the new version, once it is acknowledged. */
-  synchronized int write(Key key) {
-    int version = ++versions[key.rank()];
-    double sent = History.now();
-    store(key, version);
-    history.writes.add(new Write(key, version, sent, History.now()));
-    return version;
+  private static int lastAbsent(Key key, int upTo) {
+    return IntStream.rangeClosed(0, upTo).filter(key::isAbsent).max().orElse(Answer.WRONG);
   }
 
-  /** Tries until it is acknowledged. */
-  private void store(Key key, int version) {
-    if (backend.isHttp()) {
-      fleet.service(backend).write(key, version);
-      return;
-    }
-    while (!(backend.isRedis() ? toRedis(key, version) : fleet.postgres.write(key, version))) {
-      Threads.sleep(10);
-    }
+  private void record(Key key, int version, double sent, double acknowledged) {
+    key.group().forEach(each -> history.writes.add(new Write(each, version, sent, acknowledged)));
   }
 
-  private boolean toRedis(Key key, int version) {
-    byte[] name = key.toString().getBytes(UTF_8);
-    return (key.isAbsent(version)
-            ? redis.call("DEL", name)
-            : redis.call("SET", name, key.value(version)))
-        .isPresent();
+  private Versions versions(Key key) {
+    return byGroup.computeIfAbsent(key.group().get(0), unused -> new Versions());
   }
 }

@@ -11,6 +11,7 @@ import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Use;
 import io.tailblame.audit.History.Write;
+import io.tailblame.audit.mixed.Herds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,9 @@ class JudgeTest {
 
   /** Absent in its even versions. */
   private static final Key DELETED = new Key(Backend.CATALOG, 3);
+
+  /** Its bound is 5 s. */
+  private static final Key LAX = new Key(Backend.LAX, 1);
 
   private final History history = new History();
   private final Verdict verdict = new Verdict();
@@ -75,6 +79,56 @@ class JudgeTest {
     assertBroken();
     read(Read.PLAIN, 3000, 8000, KEY, 0);
     assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aValueThatARestoreUndidIsStaleAndTheRestoredValueIsNot() throws Exception {
+    var key = new Key(Backend.ITEMS, 1);
+    var writer = new Writer(Backend.ITEMS, (written, version) -> true, history);
+    writer.write(key);
+    writer.rewind(written -> Map.of(key, key.value(0)));
+    double due = History.now() + 2000;
+    read(Read.PLAIN, due, due + 1, key, 0);
+    assertBroken();
+    read(Read.PLAIN, due, due + 1, key, 1);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aWriteToAGroupReplacesEveryKeyOfThatGroupAndNoOther() {
+    new Writer(Backend.GROUPED, (written, version) -> true, history).write(new Key(Backend.GROUPED, 6));
+    double due = History.now() + 2000;
+    read(Read.PLAIN, due, due + 1, new Key(Backend.GROUPED, 9), 0);
+    assertBroken();
+    read(Read.PLAIN, due, due + 1, new Key(Backend.GROUPED, 8), 0);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aLongerBoundEndsToo() {
+    history.writes.add(new Write(LAX, 1, 990, 1000));
+    read(Read.PLAIN, 5900, 5999, LAX, 0);
+    assertBroken();
+    read(Read.PLAIN, 5900, 6000, LAX, 0);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aLongerBoundExcusesNothingWhileTheFeedIsWell() {
+    history.writes.add(new Write(LAX, 1, 990, 1000));
+    read(Read.PLAIN, 2900, 3000, LAX, 0);
+    assertBroken();
+    fault("lax", Effect.FEED_WELL, 0, 9000);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void anIsolatedServerMayFailButNotBeLate() {
+    fault("s", Effect.ISOLATED, 0, 9000);
+    read(Read.PLAIN, 0, 500, KEY, Answer.TIMEOUT);
+    assertBroken();
+    read(Read.PLAIN, 0, 601, KEY, Answer.TIMEOUT);
+    assertBroken(Promise.DEADLINE);
   }
 
   @Test
