@@ -35,7 +35,7 @@ public final class Audit implements Callable<Integer> {
   List<String> parts = List.of(MIXED, TRIALS);
 
   @Option(names = "--lanes", description = "How many trials run side by side.")
-  int lanes = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+  int lanes = Math.max(1, Runtime.getRuntime().availableProcessors() / 3);
 
   @Option(names = Lanes.OWN_TRIAL, hidden = true)
   @Nullable TrialKind ownTrial;

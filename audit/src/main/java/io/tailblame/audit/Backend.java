@@ -34,7 +34,8 @@ public enum Backend {
   public static final List<Backend> ALL = List.of(values());
 
   /** Those that are read and written throughout. */
-  public static final List<Backend> STEADY = List.of(CATALOG, ACCOUNTS, RATES, STOCK, PRICES, ORDERS);
+  public static final List<Backend> STEADY =
+      List.of(CATALOG, ACCOUNTS, RATES, STOCK, PRICES, ORDERS);
 
   public final int keys;
   final int meanBytes;

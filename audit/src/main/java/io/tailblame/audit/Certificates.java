@@ -25,7 +25,8 @@ public final class Certificates {
   private Certificates() {}
 
   /** Writes them, and has this process's clients trust both. */
-  public static void make(Path root) throws IOException, InterruptedException, GeneralSecurityException {
+  public static void make(Path root)
+      throws IOException, InterruptedException, GeneralSecurityException {
     KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null, null);
     for (String name : List.of(FLEET, OTHER)) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that can be signalled and started again. One thread at a time may drive it. */
 public final class Child {
+  private static final int START_PATIENCE_S = 180;
   private static final int PATIENCE_S = 60;
 
   public final String name;
@@ -68,7 +69,8 @@ public final class Child {
   }
 
   /** Runs another program to its end, with the same directory and log. */
-  public void runBeside(List<String> command, String input) throws IOException, InterruptedException {
+  public void runBeside(List<String> command, String input)
+      throws IOException, InterruptedException {
     Process other =
         new ProcessBuilder(command)
             .directory(builder.directory())
@@ -124,7 +126,7 @@ public final class Child {
   }
 
   public void await(BooleanSupplier condition) throws IOException {
-    double giveUp = History.now() + PATIENCE_S * 1000;
+    double giveUp = History.now() + START_PATIENCE_S * 1000;
     while (!condition.getAsBoolean()) {
       if (!process().isAlive() || History.now() > giveUp) {
         throw new IOException(name + " does not answer; see " + directory);

@@ -160,7 +160,8 @@ public abstract class Fleet {
   }
 
   /** Starts a server that is no part of the fleet, on a changed copy of its file. */
-  public Server startVisitor(String name, UnaryOperator<String> change, Access access) throws IOException {
+  public Server startVisitor(String name, UnaryOperator<String> change, Access access)
+      throws IOException {
     String seeds = addresses(servers.stream().map(Server::peers).toList());
     UnaryOperator<String> seeded =
         file -> change.apply("cells: {default: [" + seeds + "]}\n" + file);

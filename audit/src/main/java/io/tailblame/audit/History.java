@@ -54,7 +54,8 @@ public final class History {
   /** One GET, MGET or TB.FRESH. {@code error} is the first that it gave, or empty. */
   public record Page(
       String server, Read read, double sent, double arrived, List<Answer> answers, String error) {
-    public Page { answers = new Packed(answers);
+    public Page {
+      answers = new Packed(answers);
     }
 
     public String brief() {

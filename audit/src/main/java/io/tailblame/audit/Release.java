@@ -5,7 +5,8 @@ import java.util.List;
 
 /** A launcher, and the jars that it is to run. With none named, it finds its own. */
 public record Release(String launcher, String jars) {
-  public static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  public static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
   public static final String AUDIT_CLASS_PATH = System.getProperty("java.class.path");
 
   public static Release current() {

@@ -60,7 +60,9 @@ public enum Restart {
 
   /** Where docs/deploying.md says it is. */
   private static Path file(Child server, String suffix) {
-    return sharedMemory().resolve("tailblame-" + new UnixSystem().getUid()).resolve(server.id() + suffix);
+    return sharedMemory()
+        .resolve("tailblame-" + new UnixSystem().getUid())
+        .resolve(server.id() + suffix);
   }
 
   public static Path sharedMemory() {

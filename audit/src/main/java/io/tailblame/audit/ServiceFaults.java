@@ -15,8 +15,8 @@ public final class ServiceFaults {
 
   private ServiceFaults() {}
 
-  public static void strike(Striker striker, HttpService service, String name, double millis, int kind)
-      throws Exception {
+  public static void strike(
+      Striker striker, HttpService service, String name, double millis, int kind) throws Exception {
     Effect down = Effect.BACKEND_DOWN;
     switch (kind) {
       case 0, 1, 2 -> {

@@ -15,7 +15,8 @@ public abstract class SqlServer {
   public final Child child;
   public final int port;
 
-  public SqlServer(Path directory, int port, List<String> command, Verdict verdict) throws IOException {
+  public SqlServer(Path directory, int port, List<String> command, Verdict verdict)
+      throws IOException {
     this.port = port;
     child = new Child(directory, command, Map.of(), () -> run("SELECT 1"), verdict);
   }

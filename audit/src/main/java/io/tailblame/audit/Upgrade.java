@@ -1,8 +1,20 @@
 package io.tailblame.audit;
 
+import io.tailblame.audit.Fleet.Controller;
+import io.tailblame.audit.Fleet.Relay;
+import io.tailblame.audit.Fleet.Server;
+import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.History.Fault;
+import io.tailblame.audit.Threads.Task;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
 /**
- * Restarts each process on this release, one at a time and in a seeded order, and then takes each back in the same way.
- * Every process keeps its fleet file, and every server its saved policy.
+ * Restarts each process on this release, one at a time and in a seeded order, and then takes each
+ * back in the same way. Every process keeps its fleet file, and every server its saved policy.
  */
 public final class Upgrade {
   /** Long enough for INFO to show the policy that a server read from its disk. */
@@ -25,8 +37,13 @@ public final class Upgrade {
     fleet.servers.forEach(server -> oldSince.put(server, 0.0));
   }
 
-  /** It ends on this release, by upgrading once more. The first upgrade is spread over those seconds. */
-  public static void run(Fleet fleet, AuditOptions options, History history, SplittableRandom random, int seconds) throws Exception {
+  /**
+   * It ends on this release, by upgrading once more. The first upgrade is spread over those
+   * seconds.
+   */
+  public static void run(
+      Fleet fleet, AuditOptions options, History history, SplittableRandom random, int seconds)
+      throws Exception {
     var upgrade = new Upgrade(fleet, options, history, random);
     upgrade.roll(Release.current(), seconds);
     upgrade.roll(options.firstRelease(), 0);
@@ -65,12 +82,14 @@ public final class Upgrade {
     if (since == null) {
       oldSince.put(server, History.now());
     } else {
-      history.faults.add(new Fault(name, "on the old release", Effect.OLD_RELEASE, since, History.now()));
+      history.faults.add(
+          new Fault(name, "on the old release", Effect.OLD_RELEASE, since, History.now()));
     }
-    Task restart = () -> {
-      replace(server.child(), to, Effect.SERVER_DOWN, 0);
-      Threads.sleep(UNHEARD_MS);
-    };
+    Task restart =
+        () -> {
+          replace(server.child(), to, Effect.SERVER_DOWN, 0);
+          Threads.sleep(UNHEARD_MS);
+        };
     striker.whileCut(name, "controllers", server.controllers(), "both", Effect.UNHEARD, restart);
   }
 

@@ -96,7 +96,8 @@ class JudgeTest {
 
   @Test
   void aWriteToAGroupReplacesEveryKeyOfThatGroupAndNoOther() {
-    new Writer(Backend.GROUPED, (written, version) -> true, history).write(new Key(Backend.GROUPED, 6));
+    new Writer(Backend.GROUPED, (written, version) -> true, history)
+        .write(new Key(Backend.GROUPED, 6));
     double due = History.now() + 2000;
     read(Read.PLAIN, due, due + 1, new Key(Backend.GROUPED, 9), 0);
     assertBroken();

@@ -25,7 +25,7 @@ import java.util.SplittableRandom;
  * Has many clients miss the same keys at once. There is no other load, so that a busy cell has no
  * reason to pass a home by.
  */
-final class Herds {
+public final class Herds {
   private static final int PAGES = 20;
   private static final int PAGE_KEYS = 5;
 
@@ -113,8 +113,8 @@ final class Herds {
   }
 
   /** The queries that a woken database found waiting, and those that it had in the end. */
-  record Trial(List<Pileup> atOnce, List<Pileup> inAll, long spotChecks) {
-    List<Pileup> lessSpotChecks() {
+  public record Trial(List<Pileup> atOnce, List<Pileup> inAll, long spotChecks) {
+    public List<Pileup> lessSpotChecks() {
       List<Pileup> counted = new ArrayList<>();
       long excuses = spotChecks;
       for (int i = 0; i < inAll.size(); i++) {

@@ -3,7 +3,6 @@ package io.tailblame.audit.mixed;
 import io.tailblame.audit.AuditOptions;
 import io.tailblame.audit.Hearing;
 import io.tailblame.audit.History;
-import io.tailblame.audit.Release;
 import io.tailblame.audit.Threads;
 import io.tailblame.audit.Threads.Task;
 import io.tailblame.audit.Upgrade;
@@ -36,7 +35,7 @@ public final class MixedRun {
     var hearing = new Hearing("the mixed fleet", options);
     History history = hearing.history;
     Verdict verdict = hearing.verdict;
-    
+
     var seeds = new SplittableRandom(options.seed);
     var fleet = new MixedFleet(hearing.root, options.choices(), history, verdict);
     fleet.start(options.firstRelease());

@@ -1,10 +1,8 @@
 package io.tailblame.audit.trial;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tailblame.audit.Child;
-import io.tailblame.audit.Client;
 import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.FreePorts;
 import io.tailblame.audit.History.Effect;
@@ -190,8 +188,6 @@ final class Brokers implements Piece {
     for (Relay relay : stage.fleet.relays) {
       stage.striker.end(relay.child(), "TERM", Effect.NONE, 0);
     }
-    try (Client client = stage.fleet.client(stage.fleet.servers.get(0))) {
-      client.call("TB.DROP", (stage.backend.label + ":{}*").getBytes(UTF_8)).orElseThrow();
-    }
+    stage.drop(stage.backend.label + ":{}*");
   }
 }

@@ -39,7 +39,7 @@ public final class FeedTrial {
   private static final double LEAST_HITS = 0.95;
   private static final int FEED_START_MS = 90_000;
   private static final int FEED_RETURN_MS = 20_000;
-  private static final int WARMERS = 4;
+  private static final int WARMERS = 2;
 
   private final TrialKind kind;
   private final AuditOptions options;

@@ -1,6 +1,4 @@
 package io.tailblame.audit.trial;
-import io.tailblame.audit.Restart;
-import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,9 +7,11 @@ import io.tailblame.audit.Child;
 import io.tailblame.audit.FreePorts;
 import io.tailblame.audit.History;
 import io.tailblame.audit.Release;
+import io.tailblame.audit.Restart;
 import io.tailblame.audit.Threads;
 import io.tailblame.audit.Threads.Step;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -57,14 +57,18 @@ public final class Lanes {
       throws Exception {
     List<String> command = new ArrayList<>(List.of(Release.JAVA));
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(Child.words("-Xms1536m -Xmx1536m -XX:SoftMaxHeapSize=1g -cp"));
+    command.addAll(Child.words("-Xms1536m -Xmx1536m -XX:SoftMaxHeapSize=1g -XX:TieredStopAtLevel=1 -cp"));
     command.addAll(
         List.of(Release.AUDIT_CLASS_PATH, Audit.class.getName(), OWN_TRIAL, kind.name()));
     command.addAll(arguments);
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("AUDIT_FIRST_PORT", Integer.toString(firstPort));
     // Their servers have the same ids, so one trial would damage another's cache files.
-    builder.environment().put(Restart.SHARED_MEMORY, Files.createDirectories(Restart.sharedMemory().resolve(kind.name())).toString());
+    builder
+        .environment()
+        .put(
+            Restart.SHARED_MEMORY,
+            Files.createDirectories(Restart.sharedMemory().resolve(kind.name())).toString());
     Process trial = builder.start();
     System.out.println(new String(trial.getInputStream().readAllBytes(), UTF_8));
     return Math.min(3, trial.waitFor());

@@ -1,5 +1,4 @@
 package io.tailblame.audit.trial;
-import java.util.stream.Stream;
 
 import io.tailblame.audit.Backend;
 import io.tailblame.audit.FreePorts;
@@ -9,9 +8,9 @@ import io.tailblame.audit.ServerJudge;
 import io.tailblame.audit.ServiceFaults;
 import io.tailblame.audit.Threads.Task;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An HTTP service with a feed of its own, or with {@code feed: immutable} if no value changes. */
 final class OwnFeedService implements Piece {
@@ -49,8 +48,12 @@ final class OwnFeedService implements Piece {
 
   @Override
   public List<Task> faults() {
-    Task repeat = () -> stage.striker.during(stage.backend.host(), "repeats its changes", Effect.NONE, service::repeatChanges);
-    IntStream kinds = IntStream.range(0, ServiceFaults.KINDS).filter(kind -> kind != ServiceFaults.NEW_EPOCH);
+    Task repeat =
+        () ->
+            stage.striker.during(
+                stage.backend.host(), "repeats its changes", Effect.NONE, service::repeatChanges);
+    IntStream kinds =
+        IntStream.range(0, ServiceFaults.KINDS).filter(kind -> kind != ServiceFaults.NEW_EPOCH);
     return Stream.concat(kinds.mapToObj(this::fault), Stream.of(repeat)).toList();
   }
 
@@ -61,6 +64,7 @@ final class OwnFeedService implements Piece {
   }
 
   private Task fault(int kind) {
-    return () -> ServiceFaults.strike(stage.striker, service, stage.backend.host(), stage.outageMs(), kind);
+    return () ->
+        ServiceFaults.strike(stage.striker, service, stage.backend.host(), stage.outageMs(), kind);
   }
 }

@@ -150,8 +150,8 @@ final class SqlPair implements Piece {
   private void startFromBackup() throws Exception {
     replica.child.copy("../primary/backup", "data");
     primary.child.restart();
-table = new ItemTable(primary);
-replica.follow(replication.port());
+    table = new ItemTable(primary);
+    replica.follow(replication.port());
   }
 
   /** The last seconds' writes are lost. The old primary runs on, and keeps its connections. */

@@ -1,5 +1,7 @@
 package io.tailblame.audit.trial;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tailblame.audit.Backend;
 import io.tailblame.audit.Child;
 import io.tailblame.audit.Client;
@@ -12,6 +14,7 @@ import io.tailblame.audit.History.Use;
 import io.tailblame.audit.Key;
 import io.tailblame.audit.Link;
 import io.tailblame.audit.Origin;
+import io.tailblame.audit.Promise;
 import io.tailblame.audit.Release;
 import io.tailblame.audit.SqlServer;
 import io.tailblame.audit.Striker;
@@ -189,6 +192,13 @@ final class Stage {
           history.pages.addAll(client.read(how, List.of(page)));
         }
       }
+    }
+  }
+
+  void drop(String key) {
+    try (Client client = fleet.client(striker.pick(fleet.servers))) {
+      boolean taken = client.call("TB.DROP", key.getBytes(UTF_8)).isPresent();
+      verdict.check(Promise.DROP, taken, () -> "the drop of " + key + " was refused");
     }
   }
 

@@ -110,7 +110,9 @@ final class TrialFleet extends Fleet {
   }
 
   /**
-   * Heaps are small and compiling is quick, so that trials fit side by side. A release that has no zones ignores the zone. */
+   * Heaps are small and compiling is quick, so that trials fit side by side. A release that has no
+   * zones ignores the zone.
+   */
   @Override
   protected Map<String, String> environment(Path directory) throws IOException {
     Map<String, String> environment = new HashMap<>();

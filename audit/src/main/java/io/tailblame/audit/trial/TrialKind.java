@@ -16,19 +16,15 @@ public enum TrialKind {
   EVENT_VALUES(Backend.ITEMS, Trait.CARRIED),
   ZONES(Backend.ITEMS, Trait.ZONES, Trait.UPGRADES),
   ZONE_VALUES(Backend.ITEMS, Trait.ZONES, Trait.UPGRADES, Trait.CARRIED),
-  MYSQL_REPLICA(Backend.ITEMS),
-  MARIADB_REPLICA(Backend.ITEMS),
-  POSTGRES_REPLICA(Backend.ITEMS),
-  LONGER_BOUND(Backend.LAX, Trait.ZONES),
-  GROUPS(Backend.GROUPED, Trait.ZONES),
   MYSQL(Backend.ITEMS),
   MARIADB(Backend.ITEMS),
   POSTGRES(Backend.ITEMS),
+  LONGER_BOUND(Backend.LAX, Trait.ZONES),
+  GROUPS(Backend.GROUPED, Trait.ZONES),
   GRPC(Backend.ITEMS),
   HTTP_BATCHES(Backend.ITEMS),
   NO_FEED(Backend.LAX, Trait.UNFED),
   REDIS_CLUSTER(Backend.ITEMS),
-  VALUES(Backend.ITEMS, Trait.UPGRADES, Trait.CARRIED),
   IMMUTABLE(Backend.IMMUTABLE);
 
   /** What sets some trials apart. */
@@ -64,10 +60,10 @@ public enum TrialKind {
         var service = new OwnFeedService(stage, has(Trait.CARRIED));
         yield List.of(service, new ZoneFaults(stage, service));
       }
-      case VALUES, IMMUTABLE -> List.of(new OwnFeedService(stage, has(Trait.CARRIED)));
+      case IMMUTABLE -> List.of(new OwnFeedService(stage, false));
       case REDIS_CLUSTER -> List.of(new RedisShards(stage));
-      case MYSQL, MYSQL_REPLICA -> around(new SqlPair(stage, Mysql::oracle), stage);
-      case MARIADB, MARIADB_REPLICA -> around(new SqlPair(stage, Mysql::maria), stage);
+      case MYSQL -> around(new SqlPair(stage, Mysql::oracle), stage);
+      case MARIADB -> around(new SqlPair(stage, Mysql::maria), stage);
       default -> around(new SqlPair(stage, Postgres::new), stage);
     };
   }
@@ -77,8 +73,7 @@ public enum TrialKind {
         switch (this) {
           case GRPC -> new GrpcFront(stage, database);
           case HTTP_BATCHES, EVENT_VALUES -> new JsonFront(stage, database, this == HTTP_BATCHES);
-          case POSTGRES_REPLICA, MYSQL_REPLICA, MARIADB_REPLICA, NO_FEED ->
-              new ReplicaReads(stage, database);
+          case POSTGRES, MYSQL, MARIADB, NO_FEED -> new ReplicaReads(stage, database);
           default -> new TableReads(database);
         };
     if (!Set.of(EVENTS, EVENT_VALUES, OUTBOX, DEBEZIUM).contains(this)) {

@@ -1,10 +1,7 @@
 package io.tailblame.audit.trial;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tailblame.audit.Backend;
 import io.tailblame.audit.Child;
-import io.tailblame.audit.Client;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History;
 import io.tailblame.audit.History.Effect;
@@ -99,10 +96,8 @@ final class ZoneFaults implements Piece {
     Thread dropper = Thread.currentThread();
     backend.service.omits = key -> Thread.currentThread().equals(dropper);
     for (Key key : keys) {
-      try (Client client = fleet.client(stage.striker.pick(fleet.servers))) {
-        stage.writer().write(key);
-        client.call("TB.DROP", key.toString().getBytes(UTF_8)).orElseThrow();
-      }
+      stage.writer().write(key);
+      stage.drop(key.toString());
     }
     backend.service.omits = key -> false;
   }
