@@ -3,7 +3,6 @@ package io.tailblame.audit.trial;
 import static java.util.stream.Collectors.joining;
 
 import io.tailblame.audit.Child;
-import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.FreePorts;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.Link;
@@ -178,16 +177,29 @@ final class Brokers implements Piece {
         () -> Threads.sleep(ELECTION_MS + stage.outageMs()));
   }
 
-  /** The relays see it go back, and are left to that for a while before the manual's steps. */
+  /** The relays are cut off throughout. Later they restart, as the manual says. */
   private void restore() throws Exception {
-    Threads.forEach(nodes, node -> node.end("KILL")).run();
-    Threads.forEach(nodes, node -> node.copy("backup", "data")).run();
-    Threads.forEach(nodes, Child::restart).run();
-    Threads.runAll(afterRestore);
+    List<Link> links =
+        brokers.stream()
+            .flatMap(broker -> broker.clients().from(TrialFleet.RELAYS).stream())
+            .toList();
+    stage.striker.whileCut(
+        "the relays",
+        "the brokers",
+        links,
+        "both",
+        Effect.NONE,
+        () -> {
+          Threads.sleep(1000); // They never see these records.
+          Threads.forEach(nodes, node -> node.end("KILL")).run();
+          Threads.forEach(nodes, node -> node.copy("backup", "data")).run();
+          Threads.forEach(nodes, Child::restart).run();
+          Threads.runAll(afterRestore);
+          Threads.sleep(ELECTION_MS);
+        });
     Threads.sleep(ELECTION_MS + stage.outageMs());
-    for (Relay relay : stage.fleet.relays) {
-      stage.striker.end(relay.child(), "TERM", Effect.NONE, 0);
-    }
-    stage.drop(stage.backend.label + ":{}*");
+    Threads.forEach(
+            stage.fleet.relays, relay -> stage.striker.end(relay.child(), "TERM", Effect.NONE, 0))
+        .run();
   }
 }

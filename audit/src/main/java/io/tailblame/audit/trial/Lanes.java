@@ -57,7 +57,8 @@ public final class Lanes {
       throws Exception {
     List<String> command = new ArrayList<>(List.of(Release.JAVA));
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(Child.words("-Xms1536m -Xmx1536m -XX:SoftMaxHeapSize=1g -XX:TieredStopAtLevel=1 -cp"));
+    command.addAll(
+        Child.words("-Xms1536m -Xmx1536m -XX:SoftMaxHeapSize=1g -XX:TieredStopAtLevel=1 -cp"));
     command.addAll(
         List.of(Release.AUDIT_CLASS_PATH, Audit.class.getName(), OWN_TRIAL, kind.name()));
     command.addAll(arguments);
