@@ -65,4 +65,30 @@ Now a reader's poll also starts a look, if none has begun for 150 ms, and takes 
 
 That is up from 61%, and still short. Most of the gap goes when neither release refreshes, so it is probably 0.6.0's refetching of changed keys, and not the check. The last few points are not explained.
 In a test at 150 ms, an unchanged key hit 95 times in 100 without the change. With it, the key hit at least 99 times in the first runs, and 97 in a later one.
-So the bug is still open. `FailoverTest.aDistantPrimaryKeepsItsHits` now shows it at 250 ms, and is expected to fail. No test guards the gain at 150 ms.
+The test was then moved to 250 ms and marked as expected to fail, which was wrong. It is restored as `FailoverTest.aPrimaryThatIs150MillisAwayKeepsItsHits`.
+
+### Fewer round trips
+
+The guess about refresh was not needed. A feed's evidence is the older of its last round and its last check for a failover, and both were near the 1.49 s that a lookup allows.
+
+- **A round** was three round trips, four with changes, and three more every 5 s. Evidence can be two rounds old. Now one statement checks the catalog, takes a snapshot and commits the marker, and the work of every 5 s is one more.
+- **A login** is six round trips, and is dated from its start. Now a login that takes over 500 ms knocks on its own connection before it hangs up, which gives evidence that is three round trips old.
+  A knock in the round would have lengthened the round, and a connection kept for knocks would need its own upkeep. Neither was built.
+
+`sources/sql-load/run.py postgres --feed replication --round-trip 150 --seconds 30`, on two cores of a loaded machine. No read was wrong or stale.
+
+| build | hits | median age of evidence | failed lookups, of 4,000 to 8,600 |
+| --- | --- | --- | --- |
+| 0.6.0, with a query for the same values | 95.8, 94.9, 92.1, 92.9% | 1.08 to 1.20 s | 13 to 18 |
+| Before | 90.4, 88.5% | 1.33, 1.37 s | 95, 130 |
+| One statement a round | 94.1% | 1.26 s | 150 |
+| And the knock | 94.8, 94.8% (25 s) | 0.81, 0.83 s | 119, 141 |
+| Final | 94.3, 94.4, 94.9% | 0.80, 0.81 s | 152, 203, 211 |
+| Final, on cores shared with builds | 77.7, 78.4% | 0.81 s | 766, 610 |
+
+The last row is not fully explained. In further runs on such cores the warm-up itself failed lookups, with or without the later changes, which leaves keys cold; one of those hit 60%.
+But 0.6.0 ran between those two runs, and kept its hits.
+
+Nearly all the other failures come in the 0.4 s after the script moves the database away. Servers log in every 900 ms, and a login that suddenly takes 900 ms ends after the last one's 1.49 s. That is still open.
+
+The few timeouts that remain came every 10 s, when a connection checked its query's shape before a fetch. A busy connection now checks after a fetch instead. One run each had 5 timeouts in 25 s before, and 3 in 30 s after.

@@ -57,7 +57,7 @@ With 10 rows to a transaction, the four writers reached only 5,460 changes a sec
 
 The open snapshot is the design's weak point: a seal scans every deleted row that an old snapshot keeps. [The faults](replicas.md#faults) were run with a replica.
 
-`examples/three-backends/run time mysql` gives the processor time of a fetch beside a bare JDBC query, in µs a key. One run, on MariaDB and two busy cores.
+An earlier script, since [replaced](miss-cost.md), gave the processor time of a fetch beside a bare JDBC query, in µs a key. One run, on MariaDB and two busy cores.
 
 | value | keys in a batch | callers | source | bare | ratio |
 | --- | --- | --- | --- | --- | --- |
