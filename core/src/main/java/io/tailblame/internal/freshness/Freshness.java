@@ -20,6 +20,7 @@ import io.tailblame.source.Source;
 import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -507,12 +508,16 @@ public final class Freshness {
       Key[] step =
           keys.subList(from, Math.min(from + KEYS_A_STEP, keys.size())).toArray(Key[]::new);
       warm.accept(step);
+      long[] ended = new long[step.length];
+      int count = 0;
       for (Key key : step) {
         Value value = carried.get(key);
         if (value == null || !takeInPlace(key, value, before)) {
           endRenewal(key, before);
+          ended[count++] = key.hash();
         }
       }
+      recorder.changed(Arrays.copyOf(ended, count));
     }
   }
 
@@ -553,7 +558,6 @@ public final class Freshness {
           return replacedAfter(before.evidenceFor(underGroups(key, before, stamp)));
         });
     listener.named(key);
-    recorder.changed(key.hash());
   }
 
   private synchronized void restartAt(Position first) {

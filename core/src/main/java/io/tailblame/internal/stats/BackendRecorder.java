@@ -159,13 +159,15 @@ public final class BackendRecorder {
     copyKeys.load(in);
   }
 
-  /** Notes that the feed named a key. */
-  public void changed(long keyHash) {
-    homeKeys.changed(keyHash);
-    copyKeys.changed(keyHash);
-    ShadowPartition sampling = shadowOf(keyHash);
-    if (sampling != null) {
-      sampling.changed(keyHash);
+  /** Notes that the feed named these keys. */
+  public void changed(long... keyHashes) {
+    homeKeys.changed(keyHashes);
+    copyKeys.changed(keyHashes);
+    for (long keyHash : keyHashes) {
+      ShadowPartition sampling = shadowOf(keyHash);
+      if (sampling != null) {
+        sampling.changed(keyHash);
+      }
     }
   }
 

@@ -87,7 +87,7 @@ final class KeySample {
   void filled(long keyHash, int sizeBytes) {
     long mixed = mix(keyHash);
     if (isSampled(mixed)) {
-      update(tag(mixed), sizeBytes, false);
+      fill(tag(mixed), sizeBytes);
     }
   }
 
@@ -122,10 +122,20 @@ final class KeySample {
     }
   }
 
-  void changed(long keyHash) {
-    long mixed = mix(keyHash);
-    if (isSampled(mixed)) {
-      update(tag(mixed), -1, true);
+  /** Takes many keys at once, so that a storm of writes seldom takes the lock. */
+  synchronized void changed(long... keyHashes) {
+    catchUp();
+    int tags = 0;
+    for (long keyHash : keyHashes) {
+      long mixed = mix(keyHash);
+      tags += isSampled(mixed) ? table.tag(tag(mixed) & (table.slots() - 1)) : 0;
+    }
+    loadedTags = tags;
+    for (long keyHash : keyHashes) {
+      long mixed = mix(keyHash);
+      if (isSampled(mixed)) {
+        update(tag(mixed), -1, true);
+      }
     }
   }
 
@@ -256,11 +266,15 @@ final class KeySample {
     }
   }
 
-  private synchronized void update(int tag, int sizeBytes, boolean changed) {
+  private synchronized void fill(int tag, int sizeBytes) {
     filledBytes += (long) Math.max(0, sizeBytes) << shift;
-    if (changed || table.isChanged(table.slot(tag))) {
+    if (table.isChanged(table.slot(tag))) {
       catchUp();
     }
+    update(tag, sizeBytes, false);
+  }
+
+  private void update(int tag, int sizeBytes, boolean changed) {
     int slot = table.slot(tag);
     if (table.tag(slot) != 0) {
       set(slot, tag, table.uses(slot), sizeBytes, changed);
