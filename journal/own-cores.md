@@ -16,3 +16,5 @@ Machines of 2 cores [ran out of processor time](runs-on-many-machines.md#until-i
 The first run left a further question: are the sale's slow pages caused by the machines' stalls, by their TCP, or by our hubs, ticks and threads? The same set is needed to tell.
 
 One machine did not answer the second question: the storm filled its 32 cores, and 98% of pages failed. So that question also gets a machine for each server, of 3 cores.
+
+Three more for the set of 4-core machines: does the storm hold with a fourth core, do a split and a lost zone hold at the usual rate, and do they hold at the peak when values compress?
