@@ -10,12 +10,8 @@ answered. The audit counts a lost fetch until its lifetime ends, as 0.5.0 did.
 **Fix.** The two cases are now told apart. A 502 is the gateway's answer, so it frees its place and bars only its key: `Fault.GATEWAY`. A fetch whose connection broke, or that got a 504, keeps its
 place until its lifetime ends.
 
-That alone was a regression: 114 broken fetches a second took all 256 default places, and other keys failed. No rule can both count every lost fetch and spare the good keys, because a server cannot tell
-which keys will break. So the two demands go to different users. A `max_fetches` that the user states is a promise to the backend, and counts every lost fetch. The default is only our guess, and
-leaves lost fetches out while the backend answers over a third of its fetches. A backend that breaks nearly everything is still held to 256.
-
-**Cost.** Under a stated `max_fetches`, enough broken fetches still fail other keys. Under the default, a backend that works on at lost fetches can have over 256 of a server's keys. A backend that works on at fetches for which its gateway has answered 502 can have more than
+**Cost.** With the defaults, 114 broken fetches a second take every place, and other keys then fail. A backend that works on at fetches for which its gateway has answered 502 can have more than
 `max_fetches` of them, even if it answers nothing.
 
 **Test.** `SourceConcurrencyTest.brokenConnectionsKeepToMaxFetchesThoughAKeyIsAnsweredNowAndThen`, and `keysThatAGatewayGivesUpOnCostOtherKeysNothing` for the other side.
-`keysWhoseConnectionsKeepBreakingCostOtherKeysNothing` and `aStatedMaxFetchesCountsBrokenConnectionsThoughHalfTheKeysAreAnswered` hold the default and the stated cap.
+`keysWhoseConnectionsKeepBreakingCostOtherKeysNothing` shows the cost, and is expected to fail.

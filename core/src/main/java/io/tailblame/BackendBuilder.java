@@ -69,11 +69,7 @@ public final class BackendBuilder<V> {
     return this;
   }
 
-  /**
-   * Sets the most keys that this server fetches from the backend at once. A key whose connection
-   * broke counts until its fetch's lifetime ends. The default is 256, which leaves such keys out
-   * while the backend answers over a third of its fetches.
-   */
+  /** Sets the most keys that this server fetches from the backend at once. The default is 256. */
   public BackendBuilder<V> maxFetches(int maxFetches) {
     settings = settings.withMaxFetches(maxFetches);
     return this;

@@ -120,7 +120,6 @@ public final class Backend {
     return new FetchLimits(
         settings.deadlineNanos(),
         settings.maxFetches(),
-        settings.maxFetchesStated(),
         settings.fetchLifetimeNanos(),
         settings.refresh());
   }

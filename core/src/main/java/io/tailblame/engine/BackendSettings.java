@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param feed its changes. Without one, no entry is served once it is 2 s old.
  * @param deadlineNanos a lookup is answered, or fails, within this time
  * @param maxFetches the most keys outstanding at the backend from this server. Further misses wait.
- * @param maxFetchesStated whether the user chose that number. If not, it leaves out fetches whose
- *     connections broke, as long as the backend answers over a third of its fetches.
  * @param fetchLifetimeNanos how long the backend may work on a fetch before it is given up
  * @param pooled whether its keys and values may go to other servers. Set it to false unless the
  *     source names its {@linkplain Source#dataset dataset}.
@@ -31,7 +29,6 @@ public record BackendSettings(
     @Nullable ChangeFeed feed,
     long deadlineNanos,
     int maxFetches,
-    boolean maxFetchesStated,
     long fetchLifetimeNanos,
     boolean pooled,
     boolean refresh,
@@ -72,7 +69,6 @@ public record BackendSettings(
         null,
         MILLISECONDS.toNanos(500),
         256,
-        false,
         MILLISECONDS.toNanos(2000),
         true,
         true,
@@ -93,10 +89,7 @@ public record BackendSettings(
 
   public BackendSettings withMaxFetches(int maxFetches) {
     return edited(
-        draft -> {
-          draft.maxFetches = maxFetches;
-          draft.maxFetchesStated = true;
-        });
+        draft -> draft.maxFetches = maxFetches);
   }
 
   public BackendSettings withFetchLifetimeNanos(long fetchLifetimeNanos) {
@@ -132,7 +125,6 @@ public record BackendSettings(
     @Nullable ChangeFeed feed = feed();
     long deadlineNanos = deadlineNanos();
     int maxFetches = maxFetches();
-    boolean maxFetchesStated = maxFetchesStated();
     long fetchLifetimeNanos = fetchLifetimeNanos();
     boolean pooled = pooled();
     boolean refresh = refresh();
@@ -145,7 +137,6 @@ public record BackendSettings(
           feed,
           deadlineNanos,
           maxFetches,
-          maxFetchesStated,
           fetchLifetimeNanos,
           pooled,
           refresh,

@@ -19,11 +19,6 @@ import java.util.function.Supplier;
  *         or 0 while the backend has asked for a pause
  * </pre>
  *
- * <p>A <b>lost</b> fetch, such as one whose connection broke, is in flight until its lifetime ends,
- * because the backend may be at work on it. A stated max_fetches always counts lost fetches. The
- * default does not while the backend answers over a third of its fetches, or one broken shard would
- * take every place from the others.
- *
  * <p>The <b>budget</b> is this server's part of what keeps an overloaded backend busy with a short
  * queue. The controller sets it, because only the whole fleet's fetches can tell a queue from a
  * slow backend. A fleet often has more servers than the backend has workers, so a budget may be a
@@ -71,11 +66,6 @@ final class BackendLimit {
   private final Set<Key> refused = new HashSet<>();
 
   private int inFlight;
-  private int lost;
-
-  /** Each value adds two and each lost fetch takes one, within max_fetches either way. */
-  private long trust;
-
   private int openBatches;
   private long pauseEndsNanos = Long.MIN_VALUE;
 
@@ -117,14 +107,16 @@ final class BackendLimit {
       double unused = budget + slack - reserve * fullSlack() - inFlight;
       room = unused > 0 ? Math.max(room, Math.max(together, Math.ceil(unused))) : room;
     }
-    return isPaused() ? 0 : (int) Math.min(room, Math.min(cap() - inFlight, roomAtSource()));
+    return isPaused()
+        ? 0
+        : (int) Math.min(room, Math.min(settings.get().maxFetches() - inFlight, roomAtSource()));
   }
 
   /** Returns whether under half the limit would be in use with this many more keys. */
   boolean isFarOff(int more) {
     return budget == 0
         && !isPaused()
-        && 2.0 * (inFlight + more) < Math.min(cap(), window)
+        && 2.0 * (inFlight + more) < Math.min(settings.get().maxFetches(), window)
         && (concurrency.keysPerBatch() > 1 || 2 * (roomAtSource() - more) > concurrency.batches());
   }
 
@@ -180,21 +172,14 @@ final class BackendLimit {
     openBatches--;
   }
 
-  void fetchLost() {
-    lost++;
-    trust = Math.max(trust - 1, -settings.get().maxFetches());
-  }
-
-  void fetchEnded(boolean wasLost) {
+  void fetchEnded() {
     settle();
     inFlight--;
-    lost -= wasLost ? 1 : 0;
   }
 
   /** Moves the window by a value that has just been timed, and whose fetch has yet to end. */
   void answered(long sentNanos, boolean entriesWereLost, long nowNanos) {
     notPutOff();
-    trust = Math.min(trust + 2, settings.get().maxFetches());
     double slowNanos = 2 * briefNanos();
     boolean slow = nowNanos - sentNanos >= slowNanos;
     if (!slow) {
@@ -234,12 +219,6 @@ final class BackendLimit {
   /** Notes any other answer from the backend, which ends a pause. */
   void notPutOff() {
     refused.clear();
-  }
-
-  /** Returns max_fetches, and the lost fetches that it does not count. */
-  private double cap() {
-    FetchLimits limits = settings.get();
-    return (double) limits.maxFetches() + (trust > 0 && !limits.maxFetchesStated() ? lost : 0);
   }
 
   private boolean waitsAreBrief() {

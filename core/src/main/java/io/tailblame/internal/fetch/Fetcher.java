@@ -424,15 +424,14 @@ public final class Fetcher {
   synchronized void fetchLost(Flight flight, String reason, Dispatch dispatch) {
     failWaiters(flight, new Failure(Kind.BACKEND, reason), dispatch);
     flight.stage = Stage.LOST;
-    limit.fetchLost();
   }
 
   /** Ends a fetch that a gateway has failed. Its key stays barred until its lifetime ends. */
   synchronized void fetchFailedAtGateway(
       SourceBatch batch, Flight flight, Failure failure, Dispatch dispatch) {
     failWaiters(flight, failure, dispatch);
-    freePlace(flight, dispatch);
     flight.bar(Stage.LOST, batch.endsNanos(clock.nanos()));
+    freePlace(flight, dispatch);
   }
 
   /** Ends a fetch whose backend has asked not to get the key again for a time. */
@@ -442,8 +441,8 @@ public final class Fetcher {
     limit.putOff(batch.keys().get(0), untilNanos);
     failWaiters(flight, failure, dispatch);
     if (flights.size() < MAX_QUEUED) {
-      freePlace(flight, dispatch);
       flight.bar(Stage.PUT_OFF, untilNanos);
+      freePlace(flight, dispatch);
     } else {
       endFetch(flight, dispatch);
     }
@@ -457,7 +456,7 @@ public final class Fetcher {
 
   private void freePlace(Flight flight, Dispatch dispatch) {
     flight.batch = null;
-    limit.fetchEnded(flight.stage == Stage.LOST);
+    limit.fetchEnded();
     // Waiting for room lets queued keys leave in batches, not one for each answer.
     if (queue.size() > 0 && limit.room(0, 1) >= limit.inFlight() / 3) {
       drainQueue(dispatch);
