@@ -59,12 +59,6 @@ public final class ProcessorGate {
   /** Each refusal of an app's page adds LENIENCY, and each admission takes one. */
   private final AtomicInteger excess = new AtomicInteger();
 
-  /**
-   * The threads that are handing their misses over, which takes microseconds unless they are short
-   * of a core. They count however long they take, and weigh more, because they queue for one lock.
-   */
-  final AtomicInteger sending = new AtomicInteger();
-
   // Written under this gate's lock.
   private volatile long probeDueNanos = NO_PROBE;
   private volatile long lateNanos;
@@ -85,7 +79,7 @@ public final class ProcessorGate {
     }
     double ease = (double) TARGET_NANOS / Math.max(1, lateNanos);
     double limit = Math.max(FEWEST_PAGES, USUAL_PAGES * ease * ease);
-    int waiting = newerCohort.get() + olderCohort.get() + LENIENCY * sending.get();
+    int waiting = newerCohort.get() + olderCohort.get();
     return isStrict(nowNanos) ? waiting < limit : ease >= 1 || waiting < LENIENCY * limit;
   }
 

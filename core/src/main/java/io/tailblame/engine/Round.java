@@ -157,14 +157,12 @@ public final class Round {
     this.allAnswered = allAnswered;
     atGate = shed ? null : gate.enter();
     unanswered.set(misses.size());
-    gate.sending.incrementAndGet();
     try {
       for (int i = 0; i < misses.size(); i++) {
         route(misses.get(i), router);
       }
     } finally {
       router.run();
-      gate.sending.decrementAndGet();
       scheduleDeadline();
     }
   }
