@@ -70,7 +70,7 @@ final class Rehearsal {
   private static final int OTHER_PAGES_ONE_IN = 20;
 
   /** On a starved machine it is cut short, since a start must end. */
-  private static final long USUAL_LIMIT_NANOS = SECONDS.toNanos(20);
+  private static final long USUAL_LIMIT_NANOS = SECONDS.toNanos(45);
 
   private static final long OVERTIME_NANOS = SECONDS.toNanos(10);
 
@@ -209,8 +209,9 @@ final class Rehearsal {
 
   private void addBackends(Engine engine, ChangeFeed feed) {
     // A feed that waits seconds for the compiler must not be logged as silent.
-    engine.addBackend(inMemory(BACKEND, feed).withMaxStalenessNanos(MINUTES.toNanos(1)));
-    engine.addBackend(usual);
+    for (BackendSettings backend : List.of(inMemory(BACKEND, feed), usual)) {
+      engine.addBackend(backend.withMaxStalenessNanos(MINUTES.toNanos(1)));
+    }
   }
 
   private BackendSettings inMemory(String name, ChangeFeed feed) {
