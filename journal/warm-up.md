@@ -37,9 +37,9 @@ cores were busy, which about halved these cores' speed. Each row is one run unle
 Java 25's cache was not adopted. It holds classes and profiles but no compiled code, so the compiling still happens under load. It also needs a training run for each release.
 It did cut the processor time of a start from about 8 s to 5.7 s in two runs of three. `TAILBLAME_JAVA_OPTS=-XX:AOTCache=FILE` works for anyone who wants that.
 
-## What it costs
+## What that cost
 
-A start took 14 s on four cores, and 24 s on one, where it had taken 8 s. So the rehearsal stops at 20 s, and `TAILBLAME_WARM_UP` changes that. Tests, `demo`, the audit and
+A start took 14 s on four cores, and 24 s on one, where it had taken 8 s. So the rehearsal stopped at 20 s, and `TAILBLAME_WARM_UP` changes that. Tests, `demo`, the audit and
 `--chaos` run only the first act, as long as the old rehearsal. A restarted server is therefore away about 10 s longer.
 
 An embedded server rehearses as long, but the JVM's options are the app's, so it speculates unless the app copies that option.
@@ -57,6 +57,38 @@ In a fleet about a third of the optimised methods are still compiled after `read
 Only the Redis and HTTP clients are rehearsed, and HTTP's only briefly.
 
 Eight servers on 3 cores do not finish in 20 s. With a backend of 280 ms, 175 of its 1,421 pages failed, against 433 before. With a limit of 70 s, none did.
+
+## The same for half the price
+
+On a shared machine, restarting servers took those core-seconds from the others. A profile of a start showed over half of it in the rehearsal's own 25,600 pages, which are five times the JVM's threshold.
+Two of the JVM's rules explain why so many were needed. It raises its thresholds as its compiler's queue grows. And it drops a queued method that has gone unused for 50 ms, so our rests were probably emptying the queue, not working it off.
+
+The rehearsal now adds a compiler directive, so that a thread which makes a method hot waits until it is compiled. The queue stays empty, and the later pages run on fast code. The directive is removed before any real page.
+In an app's JVM it covers only tailblame and Netty, so that the app's other code never waits. That replaces the acts and `CompilerWait`.
+
+One sidecar on one core, as above, but with 900 pages a second: the machine's other cores were so busy that these ran at about half speed. Figures are core-seconds, less the first touch of the heap, which took 0.1 to 4.4 s
+on this virtual machine whatever the build. A turn has four pages, unless the row says otherwise.
+
+| | to be ready | optimiser, in the next 8 s | first second's p99, ms |
+| --- | --- | --- | --- |
+| 8 acts of 800 turns, run to their end | 25.0 | 2.8 | 20 |
+| The same, cut off at the 20 s limit | 15.8, 13.9 | 2.9, 3.0 | 74, 43 |
+| 1 act | 12.9 | 2.0 | 221, and 159 pages failed |
+| No directive, but options that turn both rules off; 600 turns | 20.0 | 2.8 | 91 |
+| The directive, 400 turns | 9.1 | 3.4 | 47 |
+| The directive, 1,400 turns | 9.8 | 1.7 | 50 |
+| The directive, 400 turns, thresholds at a fifth for our code and Netty's | 13.8, 12.5, 7.5 | 1.4, 1.9, 1.0 | 48, 19, 27 |
+| That, with the directive for our code alone | 10.7, 9.8 | 3.3, 2.9 | 31, 73 |
+| The row before, with half the inlining | 9.3, 8.2 | 1.0, 0.8 | 41, 29 |
+| **The directive, 1,400 turns of two pages, the optimiser's threshold at a fifth** | **12.9, 10.8, 11.1** | **0.4, 0.3, 0.4** | **22, 16, 23** |
+| That, with no optimising of the code that loads classes | 11.2, 12.3 | 0.4, 0.5 | 18, 15 |
+| Or with fewer loop optimisations | 10.4, 10.6 | 0.4, 0.4 | 35, 32 |
+
+Half of what is left is the optimiser, which runs at a low priority. A start now uses about one core at a time. It is still dearer than 0.6.0's, which left that work for the first pages.
+
+- **Turning the two rules off was a wrong guess.** The quick compiler's time tripled. Eight servers on 3 cores then compiled for two minutes under load, and served almost nothing meanwhile.
+- **Half the inlining** saves a third of the optimiser's time. It was not taken, because it [once made a warm loop 8% busier](cold-start.md#the-minute-after-that-the-compiler-after-all).
+- **A warm-up that is cut off is probably worse than before.** Eight servers on 3 slow cores, with a backend of 280 ms, failed 957 of 1,537 pages with a limit of 20 s, and 60 with 60 s. The limit is now 45 s, which a server with a third of a core does not reach.
 
 ## Found on the way
 

@@ -31,3 +31,7 @@ With limits of 30 and 10 ms the second had 695 to 1,498, but one pause of the co
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 5,306 of 89,993 pages were late at 8,000 a second, beside 5,510 of 77,623 for 0.6.0, in one run each.
 
 **Since the [longer warm-up](../warm-up.md)**: 2,822 of 107,079 pages were late, and 3,775 of 99,919 in a second run. In that run, a thread of the app that only kept a timer was over 150 ms late ten times, and 382 ms at worst. A timer in another process on the core was 19 ms late at worst. The longest page took 11 s, so most of the wait is still before the cache sees the page. About 99% of pages fail at this rate.
+
+**Stack dumps** then showed about 170 of the app's threads queued for the pool's lock, some for seconds. The gate forgets a page after 200 ms, so it let more in. Counting the threads that are sending, however old, thinned that queue.
+But the crowd moved to the statistics' locks and the run queue: 5,455 and 6,693 pages were late, against 3,841 and 4,520. It was taken out again. In those runs 1,049 to 1,517 pages were late between their opening and their end,
+and a timer in the app was 170 to 442 ms late at worst.

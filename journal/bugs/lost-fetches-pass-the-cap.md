@@ -13,5 +13,9 @@ place until its lifetime ends.
 **Cost.** With the defaults, 114 broken fetches a second take every place, and other keys then fail. A backend that works on at fetches for which its gateway has answered 502 can have more than
 `max_fetches` of them, even if it answers nothing.
 
+**Tried and taken back.** No rule can both count every lost fetch and spare the good keys, because a server cannot tell which new keys will break. `637cb88d` left lost fetches out of the *default* cap while the
+backend answered over a third of its fetches. Every test passed, but a stated 256 then behaved unlike the default 256, which no longer bounded anything. A default of 1,024 would only move the cliff to 455 a second, and would
+let a hung backend hold four times as much. `RandomTrouble` gave the same results with it, within 0.1 points, but its servers seldom reach either cap, so that shows little. A hung shard fills the cap at the same rate in every release.
+
 **Test.** `SourceConcurrencyTest.brokenConnectionsKeepToMaxFetchesThoughAKeyIsAnsweredNowAndThen`, and `keysThatAGatewayGivesUpOnCostOtherKeysNothing` for the other side.
 `keysWhoseConnectionsKeepBreakingCostOtherKeysNothing` shows the cost, and is expected to fail.

@@ -88,8 +88,7 @@ public record BackendSettings(
   }
 
   public BackendSettings withMaxFetches(int maxFetches) {
-    return edited(
-        draft -> draft.maxFetches = maxFetches);
+    return edited(draft -> draft.maxFetches = maxFetches);
   }
 
   public BackendSettings withFetchLifetimeNanos(long fetchLifetimeNanos) {

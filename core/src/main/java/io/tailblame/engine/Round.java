@@ -138,9 +138,12 @@ public final class Round {
   }
 
   private long expiryNanos(Backend backend) {
-    long deadlineNanos = backend.settings.deadlineNanos();
-    long marginNanos = deadlineNanos / DEADLINE_MARGIN_DIVISOR;
-    return beganNanos - lostNanos + deadlineNanos - marginNanos;
+    return beganNanos - lostNanos + lessMargin(backend.settings.deadlineNanos());
+  }
+
+  /** Returns how much of a deadline may pass before a lookup must be failed. */
+  public static long lessMargin(long deadlineNanos) {
+    return deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
   }
 
   /**

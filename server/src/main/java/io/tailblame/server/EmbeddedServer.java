@@ -170,7 +170,7 @@ public final class EmbeddedServer implements AutoCloseable {
     }
 
     /**
-     * Opens the server. The first in a JVM rehearses made-up pages for up to 20 s, so that real
+     * Opens the server. The first in a JVM rehearses made-up pages for up to 45 s, so that real
      * ones meet compiled code. {@code TAILBLAME_WARM_UP=0s} in the environment cuts that to a few
      * seconds. It waits up to 5 s for feeds to catch up with a cache that it has reattached. In a
      * cell it also waits up to 5 s for a peer, and up to 60 s to take over its keys.

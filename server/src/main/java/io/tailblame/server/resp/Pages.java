@@ -81,7 +81,12 @@ final class Pages {
     }
     Lookups lookups =
         new Lookups(
-            page, open == null, round, targets.length, array, deadlinesFromNanos + deadlineNanos);
+            page,
+            open == null,
+            round,
+            targets.length,
+            array,
+            deadlinesFromNanos + Round.lessMargin(deadlineNanos));
     reply.lookups = lookups;
     int errorCount = out.errorCount();
     out.setRoom(sidecar.limits().replyBytes());
