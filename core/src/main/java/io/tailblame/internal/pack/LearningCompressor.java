@@ -53,6 +53,11 @@ final class LearningCompressor {
     return true;
   }
 
+  /** Returns whether it has all its samples, and is waiting for their dictionary. */
+  synchronized boolean isTraining() {
+    return !learned && sampledBytes >= SAMPLE_BYTES;
+  }
+
   private synchronized void sample(Value plain) {
     if (sampledBytes >= SAMPLE_BYTES) {
       return;

@@ -182,7 +182,7 @@ public final class Packer {
   /** Packs an entry that is due, and returns how many bytes it worked on, or -1 if none is due. */
   int packNext() {
     Key key = waiting.poll();
-    if (key == null && needsSpace() && partition.isTight()) {
+    if (key == null && needsSpace() && partition.isTight() && !compressor.isTraining()) {
       key = partition.nextPlain(odds::areGood);
     }
     if (key == null) {

@@ -1,5 +1,8 @@
 package io.tailblame.internal.pack;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -7,7 +10,8 @@ import java.util.Queue;
 
 /**
  * Does one server's packing in the background. The backends take turns, in slices of about half a
- * millisecond that leave the scheduler three quarters of its time. Thread-safe.
+ * millisecond that leave the scheduler three quarters of its time. A slice that starts late shows
+ * that the server is short of processor time, so a much longer rest follows it. Thread-safe.
  */
 public final class Repacker {
   private static final int SLICE_BYTES = 192 << 10;
@@ -16,6 +20,12 @@ public final class Repacker {
   private static final int ENTRY_BYTES = 2 << 10;
 
   private static final int REST_NANOS_A_BYTE = 10;
+
+  /** A timer may be this late on an idle server. */
+  private static final long USUAL_LATENESS_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final int REST_FOR_LATENESS = 20;
+  private static final long LONGEST_REST_NANOS = SECONDS.toNanos(1);
 
   final Compressor compressor;
   final Scheduler scheduler;
@@ -42,7 +52,7 @@ public final class Repacker {
     shortOfSpace = shortage.holdsAt(scheduler.nanos());
     packers.stream().filter(packer -> !turns.contains(packer)).forEach(turns::add);
     if (!resting) {
-      slice();
+      slice(scheduler.nanos());
     }
   }
 
@@ -56,7 +66,8 @@ public final class Repacker {
     return shortOfSpace;
   }
 
-  private synchronized void slice() {
+  private synchronized void slice(long dueNanos) {
+    long lateNanos = Math.max(0, scheduler.nanos() - dueNanos - USUAL_LATENESS_NANOS);
     resting = false;
     long bytes = 0;
     while (bytes < SLICE_BYTES && !turns.isEmpty()) {
@@ -68,7 +79,10 @@ public final class Repacker {
       }
     }
     if (!turns.isEmpty()) {
-      scheduler.schedule(bytes * REST_NANOS_A_BYTE, this::slice);
+      long restNanos =
+          Math.min(LONGEST_REST_NANOS, bytes * REST_NANOS_A_BYTE + lateNanos * REST_FOR_LATENESS);
+      long nextNanos = scheduler.nanos() + restNanos;
+      scheduler.schedule(restNanos, () -> slice(nextNanos));
       resting = true;
     }
   }

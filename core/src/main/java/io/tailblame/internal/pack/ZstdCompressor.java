@@ -1,7 +1,5 @@
 package io.tailblame.internal.pack;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -11,14 +9,11 @@ import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import io.tailblame.data.Value;
-import io.tailblame.time.Tasks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -78,16 +73,7 @@ public final class ZstdCompressor implements Compressor {
   /** Each of these keeps the dictionary of its last use, until it is given the next. */
   private static final ContextPools PRIMED = new ContextPools();
 
-  /** Trains on a thread that lives only while it has work, since a dictionary takes 30 ms. */
-  public static final ZstdCompressor INSTANCE =
-      new ZstdCompressor(
-          new ThreadPoolExecutor(
-              0,
-              1,
-              0,
-              SECONDS,
-              new LinkedBlockingQueue<>(),
-              task -> Tasks.daemons("tailblame-dictionary").newThread(task)));
+  public static final ZstdCompressor INSTANCE = new ZstdCompressor(new TrainingThread());
 
   private final Executor training;
   private final @Nullable DictionaryTables tables;
@@ -177,8 +163,14 @@ public final class ZstdCompressor implements Compressor {
         : CompletableFuture.failedFuture(new UnsupportedOperationException("zstd did not load"));
   }
 
+  /** Samples that do not shrink even together are given up in a hundredth of the time. */
   private static byte[] dictionaryOf(List<Value> samples) {
     int sampledBytes = samples.stream().mapToInt(sample -> sample.bytes().length).sum();
+    ByteBuffer together = ByteBuffer.allocate(sampledBytes);
+    samples.forEach(sample -> together.put(sample.bytes()));
+    if (4L * Zstd.compress(together.array(), LEVEL).length > 3L * sampledBytes) {
+      throw new IllegalArgumentException("the samples have too little in common");
+    }
     ZstdDictTrainer trainer = new ZstdDictTrainer(sampledBytes, DICTIONARY_BYTES, LEVEL);
     samples.forEach(sample -> trainer.addSample(sample.bytes()));
     return trainer.trainSamples();

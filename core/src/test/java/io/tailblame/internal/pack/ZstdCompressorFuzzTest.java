@@ -3,6 +3,7 @@ package io.tailblame.internal.pack;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Value;
 import io.tailblame.fuzz.Fuzzer;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +93,15 @@ class ZstdCompressorFuzzTest {
               assertThat(ZSTD.unpack(packed)).isNull();
               assertThat(primed[count % 2].unpack(packed).bytes()).isEqualTo(prices(count).bytes());
             });
+  }
+
+  @Test
+  void samplesThatDoNotShrinkTogetherAreNotTrainedOn() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Value> noise = Stream.generate(() -> Value.wrap(new byte[500])).limit(256).toList();
+    noise.forEach(value -> random.nextBytes(value.bytes()));
+
+    assertThatThrownBy(ZSTD.train(noise)::join).hasMessageContaining("too little in common");
   }
 
   @Test
