@@ -6,6 +6,7 @@ import io.tailblame.allocator.model.Average;
 import io.tailblame.allocator.model.FleetModel;
 import io.tailblame.allocator.model.LatencyModel;
 import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.Reach;
@@ -40,6 +41,9 @@ final class ReachPlanner {
 
   /** A backend that takes this many times as long as usual gets its hops back. */
   private static final double STRAINED_SLOWDOWN = 1.75;
+
+  /** A shortage can delay one backend's fetches this many times as much as the others'. */
+  private static final double UNEVEN = 1.5;
 
   /** If it was strained while some were skipped, it keeps them for this long. */
   private static final double WARY_SECONDS = 3600;
@@ -164,7 +168,7 @@ final class ReachPlanner {
                 backends.computeIfAbsent(name, unused -> new Hops()).learn(backend, kept));
     backends.forEach(
         (name, hops) -> {
-          boolean strained = paced.contains(name) || isStrained(fleet.of(name).speed());
+          boolean strained = paced.contains(name) || isStrained(name, observation, fleet);
           boolean blamed = strained && !hops.reach().equals(Reach.FLEET);
           hops.warySeconds -= seconds;
           if (strained) {
@@ -178,7 +182,7 @@ final class ReachPlanner {
           }
         });
 
-    slowHopSeconds = hasSlowHops(observation) ? slowHopSeconds + seconds : 0;
+    slowHopSeconds = hopMicros(observation) > SLOW_HOP_MICROS ? slowHopSeconds + seconds : 0;
     boolean started = backends.values().stream().anyMatch(hops -> hops.warySeconds <= 0);
     shortageLeftSeconds =
         started && slowHopSeconds >= SLOW_SECONDS
@@ -209,8 +213,31 @@ final class ReachPlanner {
     return calm ? USELESS : 0;
   }
 
-  private static boolean isStrained(LatencyModel speed) {
-    return speed.isQueueing() || speed.slowdown() >= STRAINED_SLOWDOWN;
+  /** A shortage delays every backend's fetches alike, by less than a hop. That is no strain. */
+  private static boolean isStrained(String name, Observation observation, FleetModel fleet) {
+    LatencyModel speed = fleet.of(name).speed();
+    if (!speed.isQueueing() && speed.slowdown() < STRAINED_SLOWDOWN) {
+      return false;
+    }
+    double[] othersNanos =
+        observation.backends().keySet().stream()
+            .filter(other -> !other.equals(name))
+            .mapToDouble(other -> delayNanos(other, observation, fleet))
+            .sorted()
+            .toArray();
+    double sharedNanos =
+        othersNanos.length == 0
+            ? 0
+            : Math.min(othersNanos[(othersNanos.length - 1) / 2], 1000 * hopMicros(observation));
+    return delayNanos(name, observation, fleet) >= UNEVEN * sharedNanos;
+  }
+
+  /** Returns how much longer than usual a backend's median fetch takes. */
+  private static double delayNanos(String name, Observation observation, FleetModel fleet) {
+    Latencies fetches = requireNonNull(observation.backends().get(name)).fetchLatency();
+    return fetches.perSecond() > 0
+        ? Math.max(0, fetches.quantileNanos(0.5) - fleet.of(name).speed().usualNanos())
+        : fleet.of(name).speed().isQueueing() ? Double.POSITIVE_INFINITY : 0;
   }
 
   private static boolean hasRoom(BackendObservation backend, LatencyModel speed) {
@@ -218,9 +245,9 @@ final class ReachPlanner {
         || backend.perSecond(Counter.FETCHES) < USABLE * speed.provenPerSecond();
   }
 
-  private static boolean hasSlowHops(Observation observation) {
-    return total(observation, Counter.HOP_MICROS)
-        > SLOW_HOP_MICROS * total(observation, Counter.HOPS);
+  private static double hopMicros(Observation observation) {
+    double hops = total(observation, Counter.HOPS);
+    return hops > 0 ? total(observation, Counter.HOP_MICROS) / hops : 0;
   }
 
   /** Counts the asks that there would be if no hop were skipped. */

@@ -200,6 +200,26 @@ class ReachPlannerTest {
     assertThat(run(600)).isEmpty();
   }
 
+  @Test
+  void aDelayThatTheShortageAddsToEveryBackendTakesNoHopBack() {
+    assertThat(run(100)).isEqualTo(Map.of("ads", NOWHERE));
+
+    ads.serviceSeconds *= 2;
+    prices.serviceSeconds *= 2;
+
+    assertThat(run(10)).isEqualTo(Map.of("ads", NOWHERE));
+  }
+
+  @Test
+  void aDelayAtEveryBackendThatIsFarLongerThanAHopTakesEveryHopBack() {
+    assertThat(run(100)).isNotEmpty();
+
+    ads.serviceSeconds *= 10;
+    prices.serviceSeconds *= 10;
+
+    assertThat(run(1)).isEmpty();
+  }
+
   private void surgeWithAVeryPoorHop() {
     ads.savedByCell = 0.07;
     ads.savedByFleet = 0.07;
