@@ -15,8 +15,11 @@ final class TickChoice {
   static final long TICK_NANOS = MILLISECONDS.toNanos(1);
   static final long HUB_TICK_NANOS = TICK_NANOS * 3 / 2;
 
-  /** Each turn costs a hub a write to every server, so a hub of many servers takes fewer turns. */
-  private static final long LONGEST_HUB_TICK_NANOS = 2 * HUB_TICK_NANOS;
+  /** A turn can cost a write to every peer, so hubs and very busy servers take fewer turns. */
+  private static final long LONGEST_TICK_NANOS = 2 * HUB_TICK_NANOS;
+
+  /** With more requests than this in a review, four a millisecond, ticks grow in proportion. */
+  private static final long MANY_REQUESTS = 1000;
 
   private static final double HUB_WORKS = 0.85;
 
@@ -45,9 +48,13 @@ final class TickChoice {
     lastBalance = balance;
     if (forwards >= BUSY_HUB_FORWARDS) {
       long fittingNanos = (long) (hubTickNanos * worked / HUB_WORKS);
-      hubTickNanos = Math.max(HUB_TICK_NANOS, Math.min(LONGEST_HUB_TICK_NANOS, fittingNanos));
+      hubTickNanos = Math.max(HUB_TICK_NANOS, Math.min(LONGEST_TICK_NANOS, fittingNanos));
       return hubTickNanos;
     }
-    return requests >= HubChoice.MIN_REQUESTS && mostlyLong ? TICK_NANOS : 0;
+    if (requests < HubChoice.MIN_REQUESTS || !mostlyLong) {
+      return 0;
+    }
+    long fittingNanos = TICK_NANOS * requests / MANY_REQUESTS;
+    return Math.max(TICK_NANOS, Math.min(LONGEST_TICK_NANOS, fittingNanos));
   }
 }

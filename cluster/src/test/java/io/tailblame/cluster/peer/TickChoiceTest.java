@@ -21,6 +21,18 @@ class TickChoiceTest {
   }
 
   @Test
+  void aVeryBusyServerLengthensItsTicksToALimitAndShortensThemAtOnce() {
+    finishPages(100, 6);
+    assertThat(ticks.review(2000, 0, 0.5)).isEqualTo(MILLISECONDS.toNanos(2));
+
+    finishPages(100, 6);
+    assertThat(ticks.review(50_000, 0, 0.5)).isEqualTo(MILLISECONDS.toNanos(3));
+
+    finishPages(100, 6);
+    assertThat(ticks.review(500, 0, 0.5)).isEqualTo(TickChoice.TICK_NANOS);
+  }
+
+  @Test
   void aQuietServerAnswersEachEventAsItComes() {
     finishPages(10, 50);
 
