@@ -223,21 +223,23 @@ final class ReachPlanner {
         observation.backends().keySet().stream()
             .filter(other -> !other.equals(name))
             .mapToDouble(other -> delayNanos(other, observation, fleet))
+            .filter(Double::isFinite)
             .sorted()
             .toArray();
     double sharedNanos =
         othersNanos.length == 0
             ? 0
             : Math.min(othersNanos[(othersNanos.length - 1) / 2], 1000 * hopMicros(observation));
-    return delayNanos(name, observation, fleet) >= UNEVEN * sharedNanos;
+    boolean explained = delayNanos(name, observation, fleet) < UNEVEN * sharedNanos;
+    return !explained;
   }
 
-  /** Returns how much longer than usual a backend's median fetch takes. */
+  /** Returns how much longer than usual a backend's median fetch takes, or NaN if none ended. */
   private static double delayNanos(String name, Observation observation, FleetModel fleet) {
     Latencies fetches = requireNonNull(observation.backends().get(name)).fetchLatency();
     return fetches.perSecond() > 0
         ? Math.max(0, fetches.quantileNanos(0.5) - fleet.of(name).speed().usualNanos())
-        : fleet.of(name).speed().isQueueing() ? Double.POSITIVE_INFINITY : 0;
+        : Double.NaN;
   }
 
   private static boolean hasRoom(BackendObservation backend, LatencyModel speed) {
