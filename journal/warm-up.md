@@ -92,4 +92,9 @@ Half of what is left is the optimiser, which runs at a low priority. A start now
 
 ## Found on the way
 
+A sidecar's first three collections under load each copied the 20 MB that its start had left alive. One full collection after the rehearsal moves that out of the way. In two fleets of three, side by side on full cores,
+those pauses took 27 to 73 ms without it, and 9 to 35 ms with it and a larger `MetaspaceSize`.
+
+About 25 optimised methods were thrown away at the first health probe, apparently by the classes that it loaded. The rehearsal now begins with a probe. That gain was not measured alone.
+
 The Redis stand-in logged a warning for each connection that the client reset, about one a second. It also gave a key a new value each time, which a spot check reported as a broken feed once the rehearsal was long enough.

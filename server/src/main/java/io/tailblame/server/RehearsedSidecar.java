@@ -14,7 +14,9 @@ import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import io.tailblame.server.net.HttpPort;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -44,6 +46,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
     this.rehearsal = rehearsal;
     engine = rehearsal.newEngine(new LoopScheduler(network.loops(), rehearsal.scheduler()));
     rehearsal.addBackends(engine);
+    probeOnce();
     Address address =
         new RespServer(
                 network,
@@ -53,6 +56,20 @@ final class RehearsedSidecar implements Rehearsal.Front {
                 each -> ServerStatus.of(BACKEND, engine, each, 0, 0).info())
             .address();
     port = new InetSocketAddress(address.host(), address.port());
+  }
+
+  /** The classes that the first probe loads would otherwise undo much of Netty's compiled code. */
+  private void probeOnce() {
+    try (HttpPort http = new HttpPort(network, Rehearsal.ANY_PORT, () -> true);
+        Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(http.address().host(), http.address().port()), TIMEOUT_MILLIS);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.getOutputStream().write("GET /ready HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      close();
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

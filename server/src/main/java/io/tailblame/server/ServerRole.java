@@ -41,6 +41,8 @@ final class ServerRole implements Role {
 
   private Engine newEngine(ArenaStore store) {
     Rehearsal.runOnce(node.fleet(), node.scheduler(), RehearsedSidecar::new);
+    // The first three collections under load would each copy all that the start has left alive.
+    System.gc();
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
     return node.own(new Engine(store, timers, new SecureRandom().nextLong()));
   }
