@@ -159,14 +159,21 @@ class StartAndStopTest {
             + " exec \"$@\"",
         "--id=s");
     RawClient client = connect();
-    int whenReady = Files.readAllLines(place.resolve("compiled")).size();
+    long whenReady = optimisedMethods();
 
     for (int page = 0; page < 3000; page++) {
       client.send("MGET" + (" a:" + page).repeat(25) + " a:hot".repeat(25) + "\r\n");
       client.read();
     }
 
-    assertThat(Files.readAllLines(place.resolve("compiled")).size() - whenReady).isLessThan(100);
+    assertThat(optimisedMethods() - whenReady).isLessThan(70);
+  }
+
+  /** The quick compiler's count would mostly follow the feed's timers, and so the test's speed. */
+  private long optimisedMethods() throws IOException {
+    return Files.readAllLines(place.resolve("compiled")).stream()
+        .filter(line -> line.contains("(4)"))
+        .count();
   }
 
   /** Runs a shell script, whose arguments are the server's command. */
