@@ -155,6 +155,50 @@ An embedded fleet still **misses** three aims:
 - **At 2.7 times that rate** it served 66 and 67% in two runs, with 1.6 to 1.7 times the calm fetches for each good lookup. Fewer pages were counted than were offered, so the app's own thread had probably fallen behind, which the gate cannot see.
 - **The window after** had 6 and 11% slow pages in those runs.
 
+## The third attempt: embedded servers
+
+**The collapse at 2.7 times was the app's own queue.** The kernel's counts showed each app thread running or waiting for a core all of the time, while the loop was only moderately late. Pages were up to 2.7 s old when
+they opened, and the gate served them in full. A cache cannot tell that backlog from a batch job, which also opens pages back to back and must not be refused. So the app now says how long a page has queued, with
+`openPage(queued)`, and an old page is refused as in a sidecar. `bench`'s app does so. An app that does not still has this fault.
+
+**One refusal made the gate four times as tight for half a second.** One warm fleet of eight on 3 cores had its gate switched every 5 s. Figures are slow or failed pages in single seconds, on a very busy machine.
+
+| offered | strict after any refusal | never strict | never strict, and twice the floor |
+| --- | --- | --- | --- |
+| 7,000, about its capacity | 0 to 33%, median 10% | 0 to 23%, median 1% | 1 to 57%, median 7% |
+| 11,000 | 11 to 31% | 31 to 55% | 12 to 61% |
+| 19,000 | 50 to 70% | 52 to 74% | 54 to 67% |
+
+So leniency wins at capacity, and strictness past it. An app's gate is now strict only while over a fifth of its pages are refused. That took one counter, and no new named constant: `BURST_NANOS` moved from the sidecar's queue to the gate.
+A run of refusals four times as long was tried first, and left a server of 300 pages a second short of its capacity in `ProcessorGateTest`. The final rule was not compared alone on real processes.
+
+**Packing for space began just as the fleet neared its capacity.** Training dictionaries and repacking took a third of the cores for 15 s, and one window lost 73% of its pages. That work now rests while the server is busy.
+
+### Results
+
+0.6.0 and `66524837` ran side by side on a 32-core EPYC machine that ran only these four fleets, with seeds 1 to 3. The host took processor time from the first run, in which 0.6.0's embedded fleet gave no result in time.
+The ramp was set too high, so the steps are 2 to 6 times the highest rate. This build lacks the mend to packing, and the [collection before the first page](warm-up.md#found-on-the-way).
+
+```sh
+taskset -c 3-10 scripts/overload scenarios/highest-rate.yaml 22000 --servers 8 --cpus 0-2
+taskset -c 14-15 scripts/overload scenarios/highest-rate.yaml 22000 --servers 8 --cpus 11-13 --embedded
+```
+
+| good pages a second | 0.6.0 | `66524837` |
+| --- | --- | --- |
+| Sidecars: highest rate | 8,900, 11,700, 10,200 | **7,500, 10,200**, 10,200 |
+| offered 22,100 | 18, 500, 1,100 | 8,600, 13,200, 11,800 |
+| offered 30,100 | 0, 8, 0 | 7,500, 10,600, 9,800 |
+| offered 43,700 | 1, 0, 0 | 6,100, 8,400, 9,200 |
+| pages past their deadline | 4,519; 105; 4,831 | **24**, 0, 0 |
+| Embedded: highest rate | none, 8,900, 11,700 | 8,900, 8,900, **11,100** |
+| offered 22,100 | none, 0, 0 | 7,600, 11,400, 11,200 |
+| offered 30,100 | none, 0, 0 | 5,900, 9,800, 9,600 |
+| offered 43,700 | none, 0, 0 | 3,600, 7,000, 5,600 |
+| pages past their deadline | none, 600, 86 | **1**, 0, 0 |
+
+Fetches for each good lookup were at most 1.06 times those at the highest rate, and the window after had at most 0.21% slow pages. All three sidecar runs lost 1.5 to 12% of their pages in the window at 90 s, which 0.6.0 did not.
+
 ## A server that has just started
 
 This section is from before the [longer warm-up](warm-up.md).

@@ -10,8 +10,12 @@
 
 Now any reply, of hits too, goes 256 KB at a time after its first 1.5 MB. With TLS and 32 clients, two runs then failed no small page, where the build before failed 16 and 49 of about 4,200.
 
-**Open.** A loop still sends one batch to each client in a turn, so enough large replies at once can make it long. That is the server's doing: a timer on the same core was never over 8 ms late. A reply's hits are also copied out of the cache in one turn.
+A loop still sent one batch to each client in a turn, so enough large replies made the turn long, and they all ended together. They now share one queue for each loop, which gets 10 ms a turn and finishes the replies
+that have begun first. A large reply whose deadline passes in that queue is refused.
+
+**Open.** The audit's volleys under TLS still made 1 to 10 pages late in three runs, against at least 2 before. Those runs had six slow cores, where the audit needs eight idle ones, so they show little.
+A reply that begins in time can still end late, and its hits are copied out of the cache in one turn.
 
 **Cost.** Such a value stays on the heap until it is sent, within the clients' limit.
 
-**Test.** `LargeValuesTest`. `OpenBugsTest.aSmallReplyIsInTimeBehindAVolleyOfLargeOnes` is expected to fail.
+**Test.** `LargeValuesTest`.
