@@ -8,6 +8,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Engine;
+import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.resp.RespServer;
 import io.tailblame.server.status.ServerStatus;
 import java.io.BufferedReader;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import io.tailblame.server.net.HttpPort;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -62,7 +62,8 @@ final class RehearsedSidecar implements Rehearsal.Front {
   private void probeOnce() {
     try (HttpPort http = new HttpPort(network, Rehearsal.ANY_PORT, () -> true);
         Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(new InetSocketAddress(http.address().host(), http.address().port()), TIMEOUT_MILLIS);
+      socket.connect(
+          new InetSocketAddress(http.address().host(), http.address().port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
       socket.getOutputStream().write("GET /ready HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
       socket.getInputStream().transferTo(OutputStream.nullOutputStream());
