@@ -82,10 +82,14 @@ public final class Audit implements Callable<Integer> {
     if (!known.containsAll(parts) || lanes < 1) {
       return Optional.of("--lanes must be 1 or more, and --parts some of " + known);
     }
-    List<TrialKind> tooNew = trials().stream().filter(kind -> !kind.has(Trait.UPGRADES)).toList();
-    return options.upgradeFrom == null || tooNew.isEmpty()
+    List<String> upgrading = new ArrayList<>(List.of(spelling(Part.FAULTS)));
+    Stream.of(TrialKind.values())
+        .filter(kind -> kind.has(Trait.UPGRADES))
+        .map(Audit::spelling)
+        .forEach(upgrading::add);
+    return options.upgradeFrom == null || upgrading.containsAll(parts)
         ? Optional.empty()
-        : Optional.of("An older release cannot run " + tooNew + ", so name other --parts");
+        : Optional.of("--upgrade-from needs --parts that are some of " + upgrading);
   }
 
   private List<TrialKind> trials() {

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 
 /** Threads that call a fleet and its backends, each of which adds what it saw to the history. */
 public abstract class Callers {
@@ -71,11 +72,15 @@ public abstract class Callers {
     }
   }
 
-  /** Has a key cached, changes it, and at once reads it back in one of the two promised ways. */
-  protected final void readOwnWrites(Writer writer, SplittableRandom random, int restMs) {
+  /**
+   * Has a key cached, changes it, and at once reads it back in one of the two promised ways. It
+   * asks only the first {@code servers} servers.
+   */
+  protected final void readOwnWrites(
+      Writer writer, SplittableRandom random, int restMs, IntSupplier servers) {
     List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
     while (running) {
-      Client client = clients.get(random.nextInt(clients.size()));
+      Client client = clients.get(random.nextInt(servers.getAsInt()));
       var key = new Key(writer.backend, random.nextInt(1, 200));
       List<List<Key>> page = List.of(List.of(key));
       history.pages.addAll(client.read(Read.PLAIN, page));

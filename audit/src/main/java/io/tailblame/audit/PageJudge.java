@@ -80,6 +80,9 @@ public final class PageJudge {
     if (!hit(page.server(), DOWN, page.sent(), page.arrived())) {
       verdict.check(
           Promise.DEADLINE, tookMs <= DEADLINE_MS + SLACK_MS && !lost, () -> describe(page));
+      if (page.answers().get(0).key().backend().isOnTrial()) {
+        verdict.check(Promise.NO_SLACK, tookMs <= DEADLINE_MS, () -> describe(page));
+      }
     }
     double since = page.sent() - RECOVERY_MS;
     boolean serverHit =

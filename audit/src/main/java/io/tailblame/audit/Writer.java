@@ -4,6 +4,7 @@ import io.tailblame.audit.History.Answer;
 import io.tailblame.audit.History.Write;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -67,12 +68,17 @@ public final class Writer {
         () -> {
           List<Key> written = List.copyOf(byGroup.keySet());
           double from = History.now();
-          Map<Key, byte[]> left = rewind.run(written);
+          Map<Key, byte[]> left =
+              rewind.run(written.stream().flatMap(key -> key.group().stream()).toList());
           double to = History.now();
           for (Key key : written) {
             Versions versions = versions(key);
-            byte[] value = left.get(key);
-            int version = value == null ? lastAbsent(key, versions.current) : key.versionOf(value);
+            int version =
+                key.group().stream()
+                    .filter(each -> left.get(each) != null)
+                    .findAny()
+                    .map(each -> each.versionOf(Objects.requireNonNull(left.get(each))))
+                    .orElseGet(() -> lastAbsent(key, versions.current));
             if (version < 0) {
               throw new IllegalStateException("the backend itself holds no version of " + key);
             }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,6 +107,20 @@ class JudgeTest {
   }
 
   @Test
+  void aRestoredGroupHasTheVersionOfItsKeysThatExist() throws Exception {
+    var deleted = new Key(Backend.GROUPED, 13);
+    var sibling = new Key(Backend.GROUPED, 14);
+    var writer = new Writer(Backend.GROUPED, (written, version) -> true, history);
+    Collections.nCopies(3, deleted).forEach(writer::write);
+    writer.rewind(written -> Map.of(sibling, sibling.value(1)));
+    double due = History.now() + 2000;
+    read(Read.PLAIN, due, due + 1, sibling, 1);
+    assertBroken();
+    read(Read.PLAIN, due, due + 1, sibling, 3);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
   void aLongerBoundEndsToo() {
     history.writes.add(new Write(LAX, 1, 990, 1000));
     read(Read.PLAIN, 5900, 5999, LAX, 0);
@@ -121,6 +136,14 @@ class JudgeTest {
     assertBroken();
     fault("lax", Effect.FEED_WELL, 0, 9000);
     assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aTrialsPageThatIsAMillisecondLate() {
+    read(Read.PLAIN, 0, 500, LAX, 0);
+    assertBroken();
+    read(Read.PLAIN, 0, 501, LAX, 0);
+    assertBroken(Promise.NO_SLACK);
   }
 
   @Test

@@ -47,7 +47,7 @@ final class Load extends Callers {
       chasers.forEach(chaser -> tasks.add(() -> chase(chaser)));
       tasks.add(() -> write(backend, writer, chasers, random));
       SplittableRandom other = seeds.split();
-      tasks.add(() -> readOwnWrites(writer, other, 50));
+      tasks.add(() -> readOwnWrites(writer, other, 50, fleet.servers::size));
     }
     tasks.forEach(this::begin);
     startReading(seeds, readersPerServer);

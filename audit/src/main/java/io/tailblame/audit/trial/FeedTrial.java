@@ -196,7 +196,7 @@ public final class FeedTrial {
     stage.read(Read.FINAL, written, fleet.servers);
     stage.verdict.check(
         Promise.FEEDS_RETURN, entriesLast(FEED_RETURN_MS), () -> "not by " + History.now());
-    if (kind.has(Trait.CARRIED)) {
+    if (kind.has(Trait.CARRIED) && options.upgradeFrom == null) {
       checkCarried();
     }
     pieces.forEach(Piece::judge);

@@ -5,6 +5,7 @@ import io.tailblame.audit.FreePorts;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.Release;
 import io.tailblame.audit.Threads.Task;
+import io.tailblame.audit.trial.ItemTable.Work;
 import java.io.IOException;
 import java.util.List;
 
@@ -22,13 +23,8 @@ final class OutboxPipeline implements Piece {
     brokers.createTopic("events", Brokers.PARTITIONS);
     brokers.createTopic("probes", 1);
     database.primary.must("CREATE TABLE outbox (id bigserial PRIMARY KEY, item text)");
-    stage.sendWritesTo(
-        (key, version) ->
-            database.store(
-                key,
-                version,
-                statement ->
-                    statement.execute("INSERT INTO outbox (item) VALUES ('" + key.name() + "')")));
+    stage.sendWritesTo((key, version) -> database.store(key, version, name(key.name())));
+    database.nameEveryKeyBy(() -> database.commit(name("{}*")));
     int port = FreePorts.next();
     String command =
         "io.tailblame.audit.app.OutboxPublisher %d %s %s"
@@ -53,5 +49,9 @@ final class OutboxPipeline implements Piece {
   @Override
   public List<Task> faults() {
     return brokers.faultsOf(publisher, database);
+  }
+
+  private static Work name(String key) {
+    return statement -> statement.execute("INSERT INTO outbox (item) VALUES ('" + key + "')");
   }
 }

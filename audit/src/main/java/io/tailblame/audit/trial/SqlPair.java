@@ -4,6 +4,7 @@ import io.tailblame.audit.FreePorts;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.Key;
 import io.tailblame.audit.Link;
+import io.tailblame.audit.PageJudge;
 import io.tailblame.audit.SqlServer;
 import io.tailblame.audit.Threads;
 import io.tailblame.audit.Threads.Task;
@@ -37,7 +38,9 @@ final class SqlPair implements Piece {
   /** Leads to whichever is the primary. */
   final Circuit circuit;
 
-  /** What an operator must do after a restore or a failover. */
+  private Task nameEveryKey = () -> {};
+
+  /** What else an operator must do after a restore or a failover. */
   final List<Task> afterRewind = new ArrayList<>();
 
   private final Stage stage;
@@ -79,6 +82,22 @@ final class SqlPair implements Piece {
     } catch (SQLException down) {
       return false;
     }
+  }
+
+  /**
+   * For a feed that cannot see the data go back. The operator first lets sources leave an old
+   * primary.
+   */
+  void nameEveryKeyBy(Task name) {
+    nameEveryKey =
+        () -> {
+          Threads.sleep(PageJudge.STALE_MS);
+          name.run();
+        };
+  }
+
+  void commit(Work work) throws SQLException {
+    table.commit(work);
   }
 
   Map<Key, byte[]> read(List<Key> keys) throws SQLException {
@@ -156,6 +175,7 @@ final class SqlPair implements Piece {
 
   /** The last seconds' writes are lost. The old primary runs on, and keeps its connections. */
   private void failOver() throws Exception {
+    stage.failingOver = true;
     stage.waitOutAnOutage();
     rewind(
         "failed over",
@@ -164,6 +184,8 @@ final class SqlPair implements Piece {
           table = new ItemTable(replica);
           circuit.moveTo(replica.port);
         });
+    Threads.sleep(PageJudge.STALE_MS);
+    stage.failingOver = false;
   }
 
   private void rewind(String what, Task task) throws Exception {
@@ -172,6 +194,7 @@ final class SqlPair implements Piece {
         .rewind(
             written -> {
               stage.striker.during(stage.backend.host(), what, Effect.BACKEND_DOWN, task);
+              nameEveryKey.run();
               return read(written);
             });
     Threads.runAll(afterRewind);

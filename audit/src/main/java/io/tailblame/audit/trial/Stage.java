@@ -49,6 +49,11 @@ final class Stage {
   final TrialFleet fleet;
   final Striker striker;
 
+  /**
+   * Only one server gets fresh reads meanwhile, since they make a server look for a new primary.
+   */
+  volatile boolean failingOver;
+
   private final List<Task> stops = new ArrayList<>();
   private @Nullable Writer writer;
   private volatile String pausedAt = "";

@@ -50,6 +50,7 @@ final class TrialLoad extends Callers {
 
   final LongAdder lookups = new LongAdder();
 
+  private final Stage stage;
   private final Backend backend;
   private final Writer writer;
 
@@ -58,6 +59,7 @@ final class TrialLoad extends Callers {
 
   TrialLoad(Stage stage) {
     super(stage.fleet, stage.history);
+    this.stage = stage;
     backend = stage.backend;
     writer = stage.writer();
   }
@@ -83,7 +85,13 @@ final class TrialLoad extends Callers {
         key -> chasers.forEach(chaser -> chaser.written(key)));
     if (backend != Backend.IMMUTABLE) {
       SplittableRandom random = seeds.split();
-      begin(() -> readOwnWrites(writer, random, OWN_WRITE_REST_MS));
+      begin(
+          () ->
+              readOwnWrites(
+                  writer,
+                  random,
+                  OWN_WRITE_REST_MS,
+                  () -> stage.failingOver ? 1 : fleet.servers.size()));
     }
   }
 
