@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A bounded queue of distinct keys, each with the tick at which it last joined. Not thread-safe.
  *
  * <p>Keys are copied into places that are used again and again. In a storm of writes each key waits
- * just long enough to survive a collection, so an object for each would keep the collector as busy
- * as the whole server. See journal/own-cores.md.
+ * just long enough to survive a collection, so an object for each would keep the collector busy.
+ * See journal/own-cores.md.
  *
  * <p>Keys with the same 64-bit hash count as one, which can only cost a refetch.
  */

@@ -278,13 +278,13 @@ final class FleetFlags {
     if (serverHosts.isEmpty() || backendHosts.isEmpty() || port == null) {
       throw new ConfigException("--servers-on, --backends-on and --port go together; give all");
     }
+    checkSpreadEvents(scenario);
     String secret = System.getenv(Setup.SECRET_VARIABLE);
     if (secret == null || secret.strip().length() < Security.MIN_SECRET_CHARS) {
       throw new ConfigException(
           "a fleet on several machines needs a secret; set %s to the same %d or more characters on each"
               .formatted(Setup.SECRET_VARIABLE, Security.MIN_SECRET_CHARS));
     }
-    checkSpreadEvents(scenario);
     Map<Role, List<String>> hosts = new EnumMap<>(Role.class);
     counts
         .keySet()

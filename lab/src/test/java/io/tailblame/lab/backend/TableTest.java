@@ -15,6 +15,8 @@ import io.tailblame.source.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +41,24 @@ class TableTest {
       table.fetch(Key.of("000005"), 5);
       table.write(17, Kind.MADE, Rows.NOTHING);
       assertThat(table.log().read(before).keys()).containsExactly(Key.of("17"), Key.of("000017"));
+    }
+  }
+
+  @Test
+  void aWriteIsReadAtOnceButAcknowledgedOnlyOnceItIsPublished() throws IOException {
+    try (Rows rows = rows()) {
+      Table table = table(rows);
+      table.write(7, Kind.DELETED, Rows.NOTHING);
+      Position before = table.log().head();
+      List<Runnable> publisher = new ArrayList<>();
+
+      var acknowledged = table.writeAll(new long[] {7}, publisher::add);
+
+      assertThat(table.read(7).kind()).isEqualTo(Kind.MADE);
+      assertThat(acknowledged).isNotDone();
+      publisher.forEach(Runnable::run);
+      assertThat(table.log().read(before).keys()).containsExactly(Key.of("7"));
+      assertThat(acknowledged.join()).containsExactly(2);
     }
   }
 

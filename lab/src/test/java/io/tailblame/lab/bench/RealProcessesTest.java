@@ -223,6 +223,22 @@ class RealProcessesTest {
     assertThat(refusal("demo", "--policy=caffeine")).contains("write one of tail-blame");
   }
 
+  @Test
+  void aLostZoneIsCheckedAsARestartOfItsServers() throws IOException {
+    String file = scenario("  - {at: 1s, for: 1s, lose_zone: 1}\nzones: 2\n");
+
+    assertThat(refusal("bench", file, "--embedded")).contains("no event may stop");
+    assertThat(
+            refusal(
+                "bench",
+                file,
+                "--port=7000",
+                "--servers-on=127.0.0.1,127.0.0.2",
+                "--backends-on=127.0.0.1",
+                "--load-on=127.0.0.1"))
+        .contains("--load-on: list 127.0.0.2");
+  }
+
   private static String refusal(String... arguments) {
     StringWriter message = new StringWriter();
     assertThat(Main.run(Lab.commandLine().setErr(new PrintWriter(message, true)), arguments))
