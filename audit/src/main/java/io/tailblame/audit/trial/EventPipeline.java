@@ -32,7 +32,7 @@ final class EventPipeline implements Piece {
     producer = Producers.to(brokers.insideAddresses());
     stage.sendWritesTo(
         (key, version) -> database.store(key, version, statement -> {}) && announce(key, version));
-    database.nameEveryKeyBy(() -> producer.send(new ProducerRecord<>(TOPIC, "{}*", "")).get());
+    database.nameEveryKey = () -> producer.send(new ProducerRecord<>(TOPIC, "{}*", "")).get();
     brokers.afterRestore.add(this::reconnect);
   }
 

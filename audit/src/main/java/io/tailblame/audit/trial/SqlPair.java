@@ -38,7 +38,8 @@ final class SqlPair implements Piece {
   /** Leads to whichever is the primary. */
   final Circuit circuit;
 
-  private Task nameEveryKey = () -> {};
+  /** How an operator names every key, for a feed that cannot see the data go back. */
+  Task nameEveryKey = () -> {};
 
   /** What else an operator must do after a restore or a failover. */
   final List<Task> afterRewind = new ArrayList<>();
@@ -82,18 +83,6 @@ final class SqlPair implements Piece {
     } catch (SQLException down) {
       return false;
     }
-  }
-
-  /**
-   * For a feed that cannot see the data go back. The operator first lets sources leave an old
-   * primary.
-   */
-  void nameEveryKeyBy(Task name) {
-    nameEveryKey =
-        () -> {
-          Threads.sleep(PageJudge.STALE_MS);
-          name.run();
-        };
   }
 
   void commit(Work work) throws SQLException {
