@@ -3,6 +3,8 @@
 Real values are JSON. Twice the memory had cut slow pages tenfold where memory was scarce, and at true size each machine took in 119 MB/s from its peers and backends.
 The aims were 2.3 times the entries in a gigabyte, and a third of the peer bytes for at most 1.1 times the processor time.
 
+This is the first design. Later work changed [which values are packed](when-to-pack.md), and gave short values [dictionaries](dictionaries.md).
+
 ## Codecs by themselves
 
 Each cell is the ratio, then µs to pack and to unpack one value of `content: json`. It is the best of four passes over 6 MB of values or 4,000 of them, on one EPYC core with Java 17.

@@ -35,6 +35,9 @@ The checksum of the plain bytes turns a wrong dictionary into a miss.
 A test's fleet gave every key the same 1,000 random bytes, and `content: random` sliced its values from 64 KB of text. A dictionary learns the first whole, and could learn a quarter of the second.
 The test's keys now differ, and slices start anywhere in 512 KB.
 
+All of a server's backends then trained at once. Eight servers on three cores, near their highest rate, spent 0.8 cores on that for 15 s, and failed 73% of one window's pages. Their values did not even compress.
+Samples that do not shrink together are now given up with no training. The thread rests a second after each dictionary, and background packing backs off when its timer is late.
+
 ## The result
 
 One embedded server read Zipf 0.9 keys that took eight times its capacity, through a loader that slept 0.2 ms for each batch. One run of each, side by side, on a busy machine.

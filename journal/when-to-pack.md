@@ -54,3 +54,32 @@ So each fetch that is saved costs about 0.2 ms of processor time. That is cheap 
 My first version timed every value of a batch. Each then included the packing of those before it, so packing justified itself. Only a batch's first value is timed.
 
 The store declined half of those fetched values, and a tenth at 1 KB. Asking it first could save a sixth of the time there, but [saved little in fleets](compression.md#when-to-pack), and the miss curves need each key's packed size. It was not brought back.
+
+## Against 0.6.0
+
+Commit `b897883f` ran alternately with 0.6.0 on 32 EPYC cores, three times, with `TAILBLAME_WARM_UP=0s`. It has many other changes. No value was wrong or stale.
+
+**The comparison leans against it.** Other benchmarks shared the machine, each on its own cores. One of those, of about three cores, failed to start beside 0.6.0 and ran only beside this commit.
+
+| | 0.6.0 | now |
+| --- | --- | --- |
+| `bench true-size.yaml --warmup 100s --duration 20s`, JSON, 16 cores: peer bytes | 4,410, 4,670, 4,480 | 1,130, 1,090, 1,100 |
+| µs a lookup | 41.3, 38.1, 42.0 | 46.7, 47.0, 57.4 |
+| misses | 4.8% | 4.4% |
+| p50, ms | 6.3, 6.1, 6.3 | 9.0, 9.1, 10.0 |
+| `micro embedded --value 20KB --entries 100000 --turn 0.1`: millions of hits a second | 1.4, 1.8, 0.8 | 1.6, 2.0, 1.1 |
+| with 10% new keys | 1.2, 1.4, 1.3 | 1.0, 1.4, 0.9 |
+| `micro embedded --entries 3000000 --turn 0.15`: hits | 8.1, 15.2, 14.7 | 13.0, 14.3, 11.6 |
+| with 10% new keys | 2.5, 7.3, 8.6 | 2.1, 4.5, 3.9 |
+| `versus --data 1GB --duration 700ms`: thousands of pages a second, 200 B | 69, 84, 85 | 58, 63, 58 |
+| 2 KB | 45, 42, 43 | 33, 42, 41 |
+| 20 KB | 8.8, 7.8, 7.4 | 7.6, 9.9, 6.3 |
+
+Peer bytes are a quarter. **Processor time still misses its aim**, at 1.13, 1.23 and 1.37 times; the host withheld time from the third run. The roofline is the first table's 8 µs of zstd, which is a fifth of 0.6.0's 40.
+Each packed byte that reaches a page must be unpacked once, and that alone is 3.5 µs. LZ4 would unpack in a quarter of the time, but shrinks these values only 2.2 times.
+
+**`versus` has lost a quarter at 200 B, and so have embedded misses, or more.** Nothing is packed in those rows, and the two releases' profiles have the same shape.
+In two sittings on 2 busy cores, `versus` gained 17 and 20% with the JVM's default trap limits and optimiser threshold, which servers [lower](warm-up.md) to start quickly. The loss in embedded misses was not traced.
+
+Twenty new scenarios, from `generate --pooled --from 9301 --count 20` with `content: json`, were simulated once each at `9cac2cad`. Slow pages were 0.09 of 0.6.0's as a geometric mean, with 0.001% added to both.
+Misses were 0.34 and peer bytes 0.35. One was worse, with 0.021% slow pages against 0.010%.

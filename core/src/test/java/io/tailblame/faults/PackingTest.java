@@ -240,6 +240,25 @@ class PackingTest {
   }
 
   @Test
+  void backgroundPackingRestsAfterASliceThatStartedLate() {
+    origin.paddingBytes = key -> 270_000;
+    Server server = startTight("a");
+    server.send(origin, "k1", "k2", "k3");
+    for (int ms = 0; ms < 500 && count(server, Counter.BYTES_BEFORE_PACKING) == 0; ms++) {
+      time.pass(MS);
+    }
+
+    server.host.pause();
+    time.pass(30 * MS);
+    server.host.resume(cell.random);
+    time.pass(300 * MS);
+
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING) / 270_000).isEqualTo(2);
+    time.pass(SECOND);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING) / 270_000).isEqualTo(3);
+  }
+
+  @Test
   void aDamagedEntryIsAMissAndIsReplaced() {
     Server server = startTight("a");
     readKeys(server, 0, 1);
