@@ -87,8 +87,9 @@ on this virtual machine whatever the build. A turn has four pages, unless the ro
 Half of what is left is the optimiser, which runs at a low priority. A start now uses about one core at a time. It is still dearer than 0.6.0's, which left that work for the first pages.
 
 - **Turning the two rules off was a wrong guess.** The quick compiler's time tripled. Eight servers on 3 cores then compiled for two minutes under load, and served almost nothing meanwhile.
+- **The lower threshold may cost hits.** In `versus` with 200 B values on two cores, it served 9 and 11% fewer pages in two sittings. Six pairs on one core showed no loss: five were within 2%. The machine was busy throughout, so this is open.
 - **Half the inlining** saves a third of the optimiser's time. It was not taken, because it [once made a warm loop 8% busier](cold-start.md#the-minute-after-that-the-compiler-after-all).
-- **A warm-up that is cut off is probably worse than before.** Eight servers on 3 slow cores, with a backend of 280 ms, failed 957 of 1,537 pages with a limit of 20 s, and 60 with 60 s. The limit is now 45 s, which a server with a third of a core does not reach.
+- **A warm-up that is cut off is probably worse than before.** Eight servers on 3 slow cores, with a backend of 280 ms, failed 957 of 1,537 pages with a limit of 20 s, and 60 with 60 s. The limit is now 45 s, which needs about a third of a core at these speeds.
 
 ## Found on the way
 
