@@ -9,6 +9,11 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public long settledNanos() {
+    return inner.settledNanos();
+  }
+
+  @Override
   public void fetch(Batch batch) {
     inner.fetch(batch);
   }

@@ -60,6 +60,15 @@ public interface Source {
   }
 
   /**
+   * Returns an instant before which a fetch, here or at a peer, may have read a database server
+   * that has since restarted or been replaced. No feed renews those values, since a feed that
+   * follows something else cannot see a failover. It is the least long if there has been none.
+   */
+  default long settledNanos() {
+    return Long.MIN_VALUE;
+  }
+
+  /**
    * Returns whether it has lately found that its feed cannot be naming every change. The whole cell
    * then stops believing the feed.
    */

@@ -622,7 +622,20 @@ public final class Freshness {
         feed = feed.trusted(trust, clock.nanos());
       }
     }
+    renewNothingFromBefore(source.settledNanos());
     checks.takeLogLines().forEach(Runnable::run);
+  }
+
+  private void renewNothingFromBefore(long settledNanos) {
+    if (settledNanos <= feed.firstNanos() || feed.trust() != Trust.BELIEVED) {
+      return;
+    }
+    synchronized (applying) {
+      feed = feed.trusted(feed.trust(), settledNanos);
+    }
+    if (!lostEntries) {
+      wasReset("its database restarted or failed over");
+    }
   }
 
   /** Removes the key's entry, and bars any value that was fetched before now. */

@@ -23,6 +23,11 @@ public final class ImmutableSource extends ForwardingSource {
   }
 
   @Override
+  public long settledNanos() {
+    return Long.MIN_VALUE;
+  }
+
+  @Override
   public void fetch(Batch batch) {
     inner.fetch(
         new ForwardingBatch(batch) {

@@ -135,11 +135,7 @@ public final class MysqlBackend implements SqlBackend {
       MysqlLogin login, MysqlPrimary primary, Callable<FetchThreads.Link> links) {
     var source =
         new FetchThreads(
-            "tailblame-mysql",
-            dataset(),
-            connections,
-            login.name.links(links),
-            primary.watch::doubts);
+            "tailblame-mysql", dataset(), connections, login.name.links(links), primary.watch);
     source.warmUp();
     return source;
   }

@@ -213,7 +213,7 @@ public final class PostgresBackend implements SqlBackend {
             dataset(),
             connections,
             database.names.links(links),
-            new Primary(database).watch::doubts);
+            new Primary(database).watch);
     source.warmUp();
     return source;
   }

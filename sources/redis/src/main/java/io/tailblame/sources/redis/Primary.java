@@ -2,6 +2,7 @@ package io.tailblame.sources.redis;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
@@ -22,7 +23,7 @@ import redis.clients.jedis.exceptions.JedisException;
  * <p>A user that may not ask which Redis it has reached can follow a move only by reconnecting, so
  * its links are {@linkplain io.tailblame.sources.support.FetchThreads.Link#isBlind blind}.
  */
-final class Primary implements PrimaryWatch.Login<RunId> {
+final class Primary implements PrimaryWatch.Login<RunId>, FetchThreads.Moves {
   /** A blind link is usually replaced by this age. */
   private static final long BLIND_LINK_NANOS = MILLISECONDS.toNanos(600);
 
@@ -68,8 +69,13 @@ final class Primary implements PrimaryWatch.Login<RunId> {
     return nowNanos - openedNanos <= Lookout.LASTS_NANOS;
   }
 
-  /** See {@link Lookout#doubts}. */
-  boolean doubts(long fetchedNanos) {
+  @Override
+  public long settledNanos() {
+    return watch.settledNanos();
+  }
+
+  @Override
+  public boolean doubts(long fetchedNanos) {
     return watch.doubts(fetchedNanos)
         || fetchedNanos <= overdueNanos
         || (blind && Clock.SYSTEM.nanos() - fetchedNanos > Lookout.LASTS_NANOS - BLIND_LINK_NANOS);

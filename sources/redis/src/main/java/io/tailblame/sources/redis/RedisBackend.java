@@ -124,8 +124,7 @@ public final class RedisBackend {
         login -> {
           Primary primary = new Primary(login);
           var links = login.name.links(RedisLink.opener(primary, keyPrefix, allowance));
-          var threads =
-              new FetchThreads("tailblame-redis", dataset, maxLinks, links, primary::doubts);
+          var threads = new FetchThreads("tailblame-redis", dataset, maxLinks, links, primary);
           threads.warmUp();
           return threads;
         };

@@ -18,6 +18,11 @@ final class RedisSource implements OpenSource {
   }
 
   @Override
+  public long settledNanos() {
+    return threads.settledNanos();
+  }
+
+  @Override
   public void fetch(Batch batch) {
     threads.fetch(batch);
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
@@ -52,6 +53,21 @@ class FailoverTest {
       redis.set("expiring", value, SetParams.setParams().ex(3600));
     }
     return server;
+  }
+
+  @Test
+  void aSeparateFeedThatSeesNoFailoverRenewsNothingFromTheOldPrimary() {
+    ChangeLog events = ChangeLog.origin().asSoleWriter();
+    try (TestCache cache = new TestCache(source.pairedWith("events"), events)) {
+      cache.awaitRenewal("a");
+      name.moveTo(promoted);
+      events.appendCommitted(Key.of("expiring"));
+      eventually().until(() -> cache.hits("expiring"));
+      letTheBoundPass();
+
+      assertThat(List.of(cache.get("a"), cache.get("expiring"))).containsOnly("new");
+      cache.awaitRenewal("a");
+    }
   }
 
   @Test

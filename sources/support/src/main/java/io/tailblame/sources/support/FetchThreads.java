@@ -16,7 +16,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +30,17 @@ public final class FetchThreads implements OpenSource {
   private static final int MAX_WAITING_BATCHES = 4096;
   private static final int ENOUGH_KEYS = 128;
   private static final String CLOSED = "the source is closed";
+
+  /** What a source knows of its backend's restarts and failovers. */
+  public interface Moves {
+    /** See {@link OpenSource#doubts}. */
+    boolean doubts(long fetchedNanos);
+
+    /** See {@link OpenSource#settledNanos}. */
+    default long settledNanos() {
+      return Long.MIN_VALUE;
+    }
+  }
 
   /** One connection, used by one thread at a time. */
   public interface Link extends AutoCloseable {
@@ -70,7 +80,7 @@ public final class FetchThreads implements OpenSource {
 
   private final String dataset;
   private final int maxLinks;
-  private final LongPredicate doubts;
+  private final Moves moves;
   private final LinkPool links;
   private final ThreadFactory factory;
   private final ThreadPoolExecutor threads;
@@ -87,19 +97,15 @@ public final class FetchThreads implements OpenSource {
     this(threadName, dataset, maxLinks, connector, evidenceNanos -> false);
   }
 
-  /** Also takes what answers {@link #doubts}. */
+  /** Also takes what answers {@link #doubts} and {@link #settledNanos}. */
   public FetchThreads(
-      String threadName,
-      String dataset,
-      int maxLinks,
-      Callable<Link> connector,
-      LongPredicate doubts) {
+      String threadName, String dataset, int maxLinks, Callable<Link> connector, Moves moves) {
     if (maxLinks < 1) {
       throw new IllegalArgumentException("a source needs at least one connection");
     }
     this.dataset = dataset;
     this.maxLinks = maxLinks;
-    this.doubts = doubts;
+    this.moves = moves;
     links = new LinkPool(connector);
     factory = Tasks.daemons(threadName);
     threads =
@@ -132,6 +138,11 @@ public final class FetchThreads implements OpenSource {
             work();
           }
         });
+  }
+
+  @Override
+  public long settledNanos() {
+    return moves.settledNanos();
   }
 
   @Override
@@ -171,7 +182,7 @@ public final class FetchThreads implements OpenSource {
 
   @Override
   public boolean doubts(long evidenceNanos) {
-    return doubts.test(evidenceNanos);
+    return moves.doubts(evidenceNanos);
   }
 
   private void work() {

@@ -172,7 +172,12 @@ public final class Lookout<T> {
    * been left. A peer may go on fetching there until its own last look runs out.
    */
   public boolean doubts(long fetchedNanos) {
-    return fetchedNanos < movedNanos + LASTS_NANOS || clock.nanos() - checkedNanos > LASTS_NANOS;
+    return fetchedNanos < settledNanos() || clock.nanos() - checkedNanos > LASTS_NANOS;
+  }
+
+  /** Returns when every peer, too, has left the place that the last move was from. */
+  long settledNanos() {
+    return movedNanos + LASTS_NANOS;
   }
 
   private boolean isUnanswered(long nowNanos) {

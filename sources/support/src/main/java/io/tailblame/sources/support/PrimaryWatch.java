@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param <T> names one run of a server
  */
-public final class PrimaryWatch<T> {
+public final class PrimaryWatch<T> implements FetchThreads.Moves {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryWatch.class);
 
   /** Each round has a look of its own, or its evidence would be too old for a long deadline. */
@@ -198,7 +198,12 @@ public final class PrimaryWatch<T> {
     return moved;
   }
 
-  /** See {@link Lookout#doubts}. */
+  @Override
+  public long settledNanos() {
+    return sightings.forFetches.settledNanos();
+  }
+
+  @Override
   public boolean doubts(long fetchedNanos) {
     return sightings.forFetches.doubts(fetchedNanos);
   }
