@@ -126,7 +126,12 @@ public final class FeedTrial {
   }
 
   private void strike() throws Exception {
-    load.startWatchful(seeds.split());
+    load.startWatchful(seeds.split(), !kind.has(Trait.FAILOVER_ALONE));
+    if (kind.has(Trait.FAILOVER_ALONE)) {
+      List<Task> lasting = gather(Piece::lastingFaults);
+      inTurn(lasting.subList(lasting.size() - 1, lasting.size()));
+      return;
+    }
     if (options.upgradeFrom != null) {
       Upgrade.run(fleet, options, stage.history, seeds.split(), 0);
       return;

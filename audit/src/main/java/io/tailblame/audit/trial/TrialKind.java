@@ -25,7 +25,8 @@ public enum TrialKind {
   HTTP_BATCHES(Backend.ITEMS),
   NO_FEED(Backend.LAX, Trait.UNFED),
   REDIS_CLUSTER(Backend.ITEMS),
-  IMMUTABLE(Backend.IMMUTABLE);
+  IMMUTABLE(Backend.IMMUTABLE),
+  EVENT_FAILOVER(Backend.ITEMS, Trait.FAILOVER_ALONE);
 
   /** What sets some trials apart. */
   public enum Trait {
@@ -35,6 +36,10 @@ public enum TrialKind {
     CARRIED,
     /** There is no feed, so few lookups hit. */
     UNFED,
+    /**
+     * The failover is the only fault, and there are no fresh reads, since either can hide a race.
+     */
+    FAILOVER_ALONE,
     /** Release 0.6.0 can read its fleet file. */
     UPGRADES
   }
@@ -76,7 +81,7 @@ public enum TrialKind {
           case POSTGRES, MYSQL, MARIADB, NO_FEED -> new ReplicaReads(stage, database);
           default -> new TableReads(database);
         };
-    if (!Set.of(EVENTS, EVENT_VALUES, OUTBOX, DEBEZIUM).contains(this)) {
+    if (!Set.of(EVENTS, EVENT_FAILOVER, EVENT_VALUES, OUTBOX, DEBEZIUM).contains(this)) {
       return has(Trait.UNFED)
           ? List.of(database, source)
           : List.of(database, source, new TriggerFeed(stage, database));

@@ -71,7 +71,7 @@ final class TrialLoad extends Callers {
   }
 
   /** Adds readers that would see any written key stay stale on any server for 0.7 s. */
-  void startWatchful(SplittableRandom seeds) {
+  void startWatchful(SplittableRandom seeds, boolean ownWrites) {
     startReading(seeds);
     List<Chaser> chasers = fleet.servers.stream().map(fleet::client).map(Chaser::new).toList();
     chasers.forEach(chaser -> begin(() -> chase(chaser)));
@@ -83,7 +83,7 @@ final class TrialLoad extends Callers {
                 backend,
                 1 + random.nextInt(random.nextInt(5) == 0 ? Backend.WARM_KEYS : WRITTEN_KEYS)),
         key -> chasers.forEach(chaser -> chaser.written(key)));
-    if (backend != Backend.IMMUTABLE) {
+    if (ownWrites && backend != Backend.IMMUTABLE) {
       SplittableRandom random = seeds.split();
       begin(
           () ->
