@@ -10,7 +10,6 @@ package io.tailblame.allocator.model;
  * @param novelty the chance that the next slow spell is not at a past offender
  * @param trust how far guesses at unmeasured ceilings have come true, from 0 to 1
  * @param calm whether no backend is queueing, or at twice its usual latency
- * @param oneCell whether no cell asks another
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
 public record FleetForecast(
@@ -22,5 +21,4 @@ public record FleetForecast(
     double[] slowdowns,
     double novelty,
     double trust,
-    boolean calm,
-    boolean oneCell) {}
+    boolean calm) {}

@@ -1,7 +1,6 @@
 package io.tailblame.allocator.model;
 
 import io.tailblame.allocator.observe.Observation;
-import io.tailblame.internal.stats.Counter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -67,9 +66,8 @@ public final class FleetModel {
         trust(all),
         all.stream()
             .noneMatch(
-                model -> model.speed.isQueueing() || model.speed.slowdown() >= SpellHistory.SEVERE),
-        observation.backends().values().stream()
-            .allMatch(backend -> backend.perSecond(Counter.FLEET_HOME_LOOKUPS) == 0));
+                model ->
+                    model.speed.isQueueing() || model.speed.slowdown() >= SpellHistory.SEVERE));
   }
 
   private Map<String, OwnDelay> ownDelaysShown(Observation observation) {

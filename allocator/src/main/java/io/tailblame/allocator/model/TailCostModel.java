@@ -34,9 +34,6 @@ public final class TailCostModel {
    */
   private static final double ORDINARY = 1.5;
 
-  /** Servers are taken to be lost for this part of the time that a backend is slow. */
-  private static final double LOSSES_A_SPELL = 1 / 16.0;
-
   private static final double SHORTEST_SPELL_SECONDS = 30;
   private static final double NEGLIGIBLE_CHANCE = 1e-7;
 
@@ -131,21 +128,6 @@ public final class TailCostModel {
   private double ofRegret(double fetchRatio) {
     double free = Math.max(sharedRatio, BREACH / lookupsPerPage);
     return fetchRatio > free ? spellChance * (1 - free / fetchRatio) : 0;
-  }
-
-  /**
-   * Returns the least harm of one more fetch for each lookup, at a pooled backend: {@code P(loss) *
-   * hits / fetches}.
-   *
-   * <p>Lost servers turn hits into fetches, and a backend is sized for the fetches that it usually
-   * gets. So the backend that misses least has the most need of its spares, which the store keeps
-   * only while that backend's misses have a cost. Among several cells that cost would also buy
-   * other cells' copies, so there it is 0.
-   */
-  public double slopeForLostServers(double fetchRatio) {
-    double fetches = Math.max(fetchRatio, BREACH / lookupsPerPage);
-    double lossChance = outlook.oneCell() ? LOSSES_A_SPELL * spellChance : 0;
-    return lossChance * Math.max(0, 1 - fetchRatio) / fetches;
   }
 
   /** Returns the part of the time that a guessed ceiling, fully trusted, says it will queue. */

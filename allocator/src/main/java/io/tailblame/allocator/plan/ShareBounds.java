@@ -135,7 +135,7 @@ final class ShareBounds {
   double missCost() {
     double ratio = Math.max(1e-3, fetchRatio(held));
     double now = harm.at(ratio);
-    double steepest = pooled ? harm.slopeForLostServers(ratio) : 0;
+    double steepest = 0;
     for (double multiple : NEARBY) {
       steepest = Math.max(steepest, (harm.at(multiple * ratio) - now) / (multiple * ratio - ratio));
     }

@@ -169,20 +169,6 @@ class TailBlameTest {
   }
 
   @Test
-  void aPooledBackendThatNearlyAlwaysHitsKeepsACostForItsSpares() {
-    ToyFleet pooled = fleet(SETTINGS.withPooling(true));
-    ToyFleet.Backend stock = pooled.backend("stock");
-    stock.dataBytes = 0.01 * ToyFleet.CAPACITY_BYTES;
-    stock.incurable = 0.5;
-    stock.medianNanos = 3 * MS;
-    pooled.run(3);
-    stock.incurable = 0.0001;
-
-    assertThat(pooled.run(300).terms("stock").missCost())
-        .isGreaterThan(pooled.terms("ads").missCost());
-  }
-
-  @Test
   void holdsHeadroomForARepeatOffender() {
     slowReviewsTwice();
 
