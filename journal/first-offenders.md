@@ -108,3 +108,63 @@ the slow pages on four pooled scenarios, though on a later build. The new costs,
 A trace has since found the backend. Just before the split, `content` holds 7.7% of memory, where 0.6.0 gave it 10.2%. So each half of the cell has fewer of its keys, and it gets 942 fetches a second against 655.
 That is 106% of its workers against 75%. The other overloaded backend, `questions`, is alike in both. The peers are not the cause: with [the list of places](miss-path.md) the run has 0.19% slow pages.
 Why `content` holds less was not found. Nor is 0.6.0 always better: with the split at 250 s and no deploys, its three windows have 27, 6.7 and 2.6% slow pages, against 20, 4.1 and 0.1%.
+
+## A second pass
+
+This pass [mended the shadow cache](shadow-cache.md), and changed one thing in the allocator.
+
+### A queue in a slowdown
+
+A backend that queued in a slowdown had its usual load taken as its measured ceiling. It then seemed to be near overload even when well. In the toy fleet, one spell of 5 s left it with 75% of the cache,
+and the next offender got no more than an equal share. Now, if a backend served far less in its queues than it had proved, that ceiling counts only for slowdowns.
+
+| windows over / slow pages, %, seed 1 | without | with |
+| --- | --- | --- |
+| `pooled-lean-400300`, where we found it | 29.2 / 8.6 | 27.1 / 3.6 |
+| `pooled-one-off-lean-400703` | 16.7 / 1.07 | 12.5 / 0.97 |
+| `pooled-400101` | 18.8 / 3.27 | 18.8 / 3.52 |
+| Fifteen other generated scenarios | | the same windows, and slow pages within 2% |
+| `stale-policy`, unpooled | 12.5 / 2.24 | 14.2 / 2.24 |
+| `wasted-moves`, unpooled | 21.7 / 0.69 | 24.2 / 0.68 |
+| `demo` | 17.6 / 0.36 | 11.8 / 0.32 |
+
+So it removes one bad case, and is otherwise level.
+
+### Forty new scenarios
+
+These are five of each family, from seeds 500000, 500100 and so on to 500700. Their scores were not read until the code was fixed. 0.6.0's allocator ran with today's servers and fetch budgets.
+
+| | `shared-lru` | 0.6.0's allocator | now |
+| --- | --- | --- | --- |
+| Mean windows over / slow pages, % | 20.1 / 4.24 | 11.8 / 3.05 | 11.3 / 2.99 |
+| Ratio | 1.96 | 1 | 0.92 |
+| Pooled; unpooled | 2.42; 1.58 | 1 | 0.98; 0.85 |
+
+Two are over 1.2 times `shared-lru`: `lean-500201` (0.34% against 0.27%) and `one-off-500401` (0.0015% against 0.0003%). Two more are at 1.197 times: `one-off-500402` and `pooled-one-off-500504`.
+
+### `first-offenders` is at the edge
+
+Seeds 1 to 3 have 5.6, 2.8 and 2.8% of windows over, so **the aim of 3% is missed**. Slow pages are 0.17% in each, against 0.39 to 0.43% for `shared-lru`. Over twelve seeds, 1.9% of windows are over.
+
+A window breaks at about 45 slow pages, and the worst windows expect about 40. Most are in the second spell. After the first spell, Laplace's rule makes `fares` twice as likely as `itineraries` to be next,
+so `itineraries` falls from 26 to 18% of the cache. Changing that would only fit the prior to this scenario.
+
+On real processes, seed 1 gave 2.8% of windows over and 0.195% slow pages, against 19.4% and 0.39% for `shared-lru`. That is one run each, side by side on four busy cores. The `shared-lru` run had two late replies.
+
+### `deploys` has become worse
+
+With seed 1 it now has three windows over and 0.75% slow pages, against one and 0.056% in 0.6.0. By the time of the split, `reviews` and `also-bought` hold about half the space that 0.6.0 gave them,
+although their fetches are as few. So they lack spares, and the split takes them to twice their workers. `content` holds 5.8% of memory against 10.2%.
+
+We guessed that the cause was their cost, since a backend that seldom misses pays no insurance. So we put a floor under each pooled backend's cost, in proportion to its hits over its fetches.
+The commit "Give the spares of a backend that seldom misses a cost" has it.
+
+| the floor, as a part of the insurance | `deploys`, slow pages | misses in a lean sale: one cell; three zones |
+| --- | --- | --- |
+| **None** | 0.75% | 5.93%; 6.10% |
+| 1/16 | not run | 6.07%; not run |
+| 1/8 | 0.60% | 6.17%; 6.26% |
+| 1 | not run | not run; 6.47% |
+
+That guess was mostly wrong, and the floor was removed. The next suspect is the rule that counts a shadow's miss against a backend's spares. One sampled miss there weighs as much as 6,400 fetches,
+so a backend may stay at one home just when replaced servers need their spares made again.

@@ -48,6 +48,14 @@ Simulated with seed 1. No run had a window over the goal:
 
 A sale, a repricing and a fleet with few feeds, each in one cell, skipped no hop.
 
+## Only in a shortage
+
+The first rule took a busy fleet for one that is short of processor time. So fleets with idle cores paid in fetches: misses rose from 5.0 to 7.0% on `peak`, and from 5.7 to 7.2% on `rolling` and `zone-loss`.
+A poor hop is now skipped only while hops are slow. A hop that saves under 5% of its asks needs no shortage.
+
+The hop's time was chosen as the signal because servers already report it, and it rises whichever server, hub or link is short. A server's processor load would have needed a new report format, and says little on a shared machine.
+In virtual time code takes no time, so a simulation shows nothing of a shortage.
+
 ## Small copies
 
 A full store is offered one new copy in eight. On `peak`, that left `pricing` hitting 78% locally with 0.4% of the cache. Simulated, at 100 to 125 s:
