@@ -139,3 +139,17 @@ Differences between those rows put a waking at about 43 µs on that virtual mach
 The aim was 13.3. Ticks of 1 ms alone put p50 at 6.8 ms, with no hub, and every design under 6.5 ms took 26 µs or more. Profiles of twelve servers agree that no one thing is left: no method of ours has over 3%.
 The same code takes 5.7 µs a lookup at 1,100 pages a second on each server, with a quarter of the keys, since its turns are then long and warm. What would move the floor is a cheaper message, such as datagrams sent
 many to a call. Those would need their own encryption and flow control.
+
+## Forty servers with JSON values
+
+`peak.yaml` on 32 quiet cores, with 110 s of warm-up and 20 s measured, in turn with 0.6.0's jars. Both had today's lab and JVM options. No page was slow.
+
+| | µs a lookup: 0.6.0 | now | p50 ms: 0.6.0 | now | misses: 0.6.0 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e0f1e902`, skipping hops, three pairs | 20.3, 17.6, 18.0 | 14.6, 15.8, 17.9 | 10.8, 10.0, 11.8 | 11.8, 7.9, 13.1 | 4.9% | 7.0% |
+| `c9a90d6c`, which skips them [only in a shortage](reach.md#only-in-a-shortage), one pair | 19.5 | 18.0 | 10.1 | 10.2 | 4.9% | 4.9% |
+
+The second row shows no gain. The load and backends, which were the same code, also took 14% less in our run. So the aim of 0.7 is missed, and without skipped hops we are level with 0.6.0.
+The hub's loop takes 0.85 of a core there, which is where it lengthens its tick. In a trial on that fleet, one link for each pair, and fetched values through the hub, gained nothing clear.
+
+In a fleet of several cells, [a small cell has no hub](black-friday.md#hubs-links-and-ticks-at-the-sales-rate), and relaying from hub to hub was not built.

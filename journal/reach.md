@@ -80,3 +80,21 @@ Offering every small copy (`5f6613ff`) raised the lean fleets' fetches, and more
 So small copies are all offered only while the fleet is skipping some hop. Their gain was not timed by itself on real processes.
 
 Pushing popular values to every server would remove the rest of those first sightings. On paper it takes 12 pushes a page to save 4 hops, which through a hub is no gain. It would also matter only while caches are young. Not built.
+
+## A shortage on real processes
+
+[Black Friday](black-friday.md) is never calm for a minute, so its sale kept every hop. In a sale of twelve servers with 0.3 of the keys, the pool saved a fetch for 6% of the local misses of `ads`, 13% of `profile`'s and 28% of `loyalty`'s.
+Every other backend had 66% or more. With that fleet on 8 cores, a switch skipped those three backends' hops, in three turns:
+
+| | p50 ms | p99 ms | misses |
+| --- | --- | --- | --- |
+| Every hop | 22, 24, 30 | 60, 62, 74 | 7.9, 7.5, 7.3% |
+| Three backends skip theirs | 16, 20, 16 | 44, 51, 40 | 8.3, 8.1, 8.1% |
+
+So in a shortage, a hop that saves under 15% is now skipped whatever the other backends do. That adds under a fifth to its backend's fetches.
+
+**The first version did not last on real processes.** A shortage delays the reading of every answer, so `ads` seemed to go from 5 ms to 10. The planner took that for strain, and kept its hop for an hour.
+A backend's delay is now excused if it is under 1.5 times the other backends' median delay, and under 1.5 times a hop. Six servers then skipped the hop of `ads` within 12 s of a surge, and went on skipping it.
+
+In those six, a hop took 3 to 5 ms with cores to spare, and 10 to 42 ms without. The whole Black Friday had 7.6% misses with this rule, against 6.0% in an earlier run that skipped nothing.
+`peak` on 32 quiet cores had 4.9%, so the rule left it alone.

@@ -191,3 +191,5 @@ The chosen row saves 14 and 20% at no more latency. Where hops are not skipped i
 In one cell, most rows had two hubs, since a hub of forty with a short tick reported itself full. A hub now first lengthens its tick, up to 3 ms. That was not timed by itself.
 
 Ticks must not slow a client whose pages are quick. The sidecar used to count replies that needed no peer, which said nothing of embedded pages or of hits at peers. A server now ticks only while most of its pages take over 4 ms, which ticks alone do not cause.
+
+Above 4,000 requests a second, a server's ticks [grow with its rate](black-friday.md#hubs-links-and-ticks-at-the-sales-rate). Scarcity was tried there once more, and lost again.
