@@ -7,8 +7,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -22,11 +22,9 @@ import java.util.function.Predicate;
 public final class Link {
   record Cut(boolean requests, boolean replies) {}
 
-  /** Those in force. Any thread may add or remove one. */
-  public final List<Cut> cuts = new CopyOnWriteArrayList<>();
-
   public final String name;
 
+  private final List<Cut> cuts = new ArrayList<>();
   private final ServerSocket listener;
   private final LongAdder bytes = new LongAdder();
   private final AtomicInteger opened = new AtomicInteger();
@@ -83,16 +81,31 @@ public final class Link {
     return closed.get();
   }
 
-  private void pump(Socket from, Socket to, Predicate<Cut> stops, Consumer<String> tap) {
+  public synchronized void cut(Cut cut) {
+    cuts.add(cut);
+  }
+
+  public synchronized void heal(Cut cut) {
+    cuts.remove(cut);
+    notifyAll();
+  }
+
+  /** Thousands of abandoned connections may wait here, and polling would take every core. */
+  private synchronized void awaitPassage(Predicate<Cut> stops) throws InterruptedException {
+    while (cuts.stream().anyMatch(stops)) {
+      wait();
+    }
+  }
+
+  private void pump(Socket from, Socket to, Predicate<Cut> stops, Consumer<String> tap)
+      throws InterruptedException {
     byte[] buffer = new byte[64 * 1024];
     try (from;
         to) {
       to.setTcpNoDelay(true);
       while (true) {
         int length = from.getInputStream().read(buffer);
-        while (cuts.stream().anyMatch(stops)) {
-          Threads.sleep(5);
-        }
+        awaitPassage(stops);
         if (length < 0) {
           return;
         }

@@ -42,10 +42,10 @@ public final class Striker {
     var cut = new Link.Cut(!what.equals("replies"), !what.equals("requests"));
     Task begin =
         () -> {
-          links.forEach(link -> link.cuts.add(cut));
+          links.forEach(link -> link.cut(cut));
           meanwhile.run();
         };
-    Task heal = () -> links.forEach(link -> link.cuts.remove(cut));
+    Task heal = () -> links.forEach(link -> link.heal(cut));
     hold(name, "cut from " + from + " (" + what + ")", effect, 0, begin, heal);
   }
 
