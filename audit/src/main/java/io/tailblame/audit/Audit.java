@@ -82,7 +82,8 @@ public final class Audit implements Callable<Integer> {
     if (!known.containsAll(parts) || lanes < 1) {
       return Optional.of("--lanes must be 1 or more, and --parts some of " + known);
     }
-    List<String> upgrading = new ArrayList<>(List.of(spelling(Part.FAULTS)));
+    List<String> upgrading = new ArrayList<>(List.of(MIXED));
+    Stream.of(Part.values()).map(Audit::spelling).forEach(upgrading::add);
     Stream.of(TrialKind.values())
         .filter(kind -> kind.has(Trait.UPGRADES))
         .map(Audit::spelling)

@@ -37,13 +37,14 @@ public final class Upgrade {
     fleet.servers.forEach(server -> oldSince.put(server, 0.0));
   }
 
-  /** The upgrade is spread over those seconds, and the way back is not. */
+  /** It ends by upgrading once more. The first upgrade is spread over those seconds. */
   public static void run(
       Fleet fleet, AuditOptions options, History history, SplittableRandom random, int seconds)
       throws Exception {
     var upgrade = new Upgrade(fleet, options, history, random);
     upgrade.roll(Release.current(), seconds);
     upgrade.roll(options.firstRelease(), 0);
+    upgrade.roll(Release.current(), 0);
   }
 
   private void roll(Release to, int seconds) throws Exception {

@@ -40,7 +40,7 @@ public final class MixedRun {
     var fleet = new MixedFleet(hearing.root, options.choices(), history, verdict);
     fleet.start(options.firstRelease());
     var load = new Load(fleet, history);
-    if (parts.contains(Part.FAULTS)) {
+    if (parts.contains(Part.FAULTS) || options.upgradeFrom != null) {
       load.start(seeds.split(), options.readers);
       if (options.upgradeFrom == null) {
         Faults.run(fleet, history, seeds.split(), options.seconds, options.pauseRedis);

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 
@@ -152,7 +153,11 @@ final class Brokers implements Piece {
 
   @Override
   public List<Task> loneFaults() {
-    return List.of(() -> stage.striker.during("kafka", "restored", Effect.NONE, this::restore));
+    return Stream.of(List.<String>of(), TrialFleet.RELAYS)
+        .<Task>map(
+            cutOff ->
+                () -> stage.striker.during("kafka", "restored", Effect.NONE, () -> restore(cutOff)))
+        .toList();
   }
 
   private Task cutFromAll(List<String> callers) {
@@ -177,14 +182,12 @@ final class Brokers implements Piece {
         () -> Threads.sleep(ELECTION_MS + stage.outageMs()));
   }
 
-  /** The relays are cut off throughout. Later they restart, as the manual says. */
-  private void restore() throws Exception {
+  /** Those relays are cut off throughout. Later all restart, as the manual says. */
+  private void restore(List<String> cutOff) throws Exception {
     List<Link> links =
-        brokers.stream()
-            .flatMap(broker -> broker.clients().from(TrialFleet.RELAYS).stream())
-            .toList();
+        brokers.stream().flatMap(broker -> broker.clients().from(cutOff).stream()).toList();
     stage.striker.whileCut(
-        "the relays",
+        cutOff.toString(),
         "the brokers",
         links,
         "both",

@@ -201,7 +201,7 @@ public final class FeedTrial {
     stage.read(Read.FINAL, written, fleet.servers);
     stage.verdict.check(
         Promise.FEEDS_RETURN, entriesLast(FEED_RETURN_MS), () -> "not by " + History.now());
-    if (kind.has(Trait.CARRIED) && options.upgradeFrom == null) {
+    if (kind.has(Trait.CARRIED)) {
       checkCarried();
     }
     pieces.forEach(Piece::judge);
