@@ -568,3 +568,84 @@ Upgrades from 0.5.0, named and unnamed, kept every line that they reach. `--seed
 | `NO_DATA_LOST` | One of 90,624 last reads timed out. None gave an old value. |
 | `ONE_QUERY` | In 1 case of 8, a paused database got three queries of a key from the cell, not two. |
 | `HUB` | In 1 case of 5, the hub carried 24% of its cell's bytes, where over a quarter is expected. |
+
+## Trials of the new feeds
+
+**Problem.** The audit knew none of the change tables, Kafka feeds, replicas, zones or new sources. Each had only its author's tests.
+
+**Design.** Adding them all to the mixed fleet would have needed every server at once, and one feed's resets would hide another's faults.
+So each kind gets a small fleet of its own, and one class runs them all alike. The record and the judges are the mixed fleet's.
+
+- A restore is recorded as a write of each version that the database went back to. So restores are judged under load, by the usual rule.
+- Processes share nothing unless their URLs agree, so they cannot each be given a proxy's port. Each gets a hosts file instead, which leads one name to its own loopback address.
+- The sources' test kit starts the same servers, but it depends on `core`, so the audit starts its own.
+- The planted fault is a hidden `max_staleness`. An empty feed would fail with no fault at all, which shows less.
+  With it, `postgres` had 4,887 stale reads, the first of them after its first fault.
+
+### What they found
+
+| found | evidence | now |
+| --- | --- | --- |
+| With `proof: service`, nothing names the writes that a restore of the database undid. The manual did not say so. An outbox has the same gap. | 5,747 stale reads over 19 s, until a spot check. | It is a stated assumption. The trials name `{}*`, as the manual says. |
+| After a failover, servers heard that `{}*` and fetched again from the old primary, which they had yet to leave. The feed then renewed those values. | 204 stale reads, some 10 s after the move, in a trial cut down to the failover alone. None if `{}*` came 2 s later. | Nothing that was fetched around a failover is renewed (17140c44). `event-failover` had 152 stale reads before that, and none after. |
+
+The whole `events` trial had passed with the second bug in place. Its fresh reads make a server look for a new primary at once, which is the likely reason.
+It passed again when only one server got them. So `event-failover` has no fresh reads and no other fault.
+
+### Mistakes in the rig
+
+- Two trials side by side shared a directory of cache files, so one cut short a file that the other's server was using.
+- After a failover, the judge took a group's version from its first key, which had been deleted. That gave 24 false stale reads.
+- Two or three trials on three cores starve each other: a server's start takes 6 s of processor time. Eight such runs ended because a start took over a minute or the run's time ran out.
+  Those that finished had up to 8 late pages, apart from the next mistake.
+- Each connection that a cut held had a thread that polled. An isolated zone abandons many, and in two runs of `zone-values` the whole fleet then starved. They had 415 and 892 late pages, 2 and 5 keys fetched twice at once, and herds of 1.3 fetches a key, but no stale read.
+  The threads now wait, and the run after that had none of these. All runs below but that one and `event-failover` came before this fix.
+
+### The runs
+
+Each had three cores, on a machine whose load was 40 to 140, and seed 1. "Late" is over 100 ms past the deadline, and in brackets is any time past it, once that was judged.
+"Failed" counts lookups that no fault excused. No run had a wrong or stale value, but for those above.
+
+| trial | hit on own server | cost no fetch | values judged | late | failed |
+| --- | --- | --- | --- | --- | --- |
+| `postgres` | 98.7% | 99.2% | 0.83 M | 0 (2) | 13 |
+| `mysql` | 98.5% | 99.2% | 0.87 M | 0 (0) | 23 |
+| `mariadb` | 98.6% | 99.2% | 0.87 M | 0 | 0 |
+| `events`, twice | 98.4%, 98.5% | 99.0%, 99.1% | 2.41 M | 0, 0 (0) | 0 |
+| `event-values` | 99.6% | 99.8% | 1.10 M | 0 (2) | 118 |
+| `event-failover`, after the fix | 98.5% | 99.1% | 0.42 M | 0 (0) | 0 |
+| `outbox` | 98.7% | 99.2% | 1.15 M | 0 | 0 |
+| `debezium` | 98.8% | 99.2% | 1.31 M | 0 | 0 |
+| `zones` | 97.6% | 99.2% | 1.51 M | 0 | 0 |
+| `zone-values --tls` | 99.8% | 99.9% | 1.52 M | 0 (7) | 142 |
+| `groups`, twice | **93.2%** | 97.4% | 2.05 M | 2, 2 (17) | 256, 78 |
+| `longer-bound` | 98.1% | 99.2% | 1.10 M | 2 | 539 |
+| `no-feed` | 42.4% | 50.8% | 0.87 M | 0 | 0 |
+| `immutable` | 100% | 100% | 0.66 M | 0 | 0 |
+| `grpc` | 98.7% | 99.1% | 0.69 M | 0 | 0 |
+| `http-batches` | 98.7% | 99.2% | 0.75 M | 0 | 0 |
+| `redis-cluster` | 98.6% | 99.1% | 0.66 M | 0 | 0 |
+
+`outbox` and the three trials of events pass only with the operator's `{}*` after a restore or failover of the database.
+Three zones fetched a new key 1.00 times, also with one of them lost, paused or isolated, and 2.00 times across a split.
+
+In `postgres` and `mysql`, the failures were timeouts on healthy servers, in the first 1.2 s after another server was cut off from the primary. Both read a replica. The cause is not known.
+Most other failures and late pages came while other processes were starting on the same cores.
+
+**`groups` misses its 95%.** Its 50 writes change 200 keys a second, on six servers. A key that a server reads r times a second, and that changes w times, misses w/(r+w) of the time unless it is refreshed.
+Over the first 15 s, that gives 87.6% with no refresh. The limit and the load stay as they were set.
+
+The same sum shows that 15 s flatters the first column, since cold keys have yet to change. With no refresh, three servers would go from 97.7% to 95.2% in the long run, and six from 96.2% to 90.9%.
+The second column would go from 99.0% to 98.4%, and for `groups` from 96.3% to 93.8%.
+
+### Upgrades from 0.6.0
+
+| run | result |
+| --- | --- |
+| `zone-values`: up, back and up again | Every line kept, over 3.0 million values. |
+| `faults --readers 3`: up and back, on three cores where it needs eight | None of 1.3 million values was wrong or stale, and no policy went back. 284 pages were late and 11,759 lookups failed, 103 and 8,626 of them on 0.6.0. One check of 180 saw no `rates` value cross one server's link. |
+
+### Changed tests
+
+- An upgrade now takes every process back, not one. A server that goes back must keep its saved policy, and the two releases must pool.
+- A process has 180 s to start, not 60. That is no promise: a start that takes longer ends the run with no verdict.
