@@ -9,6 +9,7 @@ import io.tailblame.Page;
 import io.tailblame.Tailblame;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,24 @@ class PageFilterTest {
 
       request.getAsyncContext().complete();
       assertThatThrownBy(() -> page.get().get(echo, "a")).hasMessageContaining("closed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "3, 1"})
+  void aRequestIsOnePageIfItMakesAnyLookup(int lookups, int pages) throws Exception {
+    try (Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      BackendCache<String> echo =
+          cache.backend("echo", Codec.utf8()).deadline(Duration.ofMillis(1500)).build(key -> key);
+
+      new PageFilter(cache)
+          .doFilter(
+              new MockHttpServletRequest(),
+              new MockHttpServletResponse(),
+              (request, response) ->
+                  IntStream.range(0, lookups).forEach(key -> echo.get("k" + key)));
+
+      assertThat(cache.engine().measure().pages().sum()).isEqualTo(pages);
     }
   }
 
