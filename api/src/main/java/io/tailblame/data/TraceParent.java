@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 public record TraceParent(long traceHigh, long traceLow, long span) {
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern SAMPLED =
-      Pattern.compile("[0-9a-f]{2}-([0-9a-f]{32})-([0-9a-f]{16})-[0-9a-f][13579bdf](-.*)?");
+      Pattern.compile(
+          "[0-9a-f]{2}-(?!0{32})([0-9a-f]{32})-(?!0{16})([0-9a-f]{16})-[0-9a-f][13579bdf](-.*)?");
 
   /** Takes ids of 32 and of 16 hexadecimal digits. */
   public static TraceParent of(String traceId, String spanId) {

@@ -69,6 +69,9 @@ final class SpanReader {
     if (startNanos <= 0 || endNanos <= 0 || !span.hasNonNull("spanId")) {
       throw lines.error("a span needs spanId, startTimeUnixNano and endTimeUnixNano");
     }
+    if (endNanos < startNanos) {
+      throw lines.error("a span ends before it starts; remove it");
+    }
     String trace = span.path("traceId").asText() + '/';
     String kind = span.path("kind").asText();
     spans.put(
@@ -78,7 +81,7 @@ final class SpanReader {
             instance,
             SERVER.contains(kind),
             startNanos,
-            Math.max(startNanos, endNanos),
+            endNanos,
             TracedCall.of(attributesOf(span), CLIENT.contains(kind))));
   }
 

@@ -98,6 +98,13 @@ class TracesTest {
   }
 
   @Test
+  void aSpanThatEndsBeforeItStartsIsRefused() {
+    span(SERVER, "", 100, -50);
+
+    assertThatThrownBy(() -> Traces.read(file())).hasMessageContaining("ends before it starts");
+  }
+
+  @Test
   void aQueryWhoseParametersWereNotRecordedIsLeftOutByName() throws IOException {
     String page = span(SERVER, "", 0, 50);
     String query = "db.query.text=select * from t where id = ?";

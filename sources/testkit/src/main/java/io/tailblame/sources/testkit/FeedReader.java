@@ -5,7 +5,6 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,7 +54,6 @@ public final class FeedReader {
 
   /**
    * Returns the keys named up to the first answer that vouches for every write before this call.
-   * Slices are left out, since they come with time and not from writes.
    */
   public Set<String> catchUp() {
     long calledNanos = Clock.SYSTEM.nanos();
@@ -67,9 +65,7 @@ public final class FeedReader {
               long sentNanos = Clock.SYSTEM.nanos();
               Changes changes = feed.changesSince(position).join();
               position = changes.to();
-              changes.keys().stream()
-                  .filter(key -> Wildcards.sliceNamedBy(key) < 0)
-                  .forEach(key -> keys.add(key.toString()));
+              changes.keys().forEach(key -> keys.add(key.toString()));
               if (changes.from() == null) {
                 keys.add(EVERYTHING);
               }
