@@ -363,7 +363,8 @@ class CacheableTest {
           () ->
               products.findBy(
                   id, () -> CompletableFuture.supplyAsync(() -> products.lax(id), threads).join());
-      sleep(8000); // The feed's start counts as a change too.
+      eventually().until(() -> lasts(() -> products.find(1)));
+      sleep(6000); // The feed's start counts as a change too.
       assertThat(outer.get().name()).isEqualTo("old");
 
       renameLongAgo();

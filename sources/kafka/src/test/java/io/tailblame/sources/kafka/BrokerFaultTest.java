@@ -49,7 +49,7 @@ class BrokerFaultTest {
     eventually().until(() -> FIRST.admin().describeCluster().nodes().get().size() == 2);
     FIRST.create(new NewTopic(topic, Map.of(0, List.of(1, 0))));
     feed =
-        KafkaFeed.ofService(KafkaCluster.at(SECOND.address(), FIRST.address()))
+        FeedChecks.unsweptService(KafkaCluster.at(SECOND.address(), FIRST.address()))
             .topic(topic, "$key")
             .openFeed();
     reader = FeedReader.caughtUp(feed);
@@ -107,7 +107,7 @@ class BrokerFaultTest {
   void aNewPartitionIsFoundThoughTheOnlyListedBrokerNeverHearsOfIt() throws Exception {
     String growing = FIRST.create(new NewTopic("growing", Map.of(0, List.of(0))));
     try (OpenFeed misled =
-        KafkaFeed.ofService(SECOND.cluster()).topic(growing, "$key").openFeed()) {
+        FeedChecks.unsweptService(SECOND.cluster()).topic(growing, "$key").openFeed()) {
       Position position = FeedReader.caughtUp(misled).position();
       SECOND.cutOffFromController();
       eventually()
@@ -137,7 +137,8 @@ class BrokerFaultTest {
       FIRST.admin().electLeaders(ElectionType.UNCLEAN, Set.of(partition)).all().get();
 
       assertThat(awaitReset(feed, reader.position())).contains("lost records");
-      try (OpenFeed later = KafkaFeed.ofService(FIRST.cluster()).topic(topic, "$key").openFeed()) {
+      try (OpenFeed later =
+          FeedChecks.unsweptService(FIRST.cluster()).topic(topic, "$key").openFeed()) {
         assertThat(awaitReset(later, reader.position())).contains("may have lost records");
       }
     } finally {

@@ -16,6 +16,11 @@ import java.util.concurrent.locks.LockSupport;
 final class FeedChecks {
   private FeedChecks() {}
 
+  /** Returns a service's feed that names no slice, for a test that lists every change. */
+  static KafkaFeed unsweptService(KafkaCluster cluster) {
+    return KafkaFeed.ofService(cluster).timeToLive(Duration.ofMillis(Long.MAX_VALUE));
+  }
+
   /** Checks that, for the next 2 s, the feed vouches for no write that is acknowledged from now. */
   static void assertStopsVouching(ChangeFeed feed, Position position) {
     long stoppedNanos = Clock.SYSTEM.nanos();

@@ -69,7 +69,7 @@ class KafkaLoginTest {
   private OpenFeed open(ClientTls files, String mechanism, String user, Supplier<String> password) {
     KafkaCluster cluster =
         KafkaCluster.at("127.0.0.1:" + PORT).withTls(files).withSasl(mechanism, user, password);
-    return KafkaFeed.ofService(cluster).topic(topic, "$key").openFeed();
+    return FeedChecks.unsweptService(cluster).topic(topic, "$key").openFeed();
   }
 
   private void allow(String user, AclOperation... operations) throws Exception {

@@ -33,7 +33,7 @@ class ServiceEventsTest implements FeedContract {
   @AutoClose private final OpenFeed feed = open(topic);
 
   private OpenFeed open(String name) {
-    return KafkaFeed.ofService(kafka.cluster()).topic(name, "$key").openFeed();
+    return FeedChecks.unsweptService(kafka.cluster()).topic(name, "$key").openFeed();
   }
 
   @Override

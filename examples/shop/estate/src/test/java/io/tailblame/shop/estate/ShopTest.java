@@ -69,6 +69,16 @@ class ShopTest {
   }
 
   @Test
+  void threeInstancesShowAWriteThatGoesStraightToTheDatabase() throws Exception {
+    estate.database.sql("UPDATE products SET name = 'Spade' WHERE id = '1'");
+    letTheBoundPass();
+
+    for (Child shop : estate.shops) {
+      assertThat(Estate.read(shop.port(), "/products/1")).contains("Spade");
+    }
+  }
+
+  @Test
   void theyDoSoWhileTheRelayIsFrozen() throws Exception {
     estate.relay.pause();
     try {
@@ -109,6 +119,7 @@ class ShopTest {
         fleet -> {
           assertThat(fleet.policy().counter()).isPositive();
           assertThat(fleet.behind()).isEmpty();
+          assertThat(fleet.backends().values()).hasSize(3).allMatch(backend -> backend.share() > 0);
           assertThat(fleet.pagesPerSecond())
               .isCloseTo(fleet.backends().get("stock").lookupsPerSecond(), withinPercentage(5));
         });
