@@ -102,7 +102,7 @@ and nor did errors for other keys. The old build was not run beside it, so the g
 The flash sale and the repricing also ran on real processes, with `bench --zones 3` on a quiet 32-core machine. The builds from before (`5a15a292`, at full length) and after (`ff8cd044`, with 90 s scored) ran three times each.
 No run had a window over the goal, or a violation. But the later build failed 0.1 to 0.8% of the sale's pages for 15 s, while five servers started. That made 0.12 to 0.14% of its pages slow, against 0.01 to 0.06% in the longer runs.
 No server failed those pages. The load returns to a server 3 s after its start, and sent a page whose connection was refused to three more servers at random. With 5 of 15 not yet listening, 1/3 × (4/14)³ = 0.78% found none.
-The longer warm-up only made that spell longer. A light copy of the scenario had 0.7 to 1.1% slow or failed pages in those windows. With 16 tries, and each page's clock still running, none failed.
+The longer warm-up only made that spell longer. A light copy of the scenario had 0.7 to 1.1% slow or failed pages in those windows. With 16 tries, and each page's clock still running, none failed. That was taken back, since it changes the workload, so these failures remain.
 
 ## What went wrong on the way
 

@@ -197,6 +197,9 @@ taskset -c 14-15 scripts/overload scenarios/highest-rate.yaml 22000 --servers 8 
 | offered 43,700 | none, 0, 0 | 3,600, 7,000, 5,600 |
 | pages past their deadline | none, 600, 86 | **1**, 0, 0 |
 
+The embedded figures are for an app that calls `openPage(queued)`. The Spring starter and the shop do not, and so lack that gain. Before these changes, one run on the busy machine served 12,400 of 13,000 offered,
+10,200 of 17,800, and 950 of 26,000. The new gate was not run without the queue time.
+
 Fetches for each good lookup were at most 1.06 times those at the highest rate, and the window after had at most 0.21% slow pages. All three sidecar runs lost 1.5 to 12% of their pages in the window at 90 s, which 0.6.0 did not.
 
 ## A server that has just started

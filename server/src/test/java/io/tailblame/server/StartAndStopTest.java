@@ -139,17 +139,23 @@ class StartAndStopTest {
   /** Other tests share the cores, so it gets longer than the usual limit to finish. */
   @Test
   void aServerThatHasFinishedWarmingUpHasLittleLeftToCompile() throws Exception {
-    assertLittleIsLeftToCompileAfter("45s");
+    assertThat(compiledAfterAWarmUpOf("45s").size()).isLessThan(100);
+  }
+
+  @Test
+  void aServerThatHasFinishedWarmingUpHasLittleLeftToOptimise() throws Exception {
+    assertThat(compiledAfterAWarmUpOf("45s").stream().filter(StartAndStopTest::isOptimised).count())
+        .isLessThan(70);
   }
 
   @Test
   @ExpectedToFail(
       "a server that is short of cores reaches the warm-up's limit, and is ready anyway")
   void aServerWhoseWarmUpReachedItsLimitHasLittleLeftToCompile() throws Exception {
-    assertLittleIsLeftToCompileAfter("1s");
+    assertThat(compiledAfterAWarmUpOf("1s").size()).isLessThan(100);
   }
 
-  private void assertLittleIsLeftToCompileAfter(String limit) throws Exception {
+  private List<String> compiledAfterAWarmUpOf(String limit) throws Exception {
     useRedis();
     Files.copy(Path.of("../jvm/server.options"), place.resolve("options"));
     launch(
@@ -159,21 +165,20 @@ class StartAndStopTest {
             + " exec \"$@\"",
         "--id=s");
     RawClient client = connect();
-    long whenReady = optimisedMethods();
+    List<String> whenReady = Files.readAllLines(place.resolve("compiled"));
+    assertThat(whenReady).anyMatch(StartAndStopTest::isOptimised);
 
     for (int page = 0; page < 3000; page++) {
       client.send("MGET" + (" a:" + page).repeat(25) + " a:hot".repeat(25) + "\r\n");
       client.read();
     }
 
-    assertThat(optimisedMethods() - whenReady).isLessThan(70);
+    List<String> all = Files.readAllLines(place.resolve("compiled"));
+    return all.subList(whenReady.size(), all.size());
   }
 
-  /** The quick compiler's count would mostly follow the feed's timers, and so the test's speed. */
-  private long optimisedMethods() throws IOException {
-    return Files.readAllLines(place.resolve("compiled")).stream()
-        .filter(line -> line.contains("(4)"))
-        .count();
+  private static boolean isOptimised(String line) {
+    return line.contains("(4)");
   }
 
   /** Runs a shell script, whose arguments are the server's command. */

@@ -32,10 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RedisLane implements Lane {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-
-  /** Servers are drawn at random, so this many find one that is up even if a third are down. */
-  private static final int MAX_TRIES = 16;
-
+  private static final int MAX_TRIES = 4;
   private static final int MAX_OPENING_A_SERVER = 8;
   private static final int READ_BYTES = 256 << 10;
 

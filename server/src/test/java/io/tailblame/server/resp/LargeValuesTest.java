@@ -135,7 +135,7 @@ class LargeValuesTest {
         served += value.equals(first) ? 1 : 0;
         assertThat(value.equals(first) || first.toString().startsWith("-OVERLOADED")).isTrue();
       }
-      assertThat(served).as("23 begin in the deadline, and more may have begun").isBetween(23, 33);
+      assertThat(served).as("23 begin in the deadline, and more may have begun").isBetween(23, 31);
       assertThat(Duration.ofNanos(rig.time.nanos() - askedNanos))
           .isLessThan(Duration.ofMillis(700));
     }
