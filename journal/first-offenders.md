@@ -166,5 +166,6 @@ The commit "Give the spares of a backend that seldom misses a cost" has it.
 | 1/8 | 0.60% | 6.17%; 6.26% |
 | 1 | not run | not run; 6.47% |
 
-That guess was mostly wrong, and the floor was removed. The next suspect is the rule that counts a shadow's miss against a backend's spares. One sampled miss there weighs as much as 6,400 fetches,
+That guess was mostly wrong, and the floor was removed. A last run showed that `reviews` and `also-bought` keep their space without
+[the shadow's rule for older entries](shadow-cache.md), so that rule was reverted. The 0.75%, the forty scenarios and the figures of `first-offenders` are from before the revert. `content` still holds too little. A suspect is the rule that counts a shadow's miss against a backend's spares. One sampled miss there weighs as much as 6,400 fetches,
 so a backend may stay at one home just when replaced servers need their spares made again.

@@ -21,8 +21,8 @@ The price is time: a small cache of large values samples every key.
 **The model was offered every copy.** A full store is offered one copy in eight, and a store's clock is the writes that it is offered. So the pooled model aged its keys several times too fast.
 
 **Entries older than the model counted as its misses.** A deploy keeps the cache, but the model starts empty. Once the model was full, the first hit on each old entry looked like an eviction.
-Two minutes after the deploy in `deploys.yaml`, `ratings` had an estimate of 233 fetches a second. It really made 40, none of them for want of space. Now an absent key counts only if the model remembers
-evicting it, or has already met as many keys as the cache began with. A key that is handed over also brings its count of uses.
+Two minutes after the deploy in `deploys.yaml`, `ratings` had an estimate of 233 fetches a second. It really made 40, none of them for want of space. We tried counting an absent key only if the model remembered
+it, or had met as many keys as the cache began with, and giving a handed-over key its count of uses. That cost backends their spares after servers were replaced, so **it was reverted, and this cause remains**.
 
 | within 10%; mean error; range | unpooled | pooled |
 | --- | --- | --- |

@@ -139,10 +139,6 @@ public final class BackendRecorder {
   /** Notes a home entry that is being taken over from a peer, and has had this many uses. */
   public void inherited(long keyHash, int sizeBytes, int uses) {
     homeKeys.inherited(keyHash, sizeBytes, uses);
-    ShadowPartition sampling = shadowOf(keyHash);
-    if (sampling != null) {
-      sampling.inherited(keyHash, sizeBytes, uses);
-    }
   }
 
   /** Returns the samples behind its miss curves, for this server's next process. */
@@ -245,7 +241,7 @@ public final class BackendRecorder {
   BackendMeasurements measure(Usage usage, long capacityBytes, ShadowCache shared, long nowNanos) {
     ShadowPartition itsShadow = shadow;
     if (itsShadow == null) {
-      itsShadow = shared.open(this, salt, usage.entries());
+      itsShadow = shared.open(this, salt);
       shadow = itsShadow;
     }
     long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;

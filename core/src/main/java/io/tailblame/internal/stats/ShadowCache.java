@@ -55,7 +55,7 @@ final class ShadowCache {
         : new ShadowCache(realCapacityBytes, shift);
   }
 
-  ShadowPartition open(BackendRecorder backend, long salt, long realEntries) {
-    return new ShadowPartition(store.open(backend.name), backend, salt, shift, realEntries);
+  ShadowPartition open(BackendRecorder backend, long salt) {
+    return new ShadowPartition(store.open(backend.name), backend, salt, shift);
   }
 }

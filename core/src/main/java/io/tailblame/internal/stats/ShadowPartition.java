@@ -30,22 +30,14 @@ final class ShadowPartition {
   /** The stamp of the entries that could be served now. */
   private final AtomicLong fresh = new AtomicLong(CHANGED + 1);
 
-  /**
-   * At most how many sampled keys the real store held before the shadow began, and it has not met.
-   */
-  private final AtomicLong unmetKeys;
-
   private volatile boolean hasFilled;
   private volatile boolean stopped;
 
-  ShadowPartition(
-      Partition entries, BackendRecorder backend, long salt, int shift, long realEntries) {
+  ShadowPartition(Partition entries, BackendRecorder backend, long salt, int shift) {
     this.entries = entries;
     this.backend = backend;
     this.salt = salt;
     this.shift = shift;
-    double sampled = (double) realEntries / scale();
-    unmetKeys = new AtomicLong((long) Math.ceil(sampled + 3 * Math.sqrt(sampled)));
   }
 
   /** Returns how many keys each sampled key stands for. */
@@ -75,27 +67,14 @@ final class ShadowPartition {
     if (stamp != Partition.ABSENT) {
       return false;
     }
-    boolean evicted = wasEvicted(key);
+    // Until the shadow has had to evict, such an entry is from before the shadow began.
+    boolean evicted = hasFilled || entries.isFull();
     if (evicted) {
+      hasFilled = true;
       count(tier, Counter.SHADOW_MISSES);
     }
     offer(key, tier, hitSizeBytes);
     return evicted;
-  }
-
-  /**
-   * Returns whether the shadow lacks a real entry for want of space. If not, the entry is older
-   * than the shadow, as after a restart that kept the cache, and a shared cache would have kept it
-   * too.
-   */
-  private boolean wasEvicted(Key key) {
-    hasFilled = hasFilled || entries.isFull();
-    return entries.remembers(key) || (unmetKeys.decrementAndGet() < 0 && hasFilled);
-  }
-
-  /** Notes how often a key that is being taken over was used at its last home. */
-  void inherited(long keyHash, int sizeBytes, int uses) {
-    entries.wants(key(keyHash), sizeBytes, uses);
   }
 
   /** Notes that a sampled key's value arrived. */

@@ -123,25 +123,6 @@ class ShadowCacheTest {
   }
 
   @Test
-  void entriesOlderThanTheModelAreNoMissesEvenOnceItIsFull() {
-    Store real = ArenaStore.sizesOnly(1 << 20);
-    Partition kept = real.open("favoured");
-    for (int key = 0; key < 100; key++) {
-      hits(kept, Key.of("k" + key));
-    }
-    recorder.measure(real, 0);
-    for (int key = 0; key < 1000; key++) {
-      note(starved, key, false);
-    }
-
-    for (int key = 0; key < 100; key++) {
-      note(favoured, Key.of("k" + key).hash(), true);
-    }
-
-    assertThat(favoured.total(Counter.SHADOW_MISSES)).isZero();
-  }
-
-  @Test
   void aBackendThatFitsOnlyByFavourCountsAsShortOfSpace() {
     sampleEveryKey();
     for (int ask = 0; ask < 10_000; ask++) {
