@@ -48,3 +48,5 @@ One embedded server read Zipf 0.9 keys that took eight times its capacity, throu
 | 1 KB | | 1; 28.5%; 3.1 | 1.56; 25.3%; 8.1 | 2.77; 18.5%; 6.5 |
 
 With `true-size.yaml`'s mostly long values and scarce memory, dictionaries changed nothing in simulation: 6.16% misses against 6.18%, and 3% more peer bytes.
+
+Three more runs of the finished design, each beside 0.6.0, held 2.48 to 2.51 times the entries at 220 B, 2.78 at 1 KB, 3.02 to 3.18 at 3 KB and 3.05 to 3.07 at 20 KB.

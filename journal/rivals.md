@@ -79,6 +79,9 @@ Use it where memory is scarce. It is off by default, since it can only cost time
 
 Our higher misses are those of [skipped hops](reach.md).
 
+With [dictionaries](dictionaries.md), 6 servers ran twice more in turn, on 4 busy cores, with `--warmup 95s --duration 15s`. We took 28.5 and 24.6 µs a lookup, and the rival with zstd 31.7 and 32.2. Both missed 12%.
+The rival's load did not keep up in either run. In a third turn it took 27.9, and our fleet failed to start.
+
 ## What is not known
 
 - Other runs starved, every page failing, and say nothing: a first round of eight fleets at once, and later every Hazelcast run in the busiest minutes.

@@ -38,7 +38,8 @@ It had been an eighth of any one backend's fetches. A backend that is seldom fet
 
 The index remembers from 0.16 to 1.3 evicted keys for each entry, as it fills and doubles. Keys that are read evenly would go unnoticed at the low end, so the count is scaled up there.
 
-The rule gives up some gain. Zipf 0.8 keys that took a hundred times the capacity missed 69% of the time, and were not packed.
+The rule gives up some gain. A store that fills used to pack its long values before it evicted any. It now evicts first, and packs once those keys come back, so the test of the old behaviour was deleted.
+Zipf 0.8 keys that took a hundred times the capacity missed 69% of the time, and were not packed.
 
 ## Loaders that cost nothing
 
@@ -83,3 +84,6 @@ In two sittings on 2 busy cores, `versus` gained 17 and 20% with the JVM's defau
 
 Twenty new scenarios, from `generate --pooled --from 9301 --count 20` with `content: json`, were simulated once each at `9cac2cad`. Slow pages were 0.09 of 0.6.0's as a geometric mean, with 0.001% added to both.
 Misses were 0.34 and peer bytes 0.35. One was worse, with 0.021% slow pages against 0.010%.
+
+One of the twenty, `pooled-9311`, then ran once on real processes, beside 0.6.0 on the same 4 busy cores. Misses were 18.0% against 29.7%, as simulated. Slow pages were 0.60% against 1.86%, which **is a third and not a fifth**;
+the simulation had 0.0004% against 1.2%. Most came in two windows in which both fleets were short of processor time. A lookup took 1.2 times the processor time, and 84 pages were late against 16. Those listed were in the cold first second.

@@ -300,14 +300,17 @@ class PackingTest {
     origin.carriesValues = true;
     Server server = startWithADictionary("a");
     int fetches = server.fetches;
+    long heldBytes = usage(server).liveBytes();
+    readKeys(server, 900, 902);
+    assertThat((usage(server).liveBytes() - heldBytes) / 2).isBetween(1L, SMALL_BYTES / 2L);
     time.pass(SECOND);
 
-    origin.write("k0");
-    origin.announce("k1", origin.value("k1"));
+    origin.write("k900");
+    origin.announce("k901", origin.value("k901"));
     time.pass(3 * SECOND);
 
-    assertThat(server.peek(origin, "k0", "k1")).containsExactly("v1", "v0");
-    assertThat(server.fetches).isEqualTo(fetches);
+    assertThat(server.peek(origin, "k900", "k901")).containsExactly("v1", "v0");
+    assertThat(server.fetches - fetches).isEqualTo(2);
   }
 
   /** The store remembers a dropped key as it does an evicted one. */
