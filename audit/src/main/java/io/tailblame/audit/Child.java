@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that can be signalled and started again. One thread at a time may drive it. */
 public final class Child {
-  private static final int START_PATIENCE_S = 180;
   private static final int PATIENCE_S = 60;
 
   public final String name;
@@ -126,7 +125,7 @@ public final class Child {
   }
 
   public void await(BooleanSupplier condition) throws IOException {
-    double giveUp = History.now() + START_PATIENCE_S * 1000;
+    double giveUp = History.now() + PATIENCE_S * 1000;
     while (!condition.getAsBoolean()) {
       if (!process().isAlive() || History.now() > giveUp) {
         throw new IOException(name + " does not answer; see " + directory);
