@@ -11,6 +11,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [foresight](foresight.md) | How much better could any allocator do? |
 | | [scarce memory](scarce-memory.md) | What halves slow pages in an overload, and insures the donors? |
 | | [first offenders](first-offenders.md) | How can the allocator beat one shared cache when the culprit is new? |
+| | [shadow cache](shadow-cache.md) | Why was the shadow cache's estimate wrong? |
 | | [hedging](hedging.md) | Does a second server's try of a long fetch help? |
 | | [usual latency](usual-latency.md) | Why did the allocator do worse on real processes? |
 | | [attribution](attribution.md) | How is blame counted, and what more space would do? |
@@ -31,6 +32,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | The store | [eviction](eviction.md) | Which entries are kept? |
 | | [store layout](store-layout.md) | How do entries lie in the arena? |
 | | [compression](compression.md) | How should values be compressed? |
+| | [dictionaries](dictionaries.md) | How can short values be packed? |
+| | [when to pack](when-to-pack.md) | Which values are worth packing? |
 | | [reattach](reattach.md) | How does a cache outlive its process? |
 | | [a cold store](cold-store.md) | What does the store cost with cold processor caches? |
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
@@ -54,6 +57,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [HTTP services](http-services.md) | How are unmodified services batched, and what does a miss cost? |
 | | [rotation](rotation.md) | How does a secret change under an open source? |
 | | [backend clients](backend-clients.md) | Which library does each source use, and what bounds its memory? |
+| | [miss cost](miss-cost.md) | What does a miss cost, beside the backend's usual client? |
 | The fleet | [controllers](controllers.md) | How do they manage with no disk and no quorum? |
 | | [links](links.md) | Why one kind of link? |
 | | [identity](fleet-identity.md) | How does a fleet tell itself from another with its secret? |
@@ -83,6 +87,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [a repricing](repricing-on-real-processes.md) | Why did it pass in virtual time, and fail on real processes? |
 | | [real size](real-size.md) | What happens at true value sizes, and with 1,000 servers? |
 | | [Black Friday](black-friday.md) | What fills the machine on Black Friday? |
+| | [own cores](own-cores.md) | Does the design hold when each server has its own cores? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
 | Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md) | What did earlier releases measure? |

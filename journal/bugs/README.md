@@ -25,6 +25,7 @@
 | [big-row-crash-loops-relay](big-row-crash-loops-relay.md) | One large row ended the relay, and again at each restart |
 | [bigint-migration-fails-new-keys](bigint-migration-fails-new-keys.md) | A widened key column failed every large key |
 | [blind-link-outlives-failover](blind-link-outlives-failover.md) | One hung connection kept a Redis user without INFO on the old primary |
+| [blind-redis-fresh-read](blind-redis-fresh-read.md) | A Redis user without `+info` made a fresh read of the old primary |
 | [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
 | [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) | Handlers of failure that blocked took a thread each |
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
@@ -213,11 +214,13 @@
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
 | [long-import-loses-late-repeats](long-import-loses-late-repeats.md) | A long import's last rows stayed stale for good |
+| [longer-bound-leaks-into-outer-cache](longer-bound-leaks-into-outer-cache.md) | A cached method kept an old value that it had read on another thread |
 | [longer-bound-outlives-known-change](longer-bound-outlives-known-change.md) | Under a longer bound, values outlived changes that the server knew of |
 | [loosened-checks](loosened-checks.md) | Checks had been loosened after they failed |
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lost-drops-undone-by-handover](lost-drops-undone-by-handover.md) | What a server hands out before it hears of lost drops stays |
 | [lost-fetches-pass-the-cap](lost-fetches-pass-the-cap.md) | Lost fetches can take a backend past max_fetches |
+| [lost-kafka-record-stays-stale](lost-kafka-record-stays-stale.md) | A service that died before sending its record left the old value cached |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
@@ -341,6 +344,7 @@
 | [second-set-local-bars-pooled-fetches](second-set-local-bars-pooled-fetches.md) | Another client's second SET LOCAL failed pooled lookups |
 | [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
 | [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
+| [separate-feed-misses-failover](separate-feed-misses-failover.md) | A Kafka feed renewed values from an old primary |
 | [servlet-async-page-closed](servlet-async-page-closed.md) | The starter closed the page of a request that called startAsync() |
 | [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
