@@ -99,3 +99,17 @@ those pauses took 27 to 73 ms without it, and 9 to 35 ms with it and a larger `M
 About 25 optimised methods were thrown away at the first health probe, apparently by the classes that it loaded. The rehearsal now begins with a probe. That gain was not measured alone.
 
 The Redis stand-in logged a warning for each connection that the client reset, about one a second. It also gave a key a new value each time, which a spot check reported as a broken feed once the rehearsal was long enough.
+
+## 1,400 turns were too few
+
+`StartAndStopTest` allows under 100 methods to be compiled in a ready server's first 3,000 pages. With 1,400 turns there were 114 to 159. The first guess was the Redis feed's timers, but a server with no such feed still compiled over 100.
+
+| turns | optimised after | methods compiled, in two runs | the whole test |
+| --- | --- | --- | --- |
+| 1,400 | 1,000 calls | 114 to 159, in more runs | 19 to 22 s |
+| 3,300 | 1,000 | 82, 89 | 22 s |
+| **5,500** | 1,000 | 68, 69 | 24 s |
+| 5,500 | 5,000 | 101, 91 | 26 s |
+| 11,000 | 5,000 | 50, 48 | 34 s |
+
+The warm-up now has 5,500 turns, which adds a few seconds to a start. The figures above, and the Black Friday runs, are with 1,400.

@@ -61,8 +61,8 @@ final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final AtomicBoolean DONE = new AtomicBoolean();
 
-  /** With jvm/server.options a method is optimised after 1,000 calls. */
-  private static final int TURNS = 1400;
+  /** A method is optimised after 1,000 calls, and many are not called in every turn. */
+  private static final int TURNS = 5500;
 
   /** So many load the code, and are played even past the limit. */
   private static final int FEWEST_TURNS = 800;
