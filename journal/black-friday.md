@@ -142,3 +142,14 @@ The sale leaves six idle cores, and a restart takes four of them. Two things cou
 And a miss that its own cell seldom has could go straight to the gateway, which saves two legs and adds no fetch.
 
 A fleet that loses a third of its cores serves almost no page within the goal. Bypasses then reach 10,000 to 23,000 a second, so the patience with peers is the first thing to look at.
+
+## Seeds 2 and 3
+
+One run each of `892dd91a`, on a machine whose host took no cores. Neither had a violation. The second differs in both its seed and its values.
+
+| | windows over | slow pages | p50, p99 | misses | servers' cores | the load kept up |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seed 2, random values | 0 of 60 | 0.011% | 19, 64 ms | 6.97% | 16.8 | Yes |
+| Seed 3, JSON | 4 of 60 | 2.1% | 24, 210 ms | 4.61% | 19.5 | No |
+
+The four windows were the sale's first two, and those at 320 and 335 s, as the lost servers started and returned. The last two had one idle core. Compression saves a third of the misses, but on this machine it probably takes the cores that those moments need.
