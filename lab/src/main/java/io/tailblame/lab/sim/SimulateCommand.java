@@ -35,8 +35,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code tailblame simulate}. */
 @Command(
@@ -69,6 +71,8 @@ public final class SimulateCommand implements Callable<Integer> {
       arity = "0..1",
       description = "A scenario file. Traces need none.")
   private @Nullable Path file;
+
+  @Spec private CommandSpec spec;
 
   @Mixin private RunFlags flags;
 
@@ -189,6 +193,8 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     String text = traces.scenario();
     System.out.println(text);
+    String arguments = String.join(" ", spec.commandLine().getParseResult().originalArgs());
+    System.out.printf("# Flags override this scenario. This run had: %s%n%n", arguments);
     return ScenarioReader.read("the scenario above", text.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -29,12 +29,14 @@ record TracedCall(String backend, Purpose purpose, String key, int sizeBytes) {
     NO_KEY
   }
 
-  private static final int MAX_NAME_CHARS = 64;
+  /** This leaves room for a hash. */
+  private static final int MAX_NAME_CHARS = 55;
+
   private static final Set<String> READS = Set.of("GET", "HGET", "HGETALL", "MGET", "SELECT");
   private static final Set<String> WRITES =
       Set.of("PUT", "PATCH", "DELETE", "SET", "HSET", "DEL", "INSERT", "UPDATE");
   private static final Pattern PLACEHOLDER = Pattern.compile("\\?|\\$\\d");
-  private static final Pattern NOT_IN_NAMES = Pattern.compile("[^a-z0-9._-]");
+  private static final Pattern NOT_IN_NAMES = Pattern.compile("^[^a-z0-9]+|[^a-z0-9._-]");
 
   /** Returns null for a span that is neither a client's call nor a cache's lookup. */
   static @Nullable TracedCall of(SortedMap<String, String> attributes, boolean byClient) {
@@ -76,8 +78,16 @@ record TracedCall(String backend, Purpose purpose, String key, int sizeBytes) {
             "rpc.service",
             "server.address",
             "net.peer.name");
-    String tidy = NOT_IN_NAMES.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("_");
-    return tidy.isEmpty() ? "unnamed" : tidy.substring(0, Math.min(tidy.length(), MAX_NAME_CHARS));
+    return name.isEmpty() ? "unnamed" : spelledForScenario(name.toLowerCase(Locale.ROOT));
+  }
+
+  /** A name that has to be changed ends in its hash, so that it stays apart from similar names. */
+  private static String spelledForScenario(String name) {
+    String kept = NOT_IN_NAMES.matcher(name).replaceAll("");
+    kept = kept.substring(0, Math.min(kept.length(), MAX_NAME_CHARS));
+    return kept.equals(name)
+        ? name
+        : "%s-%08x".formatted(kept.isEmpty() ? "backend" : kept, name.hashCode());
   }
 
   private static int sizeOf(SortedMap<String, String> attributes) {

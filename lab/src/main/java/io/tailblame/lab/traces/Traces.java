@@ -1,5 +1,8 @@
 package io.tailblame.lab.traces;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.traces.SpanReader.TracedSpan;
@@ -27,6 +30,9 @@ public final class Traces {
   /** This part of the traces only fills the caches. */
   private static final double WARM_UP = 0.5;
 
+  /** After this long with no call, the recording is taken to have stopped. */
+  private static final long SILENCE_NANOS = MINUTES.toNanos(10);
+
   private record TracedLookup(TracedBackend backend, int id) {}
 
   private record TracedPage(long startNanos, List<TracedLookup> lookups) {}
@@ -35,6 +41,7 @@ public final class Traces {
   private final Map<String, TracedBackend> backends = new TreeMap<>();
   private final List<TracedPage> pages = new ArrayList<>();
   private final Set<String> instances = new HashSet<>();
+  private final int strays;
 
   /** Reads a file, or returns null if it holds no traces. */
   public static @Nullable Traces read(Path file) {
@@ -45,12 +52,15 @@ public final class Traces {
   private Traces(Path file, Map<String, TracedSpan> spans) {
     this.file = file;
     IdentityHashMap<TracedSpan, TracedPage> pageOf = new IdentityHashMap<>();
-    Comparator<TracedSpan> byTime = Comparator.comparingLong(TracedSpan::startNanos);
-    for (TracedSpan span : spans.values().stream().sorted(byTime).toList()) {
-      TracedCall call = span.call();
-      if (call == null) {
-        continue;
-      }
+    List<TracedSpan> calls =
+        spans.values().stream()
+            .filter(span -> span.call() != null)
+            .sorted(Comparator.comparingLong(TracedSpan::startNanos))
+            .toList();
+    List<TracedSpan> kept = withoutStrays(calls);
+    strays = calls.size() - kept.size();
+    for (TracedSpan span : kept) {
+      TracedCall call = requireNonNull(span.call());
       TracedBackend backend = backends.computeIfAbsent(call.backend(), TracedBackend::new);
       TracedSpan request = requestThatMade(span, spans);
       if (call.purpose() == Purpose.WRITE) {
@@ -68,6 +78,20 @@ public final class Traces {
           "%s: no server span has a read with a key beneath it. See docs/simulate.md. %s"
               .formatted(file, String.join(". ", caveats())));
     }
+  }
+
+  /** Keeps the stretch between long silences that has most of the calls, if there is one. */
+  private static List<TracedSpan> withoutStrays(List<TracedSpan> calls) {
+    for (int first = 0, next = 1; next <= calls.size(); next++) {
+      if (next == calls.size()
+          || calls.get(next).startNanos() - calls.get(next - 1).startNanos() > SILENCE_NANOS) {
+        if (next - first > calls.size() / 2) {
+          return calls.subList(first, next);
+        }
+        first = next;
+      }
+    }
+    return calls;
   }
 
   private TracedPage addPage(TracedSpan request) {
@@ -94,7 +118,12 @@ public final class Traces {
 
   /** Returns what was left out or guessed, a line for each. */
   public List<String> caveats() {
-    return backends.values().stream().flatMap(backend -> backend.caveats().stream()).toList();
+    List<String> caveats = new ArrayList<>();
+    if (strays > 0) {
+      caveats.add(strays + " calls are left out, since they are long before or after the rest");
+    }
+    backends.values().forEach(backend -> caveats.addAll(backend.caveats()));
+    return caveats;
   }
 
   /** Returns the text of a scenario with these backends. */

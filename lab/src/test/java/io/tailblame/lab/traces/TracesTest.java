@@ -20,6 +20,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 import picocli.CommandLine;
 
 class TracesTest {
@@ -97,6 +99,57 @@ class TracesTest {
         .doesNotContain("behind");
   }
 
+  private void addPages(int count) {
+    for (int page = 0; page < count; page++) {
+      http(span(SERVER, "", page * 50L, 50), page * 50L, "GET", "prices", page % 50);
+    }
+  }
+
+  @Test
+  void tracesFromHoursBeforeOrAfterTheRestAreLeftOutWithACaveat() throws IOException {
+    addPages(200);
+    String clean = Traces.read(file()).scenario();
+    for (long strayMs : List.of(-7_200_000L, -7_000_000L, 7_200_000L)) {
+      http(span(SERVER, "", strayMs, 50), strayMs, "GET", "prices", 1);
+    }
+
+    Traces traces = Traces.read(file());
+
+    assertThat(traces.scenario()).isEqualTo(clean);
+    assertThat(traces.caveats()).anyMatch(line -> line.startsWith("3 calls are left out"));
+  }
+
+  @Test
+  void tracesThatAreAllFarApartAreAllKept() throws IOException {
+    for (int hour = 0; hour < 5; hour++) {
+      http(span(SERVER, "", hour * 3_600_000L, 50), hour * 3_600_000L, "GET", "prices", hour);
+    }
+
+    assertThat(Traces.read(file()).scenario()).contains("keys: 5");
+  }
+
+  @Test
+  void backendsWhoseNamesAScenarioCannotSpellStayApart() throws IOException {
+    String page = span(SERVER, "", 0, 50);
+    String longName = "a".repeat(70);
+    List<String> names = List.of("цены", "опис", "café", "cafè", "_x", longName + 1, longName + 2);
+    names.forEach(name -> span(INTERNAL, page, 0, 5, "cache.name=" + name, "cache.key=1"));
+
+    Scenario scenario = ScenarioReader.read("s", Traces.read(file()).scenario().getBytes(UTF_8));
+
+    assertThat(scenario.backends()).hasSameSizeAs(names);
+  }
+
+  @Test
+  @StdIo
+  void thePrintedScenarioNamesTheFlagsThatChangedIt(StdOut out) throws IOException {
+    addPages(20);
+
+    new CommandLine(new SimulateCommand()).execute("--replay=" + file(), "--cache", "8MB");
+
+    assertThat(out.capturedLines()).anyMatch(line -> line.matches("# .* --cache 8MB"));
+  }
+
   @Test
   void aSpanThatEndsBeforeItStartsIsRefused() {
     span(SERVER, "", 100, -50);
@@ -145,9 +198,7 @@ class TracesTest {
 
   @Test
   void aTimeToLiveGivesStaleReadsAndMissesThatAFeedDoesNot() throws IOException {
-    for (int page = 0; page < 2000; page++) {
-      http(span(SERVER, "", page * 50L, 50), page * 50L, "GET", "prices", page % 50);
-    }
+    addPages(2000);
     IntStream.range(0, 50).forEach(write -> http("", write * 2000L, "PUT", "prices", write));
     Path scores = folder.resolve("scores.json");
 
