@@ -26,6 +26,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServiceEventsTest implements FeedContract {
   private final ScratchKafka kafka = ScratchKafka.shared();
@@ -186,6 +187,34 @@ class ServiceEventsTest implements FeedContract {
             .configs(Map.of("unclean.leader.election.enable", "true")));
     try (OpenFeed lossy = open("lossy")) {
       FeedReader.awaitRefusal(lossy, "Set its unclean.leader.election.enable to false");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A restore of the database behind a service sends no record")
+  void aRestoreOfTheDatabaseThatNoRecordAnnouncesIsSeenWithinTheBound() throws Exception {
+    assertThat(readAfterRestore(() -> {})).contains("restored");
+  }
+
+  @Test
+  void aRestoreOfTheDatabaseThatARecordAnnouncesIsSeenWithinTheBound() throws Exception {
+    assertThat(readAfterRestore(() -> write("{}*", ""))).contains("restored");
+  }
+
+  private Optional<String> readAfterRestore(Runnable operatorsStep) throws InterruptedException {
+    Map<String, String> database = new ConcurrentHashMap<>(Map.of("key", "undone"));
+    try (Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      FeedReader.caughtUp(feed);
+      BackendCache<String> cached =
+          cache.backend("prices", Codec.utf8()).feed(feed).build(database::get);
+      eventually()
+          .during(Duration.ofSeconds(3))
+          .until(() -> cached.get("key").equals(Optional.of("undone")));
+
+      database.put("key", "restored");
+      operatorsStep.run();
+      Thread.sleep(2000);
+      return cached.get("key");
     }
   }
 
