@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. Only a reset in answer to the reply tells the two apart, so the server would have to keep each such connection and page for a round trip more.
 
-**Test.** `RecordedPagesTest.soHasOneWhoseClientClosesItsSocket`, which is expected to fail. `aPageWhoseConnectionIsResetHasFailed` is the same with a reset.
+**Test.** `RecordedPagesTest.aPageWhoseClientClosesItsSocketHasFailed`, which is expected to fail. `aPageWhoseConnectionIsResetHasFailed` is the same with a reset.

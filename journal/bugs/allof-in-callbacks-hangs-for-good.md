@@ -10,4 +10,4 @@
 
 **Tried and failed.** Failing a future that had waited 500 ms, on one of 256 spare threads. A `handle` runs on a failure too, and those took all the spares. Then other threads for the lookups that callbacks make, three levels deep. That left out callbacks that wait for lookups which they did not make.
 
-**Test.** `AppCodeCasesTest.handlersThatWereAddedAtOnceAndWaitForLookupsOfTheirOwnAllEnd` and `soDoCallbacksThatWaitForAStageThatIsQueuedBehindThem`.
+**Test.** `AppCodeCasesTest.handlersThatWereAddedAtOnceAndWaitForLookupsOfTheirOwnAllEnd` and `callbacksThatWaitForAStageQueuedBehindThemAllEnd`.

@@ -10,6 +10,6 @@
 
 **Cost.** A bad key may be fetched twice, at most once a second by each asker.
 
-**Test.** `SickHomeTest.itIsRefusedWhileSomeKeysFailEverywhere`.
+**Test.** `SickHomeTest.goodKeysAreServedWhenTheHomeIsRefusedAndSomeKeysFailEverywhere`.
 
 **Since then** this rule has been [replaced](../miss-path.md). The test stands.

@@ -10,4 +10,4 @@
 
 **Cost.** One walk of the stack for each transaction that announces a change.
 
-**Test.** `NestedTransactionsTest.soIsItAroundOneWhoseManagerIs` and `aJoinedTransactionThatHasYetToEndIsNotTakenForALaterOne`.
+**Test.** `NestedTransactionsTest.anOuterTransactionOfNoBeanIsWatchedAroundThatOfABean` and `aJoinedTransactionThatHasYetToEndIsNotTakenForALaterOne`.

@@ -13,4 +13,4 @@ held, so the row's key is named as usual.
 **Cost.** The driver has no public way to its stream past TLS, so one protected field is read by reflection. A driver without it gets no
 feed, and the log says so.
 
-**Test.** `LargeMessageTest.itIsNeverHeld`.
+**Test.** `LargeMessageTest.aLargeMessageIsNeverHeldInMemory`.

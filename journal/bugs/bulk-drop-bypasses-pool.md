@@ -12,4 +12,4 @@
 
 **Cost.** After 200,000 drops in 3 s, about a sixth of the dropping server's misses skip the pool for 2 s.
 
-**Test.** `DropNewsTest.aBulkOfDropsLeavesOtherKeysToThePool` and `butOneThatIsOnlyHeldUpThroughABurstKeepsThem`.
+**Test.** `DropNewsTest.aBulkOfDropsLeavesOtherKeysToThePool` and `aServerThatIsOnlyHeldUpThroughABurstKeepsItsEntries`.

@@ -9,4 +9,4 @@ backend that was down, and had only callbacks. A caller that blocks fails its ow
 
 **Open.** No fix was tried. It needs a thread for applying changes, or a change that is applied in steps.
 
-**Test.** `BulkChangeTest.andWhileItIsBeingApplied` is expected to fail. It holds one key, so a fix by steps would need many slow keys in its place.
+**Test.** `BulkChangeTest.anotherBackendsLookupEndsWhileABulkChangeIsBeingApplied` is expected to fail. It holds one key, so a fix by steps would need many slow keys in its place.

@@ -13,4 +13,4 @@ Letting only a few feeds catch up at a time would cure that, and is untried.
 
 **Cost.** If a request is lost while a server is behind, that backend's hits can stop for about 2 s.
 
-**Test.** `BulkFeedsTest.aQuietBackendKeepsItsHits`. `evenOnAServerThatIsShortOfCores` is expected to fail.
+**Test.** `BulkFeedsTest.aQuietBackendKeepsItsHits`. `aQuietBackendKeepsItsHitsOnAServerThatIsShortOfCores` is expected to fail.

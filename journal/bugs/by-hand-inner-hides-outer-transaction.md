@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `NestedTransactionsTest.andAroundOneThatIsRunByHand`.
+**Test.** `NestedTransactionsTest.anOuterTransactionOfNoBeanIsWatchedAroundOneThatIsRunByHand`.

@@ -10,4 +10,4 @@
 
 **Cost.** A stop takes up to one deadline longer.
 
-**Test.** `SickHomeTest.itStopsCleanlyInTheMiddleOfSlowFetches`.
+**Test.** `SickHomeTest.lookupsAreServedWhenTheHomeStopsCleanlyDuringSlowFetches`.

@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. The size of the step bounds the time slept, so it could be taken off the evidence in place of ending it.
 
-**Test.** `SuspendTest.norOneThatJoinsASlowFetchWithNoFeed` is expected to fail.
+**Test.** `SuspendTest.aStepOfTheWallClockFailsNoLookupThatJoinsASlowFetchWithNoFeed` is expected to fail.

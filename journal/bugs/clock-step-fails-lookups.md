@@ -10,4 +10,4 @@
 
 **Cost.** A lookup just after a step waits for the feed, for at most half its deadline. A backend with no feed still has its entries fetched again.
 
-**Test.** `SuspendTest.aWallClockThatIsSetForwardCausesNoFetches` and `norFailsALookupThatIsWaitingForItsHome`. `aHomesAnswerThatWaitedOutTheSuspendIsNoHitAfterIt` guards the dating.
+**Test.** `SuspendTest.aWallClockThatIsSetForwardCausesNoFetches` and `aStepOfTheWallClockFailsNoLookupThatIsWaitingForItsHome`. `aHomesAnswerThatWaitedOutTheSuspendIsNoHitAfterIt` guards the dating.

@@ -10,4 +10,4 @@
 
 **Cost.** One more hop for a declined key.
 
-**Test.** `SickHomeTest.itsConnectionsFail`.
+**Test.** `SickHomeTest.lookupsAreServedWhenTheHomesConnectionsFail`.

@@ -10,4 +10,4 @@
 
 **Cost.** [A second fetch](known-R19-second-fetch.md) can again run beside one that ignores its cancellation.
 
-**Test.** `DeafLoaderTest.oneThatIsOnADeadSocketDoesNotBarItsKey`, for loaders.
+**Test.** `DeafLoaderTest.aLoaderOnADeadSocketDoesNotBarItsKey`, for loaders.

@@ -13,4 +13,4 @@ of the deadline, or their usual time. If the first answers are in time it ends, 
 **Cost.** After a hang of over 5 s, fetches that will never be answered take up the budget until their lifetime ends. In virtual time that failed
 0.2 to 0.8 s' worth of misses more. A backend that is asked for over about 14 times its capacity still gives no answer under the trial.
 
-**Test.** `OverloadOrFaultTest`: `soDoesOneThatOutlastsEveryFetch`, `anOutageFailsNothingOnceItIsOver` and `aBackendThatHangsIsNotCalledOverloaded`.
+**Test.** `OverloadOrFaultTest`: `aQueueThatOutlastsEveryFetchFailsOnlyItsExcess`, `anOutageFailsNothingOnceItIsOver` and `aBackendThatHangsIsNotCalledOverloaded`.

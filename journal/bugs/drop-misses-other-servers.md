@@ -16,4 +16,4 @@ it gives up that backend's entries. If a home hears late, the drop is [made agai
 
 **Cost.** A frame to each peer and one back, at most every 10 ms or 1,024 drops for each backend. For about 1 s after a drop, other servers refresh a hot key from its home four times a second.
 
-**Test.** `DropNewsTest`, and `UnannouncedWriteTest.norAServerThatBecomesHomeWhenAllTheKeysHomesDie`.
+**Test.** `DropNewsTest`, and `UnannouncedWriteTest.aNewHomeDoesNotHandBackWhatWasDroppedWhenAllTheOldHomesDie`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 4 MB of heap. A home that returns fetches those keys again.
 
-**Test.** `UnannouncedWriteTest.norDoesOneThatWasPausedAtTheTime`, `norOneWhoseLinkBrokeWithTheDropOnIt` and `norOneThatComesBackWithItsMemory`.
+**Test.** `UnannouncedWriteTest.aHomeThatWasPausedDoesNotHandBackWhatWasDropped`, `aHomeWhoseLinkBrokeDoesNotHandBackWhatWasDropped` and `aHomeThatReturnsWithItsMemoryDoesNotHandBackWhatWasDropped`.

@@ -15,5 +15,5 @@ that has crashed, and keeping its keys from the pool whenever one has [fails loo
 
 **Cost.** Until an overdue peer has caught up, which takes a round trip once it answers, its keys of that backend are fetched by their askers.
 
-**Test.** `DropNewsTest.norOnceItsLinkToTheHomeHasClosed` fails if no drop is lodged for a server that has left, and `norFromAHomeThatAnswersBeforeItHasHeard` if an overdue peer's values are taken.
-`norWhenItsDeputiesCannotReachTheHomeEither` is expected to fail.
+**Test.** `DropNewsTest.theDropperTakesNoOldValueBackOnceItsLinkToTheHomeHasClosed` fails if no drop is lodged for a server that has left, and `theDropperTakesNoOldValueFromAHomeThatAnswersBeforeItHasHeard` if an overdue peer's values are taken.
+`theDropperTakesNoOldValueBackWhenNoDeputyCanReachTheHome` is expected to fail.

@@ -13,4 +13,4 @@ nothing learns a first curve even in an outage.
 
 **Cost.** None.
 
-**Test.** `MissingNewsTest.aBackendKeepsItsSpaceThroughAnOutageAndA`.
+**Test.** `MissingNewsTest.aBackendKeepsItsSpaceThroughAnEventDuringItsOutage`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a server now leaves its file in the tmpfs, as any other does.
 
-**Test.** `DropNewsTest.orOfThoseOfADropperThatStoppedWithNoEntry`.
+**Test.** `DropNewsTest.aServerIsToldThoughTheDropperStoppedWithNoEntry`.

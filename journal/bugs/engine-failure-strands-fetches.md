@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `EngineTroubleTest.aKeyThatCouldNotBeStoredIsFetchedAgain` and `oneBackendsBrokenFeedDoesNotStopTheOthers`, and `RemovedBackendTest.itsWaitersAreToldOutsideTheEnginesLock`.
+**Test.** `EngineTroubleTest.aKeyThatCouldNotBeStoredIsFetchedAgain` and `oneBackendsBrokenFeedDoesNotStopTheOthers`, and `RemovedBackendTest.aRemovedBackendsWaitersAreToldOutsideTheEnginesLock`.

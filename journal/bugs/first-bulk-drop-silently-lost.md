@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `DropNewsTest.soDoesOneThatHadLeftTheCellBeforeTheFirstDrop`.
+**Test.** `DropNewsTest.aServerThatLeftBeforeTheFirstOfTooManyDropsGivesUpItsEntries`.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to four more small messages for such a read.
 
-**Test.** `SlowBackendTest.freshReadsOfAHotKeyTakeWhicheverServersFetchBeginsNext`. `orWithNoneThatIsFree` is expected to fail.
+**Test.** `SlowBackendTest.freshReadsOfAHotKeyTakeWhicheverServersFetchBeginsNext`. `aFreshReadBehindAnotherFetchIsServedWithNoFreePeer` is expected to fail.

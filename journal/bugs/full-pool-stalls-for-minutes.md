@@ -12,4 +12,4 @@
 
 **Cost.** Such a pool stalls for 5 s, where the JDK would refuse at once.
 
-**Test.** `CommonPoolTest.norDoesEachOfManySuchWaitItsTurnToBeRefused`.
+**Test.** `CommonPoolTest.stagesThatWaitForTheFullPoolDoNotEachWaitTheirTurnToBeRefused`.

@@ -11,4 +11,4 @@ preferred a scan of 341 ms to index scans of 36 ms.
 
 **Cost.** None.
 
-**Test.** `PlanTest.soIsAGroupedViewForALargeBatch`.
+**Test.** `PlanTest.aGroupedViewIsWorkedOutOnlyForTheKeysOfALargeBatch`.

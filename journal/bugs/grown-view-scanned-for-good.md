@@ -14,4 +14,4 @@
 
 **Cost.** One more round trip for each batch that is joined. That includes a tiny table's view.
 
-**Test.** `PlanTest.aGroupedViewIsNotScannedOnceItsTableHasGrown`. The open part is `norBeforeItIsAnalyzedIfTheQueryWorksOnItsValue`, expected to fail.
+**Test.** `PlanTest.aGroupedViewIsNotScannedOnceItsTableHasGrown`. The open part is `aGroupedViewWhoseValueIsWorkedOnIsNotScannedBeforeItsTableIsAnalyzed`, expected to fail.

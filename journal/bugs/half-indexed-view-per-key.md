@@ -10,4 +10,4 @@
 
 **Cost.** Part of that fix is undone.
 
-**Test.** `PlanTest.soIsItForALargeBatch` and `aViewWhoseKeyComesSecondInItsIndexIsJoined`.
+**Test.** `PlanTest.aViewThatNoKeyNarrowsIsWorkedOutOnceForALargeBatch` and `aViewWhoseKeyComesSecondInItsIndexIsJoined`.

@@ -11,4 +11,4 @@ a budget may not start at all. It is a twin of [quick-answers-defeat-budget](qui
 budget the quick half is served, and 50% fail. The excess is 34% of all. So starting a budget more readily would serve some of the slow keys, and fail more lookups in all. It would also
 throttle a backend that has [one slow shard](slow-shard-throttles-good-keys.md), whose reports look the same.
 
-**Test.** `OverloadOrFaultTest.soDoesOneThatHalfTheKeysSkip` is expected to fail.
+**Test.** `OverloadOrFaultTest.aQueueThatHalfTheKeysSkipFailsOnlyItsExcess` is expected to fail.

@@ -12,4 +12,4 @@ A stage that was added just as its miss ended slipped past the first of those ch
 
 **Cost.** A backend can have 2,048 threads, and one for each miss that was under way when it got there. At that limit a caller that only waits is refused too. If the system refuses a thread, callbacks queue, and can still wait for each other. Those count as blocked, so the same limits bound the queue.
 
-**Test.** `AppCodeCasesTest.soDoHandlersOfFailureThatWaitForAStageThatIsQueuedBehindThem` and `callbacksThatAllOfAddsTakeNoThreadsPastTheLimitOfMisses`, and `CallbacksTest`.
+**Test.** `AppCodeCasesTest.handlersOfFailureThatWaitForAStageQueuedBehindThemAllEnd` and `callbacksThatAllOfAddsTakeNoThreadsPastTheLimitOfMisses`, and `CallbacksTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TermsTest.norDoesAHandoverWhenAllTheRestIsInUse`.
+**Test.** `TermsTest.noHandoverTakesWhatIsGuaranteedWhenAllTheRestIsInUse`.

@@ -11,4 +11,4 @@ answer, and a cut route looks so until 280 ms. So every miss would have to be fe
 
 **Cost.** None.
 
-**Test.** `SickHomeTest.itCrashesInTheMiddleOfSlowFetches` and `itsRouteIsCutInTheMiddleOfSlowFetches` are expected to fail.
+**Test.** `SickHomeTest.lookupsAreServedWhenTheHomeCrashesDuringSlowFetches` and `lookupsAreServedWhenTheHomesRouteIsCutDuringSlowFetches` are expected to fail.

@@ -14,5 +14,5 @@ costs throughput is now undone whatever else fails: with a third of the keys ref
 
 **Cost.** A backend that refuses its excess, and answers the rest past the goal but within the deadline, gets no budget. Only its excess fails.
 
-**Test.** `OverloadOrFaultTest`: `aHungShardFailsOnlyItsOwnKeys`, `orSoonDoesAfterAQueueOrAnOutage` and `aQueueSoonFailsOnlyItsExcess`.
-`FetchBudgetControllerTest.norDoTheyKeepUpABudgetThatHasBegun`.
+**Test.** `OverloadOrFaultTest`: `aHungShardFailsOnlyItsOwnKeys`, `aHungShardSoonFailsOnlyItsOwnKeysAfterAQueueOrAnOutage` and `aQueueSoonFailsOnlyItsExcess`.
+`FetchBudgetControllerTest.refusalsThatNoCutWouldLessenDoNotKeepUpABudget`.

@@ -12,4 +12,4 @@ judge its entries by their own use, as one shared cache would.
 
 **Cost.** None.
 
-**Test.** `MissingNewsTest.andThroughATimeWithNoLookupsAndA`.
+**Test.** `MissingNewsTest.aBackendKeepsItsSpaceThroughAnEventWhileItHasNoLookups`.

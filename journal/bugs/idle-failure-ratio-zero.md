@@ -10,4 +10,4 @@
 
 **Cost.** None. The published alert ignores `NaN`.
 
-**Test.** `FleetStatusTest.norHasItARatioOfFailures`.
+**Test.** `FleetStatusTest.anIdleFleetHasNoRatioOfFailures`.

@@ -11,4 +11,4 @@
 **Cost.** Not measured. In a fan-out of 200,000 tasks that each joined an async stage of a hit, the pool grew to 108 threads on Java 25 and 120 on Java 17, and all were served.
 With 0.5.0 it kept 2 threads, and about 300 never ended.
 
-**Test.** `CommonPoolTest.norOnAnyJavaThatIsInstalled`, which shows it only where a newer JDK is installed beside the one that runs the tests.
+**Test.** `CommonPoolTest.aWaitRunsNoOtherTaskOnAnyJavaThatIsInstalled`, which shows it only where a newer JDK is installed beside the one that runs the tests.

@@ -16,4 +16,4 @@ waiting for an async stage on that same pool can hang.
 
 **Cost.** A volatile write for each such stage.
 
-**Test.** `CommonPoolTest.moreMayWaitForStagesThatNeedNoPool`. `orForOnesThatAreComposed` is expected to fail.
+**Test.** `CommonPoolTest.moreMayWaitForStagesThatNeedNoPool`. `moreTasksMayWaitForComposedStages` is expected to fail.

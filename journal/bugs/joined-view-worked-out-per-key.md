@@ -12,4 +12,4 @@
 
 **Cost.** For such queries, one more round trip for each batch that is joined, and otherwise on each connection every 10 s.
 
-**Test.** `PlanTest.soIsItForALargeBatch`. The open part is `andInAQueryThatItselfGroups`, `orSorts` and `orHasAWithClause`, expected to fail.
+**Test.** `PlanTest.aViewThatNoKeyNarrowsIsWorkedOutOnceForALargeBatch`. The open part is `aViewIsWorkedOutOnceInAQueryThatGroups`, `aViewIsWorkedOutOnceInAQueryThatSorts` and `aViewIsWorkedOutOnceInAQueryThatHasAWithClause`, expected to fail.

@@ -10,4 +10,4 @@
 
 **Tried and failed.** Closing only our half of the connection, and holding the key until the service closed or answered, or a loader returned, for up to five more lifetimes. The 7 s service then had one fetch at a time. But it [failed the hot keys of a service that had failed over](dead-machine-bars-keys-after-failover.md), and was taken out.
 
-**Test.** `UndetectableTest.aServiceThatIgnoresItsTimeoutGetsNoSecondFetchOfTheKey` and `DeafLoaderTest.oneThatIsOnlySlowGetsNoSecondLoadOfItsKey`, expected to fail. The second has a twin that passes, which runs the same steps and needs the opposite.
+**Test.** `UndetectableTest.aServiceThatIgnoresItsTimeoutGetsNoSecondFetchOfTheKey` and `DeafLoaderTest.aLoaderThatIsOnlySlowGetsNoSecondLoadOfItsKey`, expected to fail. The second has a twin that passes, which runs the same steps and needs the opposite.

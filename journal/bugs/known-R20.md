@@ -29,5 +29,5 @@ Taking the highest version [was tried first](restart-spreads-losers-policy.md). 
 takes about 2 s and is given 5. The control link is in format 4, and peers' format 2 has one more record.
 
 **Test.** `FleetTest`: `aServerWithNoSavedPolicyIsReadyOnlyOnceItRunsTheControllers` and the four after it. The open parts are
-`aPolicyDoesNotGoBackWithAnOldDiskWhileNoControllerOrPeerAnswers`, `norWhenMostOfACellHasOldDisksFromAnEarlierController` and
+`aPolicyDoesNotGoBackWithAnOldDiskWhileNoControllerOrPeerAnswers`, `aPolicyDoesNotGoBackWhenMostOfACellHasOldDisks` and
 `FirstPolicyTest.aSidecarAnswersNobodyBeforeItRunsThePolicyInForce`, which are expected to fail.

@@ -14,4 +14,4 @@ A framework's own cache keys on the query, so a nonce would get past it. But its
 
 Three fainter signs of a cache were also built, and taken out since each harmed sound services: [a `max-age`](max-age-nonce-breaks-plain-service.md), [a repeated `Date`](skewed-service-clocks-fail-lookups.md), and [any header that is named for a cache](own-cache-header-fails-all.md).
 
-**Test.** `UndetectableTest.aCacheThatKeysOnThePathAloneIsPassed` and `soIsAFrameworksOwnCache`, expected to fail.
+**Test.** `UndetectableTest.aCacheThatKeysOnThePathAloneIsPassed` and `aFrameworksOwnCacheIsPassed`, expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A cell caches as with no feed while any of its servers sees two logs.
 
-**Test.** `ProxyTest.andByPeersValuesWhenEachServerIsPinnedToOne` and `SourcesVerdictTest`. The open part is `UndetectableTest.aWriteThroughAnInstanceThatABalancerHidesIsNamed`, expected to fail.
+**Test.** `ProxyTest.twoLogsAreFoundOutByPeersValuesWhenEachServerIsPinnedToOne` and `SourcesVerdictTest`. The open part is `UndetectableTest.aWriteThroughAnInstanceThatABalancerHidesIsNamed`, expected to fail.

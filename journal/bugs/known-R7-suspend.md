@@ -12,4 +12,4 @@
 
 **Cost.** One more reading of the clocks for each round. A wall clock that is set forward costs up to 250 ms of hits.
 
-**Test.** `SuspendTest`, `MachineClockTest` and `MirrorTest.aRelayThatWasSuspendedVouchesForNothingUntilItHasAskedAgain`. `SuspendTest.norWhenNoClockShowsTheSuspend` is expected to fail.
+**Test.** `SuspendTest`, `MachineClockTest` and `MirrorTest.aRelayThatWasSuspendedVouchesForNothingUntilItHasAskedAgain`. `SuspendTest.noOldValueIsServedAfterASuspendThatNoClockShows` is expected to fail.

@@ -23,4 +23,4 @@ A mild overload whose queue stays between the goal and the deadline is not cut, 
 
 **Test.** `FetchBudgetControllerTest`: `aQueueThatIsBuildingGetsABudgetBeforeAnyLookupFails`, as first written, and the two of a delay that grows.
 On real engines, `OverloadOrFaultTest.aDelayThatGrowsTowardTheDeadlineFailsNothingHoweverPagesAreSpread`. The open part is
-`norDoesOneThatRacesToJustInsideIt`, which is expected to fail.
+`aDelayThatRacesToJustInsideTheDeadlineFailsNothing`, which is expected to fail.

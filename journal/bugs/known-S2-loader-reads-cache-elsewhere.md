@@ -22,5 +22,5 @@ calls here. The second may read the old value at 1.99 s and return it at 2.01 s,
 
 **Cost.** A hot key of a loader is fetched twice for each change, not once. What is loaded in the 2 s after a reset is loaded again.
 
-**Test.** `UnsettledValuesTest.aValueBuiltFromACachedOneOnAnotherThreadIsNotRenewed` and `SecondHandValuesTest`. `UnsettledValuesTest.norIsItServedPastTheBound` and
+**Test.** `UnsettledValuesTest.aValueBuiltFromACachedOneOnAnotherThreadIsNotRenewed` and `SecondHandValuesTest`. `UnsettledValuesTest.aValueBuiltOnAnotherThreadIsNotServedPastTheBound` and
 `SecondHandValuesTest.anOldCardIsNotServedPastTheBound` are expected to fail.

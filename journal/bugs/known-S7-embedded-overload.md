@@ -26,7 +26,7 @@ With limits of 30 and 10 ms the second had 695 to 1,498, but one pause of the co
 
 **Cost.** Two atomic updates for a page that misses, a timed wait for a caller that blocks, and a timer every 10 ms while over 256 pages wait.
 
-**Test.** `SheddingTest`. `andOneThatOnlyHasACallback` is expected to fail.
+**Test.** `SheddingTest`. `aCallbackThatWasAddedBeforeSheddingRunsByItsDeadline` is expected to fail.
 
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 5,306 of 89,993 pages were late at 8,000 a second, beside 5,510 of 77,623 for 0.6.0, in one run each.
 

@@ -15,5 +15,5 @@ is a home to are repeated. Drops made after it said that it was leaving are not,
 
 **Cost.** When a crashed server returns, its keys that were dropped meanwhile are fetched once more: 1,435 of 3,000 dropped keys in a cell of four, against 2. The share falls as a cell grows.
 
-**Test.** `DropNewsTest.whatALateHomeHandedOutIsTakenBackThoughItRestarts` and `orStopsCleanlyAndComesBackWithItsMemory`. `aRestartRepeatsNoDropOrAfterACrashOnlyThoseOfItsOwnKeys` bounds the cost.
-`orNeverComesBack` is expected to fail.
+**Test.** `DropNewsTest.whatALateHomeHandedOutIsTakenBackThoughItRestarts` and `whatALateHomeHandedOutIsTakenBackThoughItReturnsWithItsMemory`. `aRestartRepeatsNoDropOrAfterACrashOnlyThoseOfItsOwnKeys` bounds the cost.
+`whatALateHomeHandedOutIsTakenBackThoughItNeverReturns` is expected to fail.

@@ -12,4 +12,4 @@ It is no help [after every server has restarted](full-restart-resets-split.md).
 
 **Cost.** None.
 
-**Test.** `FleetTest.soDoesOneWhoseNewControllerHasHeardNoneOfItsPeers` and `OldPolicyTest.aControllerThatFirstHearsOnlyANewServerGoesOnFromTheFleetsPolicy`.
+**Test.** `FleetTest.aServerCatchesUpFromAPeerThatItsNewControllerHasNotHeard` and `OldPolicyTest.aControllerThatFirstHearsOnlyANewServerGoesOnFromTheFleetsPolicy`.

@@ -15,4 +15,4 @@ its debt, each mended only some cases.
 
 **Cost.** In an overload, a goal under 100 ms is not met. A budget that outlasts its overload no longer gives way at once to a flat delay of 50 to 150 ms under a long deadline.
 
-**Test.** `OverloadOrFaultTest.soDoesOneWhoseDeadlineIsTenTimesTheGoal` and the two after it.
+**Test.** `OverloadOrFaultTest.aQueueWhoseDeadlineIsTenTimesTheGoalFailsOnlyItsExcess` and the two after it.

@@ -15,7 +15,7 @@ it does so at the first repeat, after 40% of the deadline. The script went from 
 over a fifth of the deadline gets no such second fetch, since it may be overloaded. The first lost fetch is saved only if the backend
 answers within a tenth of the deadline.
 
-**Test.** `SickHomeTest.someOfItsAnswersAreLostOnTheWay`, which failed about 380 of 6,000 lookups before.
+**Test.** `SickHomeTest.lookupsAreServedWhenSomeOfTheHomesAnswersAreLost`, which failed about 380 of 6,000 lookups before.
 `aBackendWithALongTailIsSeldomAskedTwice` holds the other side.
 
 **Since then** this rule has been [replaced](../miss-path.md). The test stands.

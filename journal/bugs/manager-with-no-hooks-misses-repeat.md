@@ -12,4 +12,4 @@
 
 **Cost.** A change that is made inside a message listener's transaction, whose manager takes no hooks by default, is announced once more as that ends.
 
-**Test.** `NestedTransactionsTest.soIsOneWhoseManagerTakesNoHooks` and `suchATransactionIsForgottenHoweverItEnds`. The open part is `evenIfThatIsNoBean`, expected to fail.
+**Test.** `NestedTransactionsTest.aTransactionWhoseManagerTakesNoHooksIsFollowedToItsRealCommit` and `suchATransactionIsForgottenHoweverItEnds`. The open part is `evenIfThatIsNoBean`, expected to fail.

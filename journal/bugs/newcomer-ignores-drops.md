@@ -10,4 +10,4 @@
 
 **Cost.** A new server that hears a peer's old drops only after its fill has begun fetches those keys again.
 
-**Test.** `DropNewsTest.butOneThatWasFilledBeforeItHeardHeedsThem`.
+**Test.** `DropNewsTest.aNewServerThatWasFilledBeforeItHeardHeedsTheDrops`.

@@ -16,4 +16,4 @@ That left two faults where a manager is no bean. Its transactions inside such a 
 
 **Cost.** None.
 
-**Test.** `NestedTransactionsTest.aScopeWithNoTransactionIsNotWatched`, `norIsItAroundATransactionWhoseManagerIsNoBean` and `butATransactionThatItHasSuspendedIs`. The open part is `aTemplatesEmptyScopeIsNotWatchedAroundAManagerThatIsNoBean` and `butATransactionThatATemplatesEmptyScopeHasSuspendedIs`, expected to fail. The attempt broke `twoEmptyScopesOfTemplatesAreNotWatched`.
+**Test.** `NestedTransactionsTest.aScopeWithNoTransactionIsNotWatched`, `anEmptyScopeIsNotWatchedAroundATransactionWhoseManagerIsNoBean` and `aTransactionThatAnEmptyScopeHasSuspendedIsWatched`. The open part is `aTemplatesEmptyScopeIsNotWatchedAroundAManagerThatIsNoBean` and `butATransactionThatATemplatesEmptyScopeHasSuspendedIs`, expected to fail. The attempt broke `twoEmptyScopesOfTemplatesAreNotWatched`.

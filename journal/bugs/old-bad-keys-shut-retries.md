@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `SickHomeTest.orLongAfterManyKeysDid`.
+**Test.** `SickHomeTest.lookupsAreServedWhenTheHomeIsRefusedLongAfterManyKeysFailed`.
 
 **Since then** this rule has been [replaced](../miss-path.md). The test stands.

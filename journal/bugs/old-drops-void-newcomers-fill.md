@@ -11,4 +11,4 @@ dated them from when it heard them, so what it pulled in the next second was not
 
 **Cost.** None. Keys that it already holds when it hears are still fetched again.
 
-**Test.** `DropNewsTest.norOneThatIsReadBeforeItHearsThem`.
+**Test.** `DropNewsTest.aNewServerThatIsReadBeforeItHearsOldDropsIsStillFilled`.

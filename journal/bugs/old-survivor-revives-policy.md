@@ -14,5 +14,5 @@ memory, so after such a restart the one survivor has nearly all of it, beside th
 
 **Cost.** None.
 
-**Test.** `OldPolicyTest.aServerThatOutlivedARestartOfTheRestDoesNotBringItsPolicyBack`. `soDoesOneThatFirstHearsOnlyAnOldDisk` keeps what the rule did before.
-The open part is `norDoesOneThatHeardAPolicyWhichTheRestMissed`, which is expected to fail.
+**Test.** `OldPolicyTest.aServerThatOutlivedARestartOfTheRestDoesNotBringItsPolicyBack`. `aControllerThatFirstHearsOnlyAnOldDiskGoesOnFromTheFleetsPolicy` keeps what the rule did before.
+The open part is `aServerDoesNotBringBackAPolicyThatTheRestMissedBeforeTheirRestart`, which is expected to fail.

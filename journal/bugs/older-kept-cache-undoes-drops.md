@@ -13,4 +13,4 @@ heard, it is sent the whole log, and gives them up if that has wrapped.
 
 **Cost.** Nine bytes in an acknowledgement, and a probe of each restarted peer for each backend that has had drops.
 
-**Test.** `DropNewsTest.aServerThatRanElsewhereHearsAgainForItsOlderCache`. `evenIfTheDropperHasCrashed` is expected to fail.
+**Test.** `DropNewsTest.aServerThatRanElsewhereHearsAgainForItsOlderCache`. `aServerThatRanElsewhereHearsAgainThoughTheDropperHasCrashed` is expected to fail.

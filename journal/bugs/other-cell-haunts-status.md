@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. The controller would have to hear from every cell.
 
-**Test.** `LostServerTest.norIsOneWhoseStopOnlyItsOwnCellSaw` is expected to fail.
+**Test.** `LostServerTest.aServerWhoseStopOnlyItsOwnCellSawIsNotMissed` is expected to fail.

@@ -23,4 +23,4 @@ None of the earlier patches below was kept. All but the second were compared in 
 | Nor while the mean answer is late. | The budget swung: 80 to 100% failed. | More failed after 3 delays and in 1 slowdown. |
 | They are never believed. | With the first change, 72 to 91% failed. | More failed in 9 cases. One slowdown failed 5,205 lookups in place of 2,929. |
 
-**Test.** `OverloadOrFaultTest.soDoesOneAtABackendThatHasLostMostOfItsWorkers` and `orThatComesBackSoFromAHang`.
+**Test.** `OverloadOrFaultTest.aBackendThatHasLostMostOfItsWorkersFailsOnlyItsExcess` and `aBackendThatComesBackFromAHangWithFewWorkersFailsOnlyItsExcess`.

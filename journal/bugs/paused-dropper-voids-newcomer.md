@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that of [the rule for such losses](restarted-dropper-excuses-absent-server.md).
 
-**Test.** `DropNewsTest.notEvenIfOldDropsLeaveItMeanwhile`.
+**Test.** `DropNewsTest.aNewServerKeepsItsFillThoughOldDropsLeaveTheLogMeanwhile`.

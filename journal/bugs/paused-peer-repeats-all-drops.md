@@ -10,4 +10,4 @@
 
 **Cost.** The late server's own keys are still fetched again.
 
-**Test.** `DropNewsTest.butNotCopiesOfKeysWhoseHomesAreWell`.
+**Test.** `DropNewsTest.aLateServerTakesBackNoCopiesOfKeysWhoseHomesAreWell`.

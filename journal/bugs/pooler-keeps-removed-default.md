@@ -20,5 +20,5 @@ So is [a narrower scan](other-clients-set-local-changes-values.md).
 
 **Cost.** After such a removal each source replaces the pooler's older sessions once, and its fetches read their session's start time.
 
-**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingOfTheApps` and `soDoesOneThatWasOnlyAssignedIt`.
-`soDoesOneThatIsOlderThanTheSource` is expected to fail.
+**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingOfTheApps` and `aPooledSessionLosesARemovedSettingThatItWasOnlyAssigned`.
+`aPooledSessionThatIsOlderThanTheSourceLosesARemovedSetting` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Those few round trips, of under 5 ms each by default.
 
-**Test.** `OverloadOrFaultTest.soDoesOneThatSomeKeysSkip`.
+**Test.** `OverloadOrFaultTest.aQueueThatSomeKeysSkipFailsOnlyItsExcess`.

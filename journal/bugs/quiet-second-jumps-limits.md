@@ -18,5 +18,5 @@ what is held.
 
 **Cost.** On an idle fleet with full caches, a new limit waits for traffic. A ceiling is approached about a third more slowly.
 
-**Test.** `MissingNewsTest`: `aCeilingThatIsBeingApproachedWaitsThroughARoundWithNoPages`, `andThroughRoundsThatOnlyRepeatTheLastReports`
+**Test.** `MissingNewsTest`: `aCeilingThatIsBeingApproachedWaitsThroughARoundWithNoPages`, `aCeilingThatIsBeingApproachedWaitsThroughRepeatedReports`
 and `lateReportsDoNotHurryACeiling`; `aNewCeilingIsApproachedFromWhatIsHeldAtFivePercentASecond`.

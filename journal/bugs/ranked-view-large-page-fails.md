@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `PlanTest.soIsItForALargeBatch`. `aViewThatNoKeyNarrowsIsWorkedOutOnceForTheBatch` now also asks for the row that it counts, since a merge join stops short of it.
+**Test.** `PlanTest.aViewThatNoKeyNarrowsIsWorkedOutOnceForALargeBatch`. `aViewThatNoKeyNarrowsIsWorkedOutOnceForTheBatch` now also asks for the row that it counts, since a merge join stops short of it.

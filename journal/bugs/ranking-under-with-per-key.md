@@ -8,4 +8,4 @@
 
 **Open.** It belongs to what is left of [joined-view-worked-out-per-key](joined-view-worked-out-per-key.md). Written as a plain subquery, the same ranking is worked out once.
 
-**Test.** `PlanTest.orSorts` and `orHasAWithClause` are expected to fail.
+**Test.** `PlanTest.aViewIsWorkedOutOnceInAQueryThatSorts` and `aViewIsWorkedOutOnceInAQueryThatHasAWithClause` are expected to fail.

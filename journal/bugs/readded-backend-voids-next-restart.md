@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `DropNewsTest.norOneWhoseBackendWasRemovedAndAddedAgain`.
+**Test.** `DropNewsTest.aBackendThatWasRemovedAndAddedAgainLosesNothingToOlderDrops`.

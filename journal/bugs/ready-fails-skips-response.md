@@ -10,4 +10,4 @@
 
 **Cost.** Such stages can take 2,048 threads for a backend, and run on one of the cache's if the app's executor refuses them.
 
-**Test.** `AppCodeCasesTest.butAPageStillBecomesReady` and `asItDoesWhenTheAppsExecutorIsFull`.
+**Test.** `AppCodeCasesTest.pastTheLimitOfBlockedCallbacksAPageStillBecomesReady` and `aPageBecomesReadyWhenTheAppsExecutorIsFull`.

@@ -8,4 +8,4 @@
 
 **Open.** It costs only hits, and the fix stays, since the bug that it mends showed at Redis's defaults. Packing only once room is refused would keep both, but two rounds share that room, so the earlier would have to be packed for the later. That was not tried.
 
-**Test.** `FeedGuardsTest.soAreAFewKeysThatWereWrittenAgainAndAgain`, expected to fail.
+**Test.** `FeedGuardsTest.aFewKeysThatWereWrittenAgainAndAgainAreAllNamed`, expected to fail.

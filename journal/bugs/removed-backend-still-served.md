@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RemovedBackendTest.itsLookupsAreRefusedThoughAPeerStillHasIt` and `closingTheEngineEndsLookupsThatWaitForAPeer`.
+**Test.** `RemovedBackendTest.aRemovedBackendsLookupsAreRefusedThoughAPeerStillHasIt` and `closingTheEngineEndsLookupsThatWaitForAPeer`.

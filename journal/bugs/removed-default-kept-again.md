@@ -10,4 +10,4 @@
 
 **Cost.** The bugs that it fixed are open.
 
-**Test.** `DefaultsTest.soDoesOneWhoseQueryHasAFallback`.
+**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingThoughTheQueryHasAFallback`.

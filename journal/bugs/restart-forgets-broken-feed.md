@@ -10,4 +10,4 @@
 
 **Cost.** A restart no longer ends the verdict on a feed that has been mended.
 
-**Test.** `SpotCheckTest.aCleanRestartKeepsTheVerdict`, `soDoesRemovingTheBackendAndAddingItAgain` and `aCellKeepsTheVerdictWhileEachServerCrashesInTurn`.
+**Test.** `SpotCheckTest.aCleanRestartKeepsTheVerdict`, `removingTheBackendAndAddingItAgainKeepsTheVerdict` and `aCellKeepsTheVerdictWhileEachServerCrashesInTurn`.

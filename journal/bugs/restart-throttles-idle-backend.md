@@ -13,4 +13,4 @@ fetch, so every answer over a fifth of the deadline looked like a queue.
 **Cost.** A server that restarts into an overloaded backend takes the queue for usual, as one that starts empty does. The controller's
 budget still holds it back.
 
-**Test.** `BurstCasesTest.norIsItAtAllByARestartedServerThatHasNeverTimedIt`.
+**Test.** `BurstCasesTest.aRestartedServerDoesNotHoldBackABackendThatItHasNeverTimed`.

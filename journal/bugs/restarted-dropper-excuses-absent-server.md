@@ -11,4 +11,4 @@ the writes, and over 4 MB of drops followed.
 
 **Cost.** Such a server loses that backend's entries, as any other that misses too many drops does.
 
-**Test.** `DropNewsTest.orOneThatMissedTooManyFromADropperThatStartedMeanwhile`. `norDoesAWrappedLogThatItHearsOfAfterItsFill` guards the new server.
+**Test.** `DropNewsTest.aServerThatMissedTooManyDropsOfANewDropperServesNoDroppedValue`. `aNewServerKeepsItsFillOnHearingOfAWrappedLog` guards the new server.

@@ -23,5 +23,5 @@ a restart of all at once.
 Repeats of late drops also take room in the log, but a log that wraps costs a peer its entries and never a right answer. Only the
 [last 256 KB](saved-drops-overflow-tmpfs.md) of each log is saved. A server that joins meanwhile [can lose its entries](restarted-dropper-voids-newcomer.md).
 
-**Test.** `DropNewsTest.soIsAServerThatIsCutOffFromTheDropper`, `soIsOneThatWasAwayUntilAfterTheDropperRestarted` and the seven after it.
-`orOneThatIsCutOffFromThemAll` is expected to fail.
+**Test.** `DropNewsTest.aServerThatIsCutOffFromTheDropperIsTold`, `aServerThatReturnsAfterTheDropperRestartedIsTold` and the seven after it.
+`aServerThatIsCutOffFromAllItsPeersKeepsNoDroppedValue` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Tried and failed.** Having an earlier process's lost drops end only entries that a server had kept through a restart. That [left old values](trimmed-drops-miss-unmet-server.md) on a server that had run alone, and was undone.
 
-**Test.** `DropNewsTest.aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries` and `soDoesOneThatAlsoRestartedMeanwhile` are expected to fail.
+**Test.** `DropNewsTest.aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries` and `aServerThatJoinedAndRestartedWhileTheDropperWasDownKeepsItsEntries` are expected to fail.

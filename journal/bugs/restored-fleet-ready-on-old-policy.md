@@ -11,4 +11,4 @@ policy for the one in force.
 
 **Cost.** They are ready about 2 s later.
 
-**Test.** `FleetTest.andWaitsForAControllerThatHasOnlyJustStarted` and `OldPolicyTest.oneThatEveryServerBringsBackGivesWayToTheControllers`.
+**Test.** `FleetTest.aServerWithNoSavedPolicyWaitsForAControllerThatHasOnlyJustStarted` and `OldPolicyTest.anOldPolicyThatEveryServerBringsBackGivesWayToTheControllers`.

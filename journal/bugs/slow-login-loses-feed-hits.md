@@ -15,4 +15,4 @@ old primary for one login and 100 ms, so it is undone.
 **Cost.** With logins of 250 ms, 5,367 fetches for 15,740 reads at a deadline of 1.5 s, and at most 2 at 1.2 s and at the default. With
 Redis 30 ms away, 47 fetches for 241 reads at 1.5 s, and 1 at 1.2 s. Each is one run.
 
-**Test.** `FailoverTest.norDoesOneWhoseLoginsAreSlow` and `LookoutTest.aRoundWhoseLookIsSlowGoesOnAndVouchesOnlyUpToTheLast`.
+**Test.** `FailoverTest.aRelayWhoseLoginsAreSlowVouchesForNothingSinceTheMove` and `LookoutTest.aRoundWhoseLookIsSlowGoesOnAndVouchesOnlyUpToTheLast`.

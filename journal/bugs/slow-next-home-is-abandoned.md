@@ -10,6 +10,6 @@
 
 **Cost.** If the next home loses that fetch unawares, the asker turns to the backend later than it did.
 
-**Test.** `SickHomeTest.andEachKeyOfAHerdAtASlowBackend`.
+**Test.** `SickHomeTest.theCellStillFetchesEachKeyOfAHerdOnceAtASlowBackend`.
 
 **Since then** this rule has been [replaced](../miss-path.md). The test stands.

@@ -12,6 +12,6 @@
 
 **Cost.** The first half second of such a fault still fails lookups. That home's misses are fetched twice while it lasts.
 
-**Test.** `SickHomeTest.itsAnswersComeTooLateAndThenRecover` and `aBackendThatIsTooSlowForEveryServerIsNotAskedTwice`.
+**Test.** `SickHomeTest.lookupsAreServedWhenTheHomesAnswersComeTooLateAndThenRecover` and `aBackendThatIsTooSlowForEveryServerIsNotAskedTwice`.
 
 **Since then** this rule has been [replaced](../miss-path.md). The test stands.

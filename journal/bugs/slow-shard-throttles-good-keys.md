@@ -18,4 +18,4 @@ the good keys before it was undone. A queue that the other keys skip gives the s
 
 **Cost.** An overloaded backend gets no budget while a quarter of its answers skip the queue and take about its usual time.
 
-**Test.** `OverloadOrFaultTest.aSlowShardStartsNoBudget` and `oneThatHoldsMostKeysIsSoonLeftAlone`. `norDoesOneThatHoldsMostKeys` is expected to fail.
+**Test.** `OverloadOrFaultTest.aSlowShardStartsNoBudget` and `aSlowShardThatHoldsMostKeysIsSoonLeftAlone`. `aSlowShardThatHoldsMostKeysStartsNoBudget` is expected to fail.

@@ -15,6 +15,6 @@ latest fetch's time. The script went to 4 failed pages of 3,040.
 
 **Cost.** For 10 s after a home was late, at a backend that usually takes 25 to 100 ms, a key that takes over 300 ms is fetched by its askers too.
 
-**Test.** `SickHomeTest.soAreTheyAtABackendThatIsSometimesSlow`.
+**Test.** `SickHomeTest.lookupsAreServedWhenAnswersAreLostAtABackendThatIsSometimesSlow`.
 
 **Since then** this rule has been [replaced](../miss-path.md). The test stands.

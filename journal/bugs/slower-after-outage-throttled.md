@@ -10,4 +10,4 @@
 
 **Cost.** A queue that the trial has drained builds once more before it is cut.
 
-**Test.** `OverloadOrFaultTest.norIfTheBackendComesBackSlower`.
+**Test.** `OverloadOrFaultTest.aBackendThatComesBackSlowerFromAStallFailsNothing`.

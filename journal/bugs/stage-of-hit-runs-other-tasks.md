@@ -10,4 +10,4 @@
 
 **Cost.** Joining a hit reads the clock.
 
-**Test.** `CommonPoolTest.norForAMissThatFollowsAHit`.
+**Test.** `CommonPoolTest.aWaitForAMissThatFollowsAHitRunsNoOtherTask`.

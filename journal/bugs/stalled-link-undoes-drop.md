@@ -10,4 +10,4 @@
 
 **Cost.** Those keys are fetched once more.
 
-**Test.** `DropNewsTest.soDoesOneWhoseLinkOnlyStalled` and `aHomeThatIsAlwaysLateDoesNotKeepADropGoingRound`.
+**Test.** `DropNewsTest.aHomeWhoseLinkOnlyStalledTakesBackWhatItHandedOut` and `aHomeThatIsAlwaysLateDoesNotKeepADropGoingRound`.

@@ -10,4 +10,4 @@
 
 **Cost.** A flat delay that uses up the connections looks the same, and is cut until that proves vain.
 
-**Test.** `FetchBudgetControllerTest.soItIsWhenTooFewConnectionsKeepTheQueueInsideTheDeadline`.
+**Test.** `FetchBudgetControllerTest.onlyTheExcessIsLateWhenTooFewConnectionsKeepTheQueueInsideTheDeadline`.

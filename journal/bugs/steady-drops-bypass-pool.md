@@ -11,4 +11,4 @@ that was forgotten, so each miss counted as dropped if a drop had been forgotten
 
 **Cost.** They take heap for a second longer.
 
-**Test.** `DropNewsTest.soDoesASteadyFlowOfThemWhileARoundIsGathered`.
+**Test.** `DropNewsTest.aSteadyFlowOfDropsWhileARoundIsGatheredLeavesOtherKeysToThePool`.

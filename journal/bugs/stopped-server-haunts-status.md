@@ -13,5 +13,5 @@ if the server had died with the last controller, and it must warn of a death. A 
 
 **Cost.** None.
 
-**Test.** `FleetTest.peersTellTheNextControllerOfAServerThatStoppedWhileNoneRan`. `LostServerTest.norIsOneWithNoPeerThatStopsCleanlyWhileNoControllerRuns` is
+**Test.** `FleetTest.peersTellTheNextControllerOfAServerThatStoppedWhileNoneRan`. `LostServerTest.aLoneServerThatStopsCleanlyWhileNoControllerRunsIsNotMissed` is
 expected to fail.

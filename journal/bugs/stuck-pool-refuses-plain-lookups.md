@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. Undoing that one would stall such a pool for minutes.
 
-**Test.** `StuckPoolTest.soIsOneWithACallback` is expected to fail.
+**Test.** `StuckPoolTest.aLookupWithACallbackIsStillServed` is expected to fail.

@@ -4,4 +4,4 @@
 
 **Showed as** about 490 stale reads of 4,800, with the wall clock right.
 
-Its cause and fix are in [late-join-ages-in-page](late-join-ages-in-page.md). The test is `SuspendTest.norMakesDoWithASlowFetchFromBefore`.
+Its cause and fix are in [late-join-ages-in-page](late-join-ages-in-page.md). The test is `SuspendTest.aResumedServerDoesNotMakeDoWithASlowFetchFromBefore`.

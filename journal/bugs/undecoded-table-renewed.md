@@ -12,4 +12,4 @@ tests play both; neither extension was run, nor TimescaleDB.
 
 **Cost.** Such a table is served with no feed.
 
-**Test.** `CatalogTest.aTableThatAnotherAccessMethodStoresIsRefusedAtAnyTime` and `soIsOneThatAnExtensionTakesOver`.
+**Test.** `CatalogTest.aTableThatAnotherAccessMethodStoresIsRefusedAtAnyTime` and `aTableThatAnExtensionTakesOverIsRefused`.

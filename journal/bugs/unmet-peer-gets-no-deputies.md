@@ -12,4 +12,4 @@
 
 **Cost.** Each drop is sent twice more while a named server cannot be reached.
 
-**Test.** `DropNewsTest.deputiesTellAServerThatTheDropperHasOnlyHeardOf`. `orOneThatWasAwayForTheDroppersWholeLife` is expected to fail.
+**Test.** `DropNewsTest.deputiesTellAServerThatTheDropperHasOnlyHeardOf`. `aServerThatWasAwayForTheDroppersWholeLifeIsTold` is expected to fail.

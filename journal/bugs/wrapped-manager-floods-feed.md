@@ -11,4 +11,4 @@ nothing but Spring's code lay between it and its commit on the stack. A wrapper'
 
 **Cost.** None.
 
-**Test.** `NestedTransactionsTest.norIsOneWhoseManagerIsWrapped`.
+**Test.** `NestedTransactionsTest.aCommittedTransactionWhoseManagerIsWrappedIsNotWatched`.

@@ -175,7 +175,7 @@ class AppCodeCasesTest {
   }
 
   @Test
-  void butAPageStillBecomesReady() throws Exception {
+  void pastTheLimitOfBlockedCallbacksAPageStillBecomesReady() throws Exception {
     BackendCache<String> slow = healthy("slow");
     blockCallbacks(slow, Callbacks.MAX_BLOCKED_FOR_STAGES);
 
@@ -183,7 +183,7 @@ class AppCodeCasesTest {
   }
 
   @Test
-  void asItDoesWhenTheAppsExecutorIsFull() {
+  void aPageBecomesReadyWhenTheAppsExecutorIsFull() {
     useAFullExecutor();
 
     assertBecomesReady(healthy());
@@ -225,7 +225,7 @@ class AppCodeCasesTest {
   }
 
   @Test
-  void soDoHandlersOfFailureThatWaitForAStageThatIsQueuedBehindThem() {
+  void handlersOfFailureThatWaitForAStageQueuedBehindThemAllEnd() {
     CompletableFuture<Boolean> added = new CompletableFuture<>();
     BackendCache<String> slow = answeringAfter(added);
     CompletableFuture<Boolean> queued = new CompletableFuture<>();
@@ -268,7 +268,7 @@ class AppCodeCasesTest {
   }
 
   @Test
-  void soDoCallbacksThatWaitForAStageThatIsQueuedBehindThem() {
+  void callbacksThatWaitForAStageQueuedBehindThemAllEnd() {
     CompletableFuture<Boolean> added = new CompletableFuture<>();
     BackendCache<String> slow = answeringAfter(added);
     CompletableFuture<Boolean> queued = new CompletableFuture<>();

@@ -80,7 +80,7 @@ class BulkChangeTest {
 
   @Test
   @ExpectedToFail("the thread that keeps deadlines also applies such a feed's changes")
-  void andWhileItIsBeingApplied() throws Exception {
+  void anotherBackendsLookupEndsWhileABulkChangeIsBeingApplied() throws Exception {
     assertThat(anotherBackendsLookupEnds()).isTrue();
   }
 }

@@ -57,12 +57,12 @@ class CommonPoolTest {
   }
 
   @Test
-  void norDoesAWaitForAStageOfOne() {
+  void aWaitForAStageOfALookupRunsNoOtherTask() {
     assertThat(runsAnotherTask(() -> prices.getAsync("k").thenApply(it -> it).join())).isFalse();
   }
 
   @Test
-  void norForAMissThatFollowsAHit() {
+  void aWaitForAMissThatFollowsAHitRunsNoOtherTask() {
     CompletableFuture<?> hit;
     do {
       hit = prices.getAsync("hit");
@@ -76,7 +76,8 @@ class CommonPoolTest {
   /** Releases of Java differ in when a waiter runs other tasks. */
   @ParameterizedTest
   @MethodSource("installedJavas")
-  void norOnAnyJavaThatIsInstalled(Path home, @TempDir Path folder) throws Exception {
+  void aWaitRunsNoOtherTaskOnAnyJavaThatIsInstalled(Path home, @TempDir Path folder)
+      throws Exception {
     Path output = folder.resolve("output");
     Process app =
         new ProcessBuilder(
@@ -117,8 +118,8 @@ class CommonPoolTest {
     CommonPoolTest test = new CommonPoolTest();
     try {
       test.aWaitForALookupRunsNoOtherTask();
-      test.norDoesAWaitForAStageOfOne();
-      test.norForAMissThatFollowsAHit();
+      test.aWaitForAStageOfALookupRunsNoOtherTask();
+      test.aWaitForAMissThatFollowsAHitRunsNoOtherTask();
     } finally {
       test.cache.close();
     }
@@ -182,7 +183,7 @@ class CommonPoolTest {
 
   @Test
   @ExpectedToFail("a composed stage might need the pool, so its waiter is refused")
-  void orForOnesThatAreComposed() {
+  void moreTasksMayWaitForComposedStages() {
     assertThat(fanOut(lookup -> lookup.thenCompose(CompletableFuture::completedFuture)))
         .succeedsWithin(50, SECONDS);
   }
@@ -196,7 +197,7 @@ class CommonPoolTest {
   }
 
   @Test
-  void norDoesEachOfManySuchWaitItsTurnToBeRefused() {
+  void stagesThatWaitForTheFullPoolDoNotEachWaitTheirTurnToBeRefused() {
     CompletableFuture<?> lookups =
         fanOut(100, lookup -> lookup.handle((value, failure) -> runAsync(() -> {}, small).join()));
 

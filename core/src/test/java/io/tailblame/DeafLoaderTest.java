@@ -42,13 +42,13 @@ class DeafLoaderTest {
   }
 
   @Test
-  void oneThatIsOnADeadSocketDoesNotBarItsKey() {
+  void aLoaderOnADeadSocketDoesNotBarItsKey() {
     assertThat(isServedMeanwhile()).isTrue();
   }
 
   @Test
   @ExpectedToFail("a loader that works on past its interrupt looks like one on a dead socket")
-  void oneThatIsOnlySlowGetsNoSecondLoadOfItsKey() {
+  void aLoaderThatIsOnlySlowGetsNoSecondLoadOfItsKey() {
     var unused = isServedMeanwhile();
 
     assertThat(loads).hasValue(1);

@@ -116,7 +116,7 @@ class SheddingTest {
   }
 
   @Test
-  void soDoesAPageThatIsAwaitedWhole() throws Exception {
+  void aPageThatBeganBeforeSheddingEndsByItsDeadline() throws Exception {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
     try (Page page = cache.openPage()) {
       CompletableFuture<?> first = page.get(hung, "first");
@@ -131,7 +131,7 @@ class SheddingTest {
 
   @Test
   @ExpectedToFail("a miss that no thread waits for ends only when the cache's timer gets a core")
-  void andOneThatOnlyHasACallback() {
+  void aCallbackThatWasAddedBeforeSheddingRunsByItsDeadline() {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
     CompletableFuture<Boolean> called = new CompletableFuture<>();
 

@@ -68,7 +68,7 @@ class StuckPoolTest {
 
   @Test
   @ExpectedToFail("its waiter is refused while a callback thread decodes the value")
-  void soIsOneWithACallback() {
+  void aLookupWithACallbackIsStillServed() {
     assertThat(lookUpOnceStuck(/* withCallback= */ true)).contains("v");
   }
 

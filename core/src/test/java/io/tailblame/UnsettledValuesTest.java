@@ -98,7 +98,7 @@ class UnsettledValuesTest {
 
   @Test
   @ExpectedToFail("a value built from a cached one on another thread may be old for up to 4 s")
-  void norIsItServedPastTheBound() throws InterruptedException {
+  void aValueBuiltOnAnotherThreadIsNotServedPastTheBound() throws InterruptedException {
     BackendCache<String> cards =
         backend("cards")
             .build(key -> CompletableFuture.supplyAsync(() -> prices.get(key)).get().orElseThrow());

@@ -16,7 +16,7 @@ class MachineClockTest {
   private final MachineClock clock = new MachineClock(this::readMonotonic, () -> wallMillis);
 
   @Test
-  void itNoticesASuspendAtOnceAndRemembersWhen() {
+  void aSuspendIsNoticedAtOnceAndItsTimeIsRemembered() {
     pass(10);
     wallMillis += 3000;
     assertThat(clock.wokeNanos()).isEqualTo(10 * MS);
@@ -26,7 +26,7 @@ class MachineClockTest {
   }
 
   @Test
-  void andOneThatFollowsAStepBack() {
+  void aSuspendThatFollowsAStepBackIsNoticed() {
     wallMillis -= 3_600_000;
     pass(300);
     assertThat(clock.wokeNanos()).isEqualTo(Long.MIN_VALUE);

@@ -425,7 +425,7 @@ class FleetTest {
   }
 
   @Test
-  void andWaitsForAControllerThatHasOnlyJustStarted() {
+  void aServerWithNoSavedPolicyWaitsForAControllerThatHasOnlyJustStarted() {
     Server server =
         new Server(FleetSettings.of("s", List.of(controller("c", 0.25).address())), 8 << 20);
 
@@ -469,7 +469,7 @@ class FleetTest {
   }
 
   @Test
-  void soDoesOneWhoseNewControllerHasHeardNoneOfItsPeers() throws IOException {
+  void aServerCatchesUpFromAPeerThatItsNewControllerHasNotHeard() throws IOException {
     save(18);
     FleetSettings cutOff = FleetSettings.of("p", goneController()).withStateDirectory(directory);
     Server p = new Server(cutOff.withCell(EAST), 8 << 20);
@@ -520,7 +520,7 @@ class FleetTest {
 
   @Test
   @ExpectedToFail("they look just like a majority with good disks, beside the loser of a split")
-  void norWhenMostOfACellHasOldDisksFromAnEarlierController() throws IOException {
+  void aPolicyDoesNotGoBackWhenMostOfACellHasOldDisks() throws IOException {
     var newest = new PolicyVersion(9, "later", 1);
     var old = new PolicyVersion(3, "c", 1);
 

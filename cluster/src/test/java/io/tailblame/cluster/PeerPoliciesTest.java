@@ -38,7 +38,7 @@ class PeerPoliciesTest {
   }
 
   @Test
-  void andGivesWayIfTheirsIsHigher() throws IOException {
+  void aLaterPolicyGivesWayToAHigherOneThatMostPeersRun() throws IOException {
     assertThat(appliedAfterHearing(policy(4, "c"), policy(5, "d"), policy(5, "d"), policy(5, "d")))
         .isSortedAccordingTo(comparing(Policy::version))
         .endsWith(policy(5, "d"));

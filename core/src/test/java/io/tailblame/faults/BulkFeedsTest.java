@@ -30,7 +30,7 @@ class BulkFeedsTest {
 
   @Test
   @ExpectedToFail("Feeds share one thread, so hundreds of bulk loads can silence a quiet feed")
-  void evenOnAServerThatIsShortOfCores() {
+  void aQuietBackendKeepsItsHitsOnAServerThatIsShortOfCores() {
     assertThat(missesWhileEachAnswerTakes(10 * MS)).isZero();
   }
 

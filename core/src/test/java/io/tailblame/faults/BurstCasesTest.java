@@ -130,7 +130,7 @@ class BurstCasesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void norIsItAtAllByARestartedServerThatHasNeverTimedIt(boolean reset) {
+  void aRestartedServerDoesNotHoldBackABackendThatItHasNeverTimed(boolean reset) {
     time.pass(SECOND);
     server.read(origin, "kept");
     ArenaStore kept = server.stop();

@@ -144,7 +144,7 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoesOneWhoseLinkOnlyStalled(boolean deputies) {
+  void aHomeWhoseLinkOnlyStalledTakesBackWhatItHandedOut(boolean deputies) {
     if (!deputies) {
       loseDeputies();
     }
@@ -186,7 +186,7 @@ class DropNewsTest {
   }
 
   @Test
-  void butNotAsSoonAsAStalledHomeHears() {
+  void theDropperTakesNoOldValueBackJustAfterAStalledHomeHears() {
     Wire stalled = cell.peerWire("a", "b");
     stalled.hold();
     writeAndDrop();
@@ -212,14 +212,14 @@ class DropNewsTest {
 
   @Test
   @ExpectedToFail("A home that no holder of a drop can reach hands the old value to the others")
-  void norWhenItsDeputiesCannotReachTheHomeEither() {
+  void theDropperTakesNoOldValueBackWhenNoDeputyCanReachTheHome() {
     List.of("c", "d").forEach(name -> cell.peerWire(name, "b").lose(1));
 
-    norOnceItsLinkToTheHomeHasClosed();
+    theDropperTakesNoOldValueBackOnceItsLinkToTheHomeHasClosed();
   }
 
   @Test
-  void norOnceItsLinkToTheHomeHasClosed() {
+  void theDropperTakesNoOldValueBackOnceItsLinkToTheHomeHasClosed() {
     cell.peerWire("a", "b").lose(1);
     dropper.pool.setMembers(List.of("c", "d", "e", "f", "g"));
     writeAndDrop();
@@ -231,7 +231,7 @@ class DropNewsTest {
   }
 
   @Test
-  void norFromAHomeThatAnswersBeforeItHasHeard() {
+  void theDropperTakesNoOldValueFromAHomeThatAnswersBeforeItHasHeard() {
     dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
     writeAndDrop();
     time.pass(70 * SECOND);
@@ -259,7 +259,7 @@ class DropNewsTest {
   }
 
   @Test
-  void butNotCopiesOfKeysWhoseHomesAreWell() {
+  void aLateServerTakesBackNoCopiesOfKeysWhoseHomesAreWell() {
     Wire stalled = cell.peerWire("a", "b");
     loseDeputies();
     stalled.hold();
@@ -329,7 +329,7 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoesOneThatHadLeftTheCellBeforeTheFirstDrop(boolean deputies) {
+  void aServerThatLeftBeforeTheFirstOfTooManyDropsGivesUpItsEntries(boolean deputies) {
     if (!deputies) {
       loseDeputies();
     }
@@ -347,7 +347,7 @@ class DropNewsTest {
   }
 
   @Test
-  void butOneThatIsOnlyHeldUpThroughABurstKeepsThem() {
+  void aServerThatIsOnlyHeldUpThroughABurstKeepsItsEntries() {
     Server held = cell.servers.get("b");
     cell.peerWire("a", "b").hold();
     dropper.drop(origin, "first");
@@ -378,7 +378,7 @@ class DropNewsTest {
   }
 
   @Test
-  void soDoesASteadyFlowOfThemWhileARoundIsGathered() {
+  void aSteadyFlowOfDropsWhileARoundIsGatheredLeavesOtherKeysToThePool() {
     String[] others = IntStream.range(0, 200).mapToObj(rank -> "o" + rank).toArray(String[]::new);
     cell.servers.get("b").send(origin, others);
     dropSteadily(5000);
@@ -420,7 +420,7 @@ class DropNewsTest {
 
   @ParameterizedTest
   @CsvSource({"false,false", "true,false", "false,true", "true,true"})
-  void norOneThatIsReadBeforeItHearsThem(boolean readEarly, boolean wrapped) {
+  void aNewServerThatIsReadBeforeItHearsOldDropsIsStillFilled(boolean readEarly, boolean wrapped) {
     if (wrapped) {
       dropManyOthers();
     }
@@ -445,7 +445,7 @@ class DropNewsTest {
   }
 
   @Test
-  void norDoesAWrappedLogThatItHearsOfAfterItsFill() {
+  void aNewServerKeepsItsFillOnHearingOfAWrappedLog() {
     dropManyOthers();
     time.pass(10 * SECOND);
     dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
@@ -460,7 +460,7 @@ class DropNewsTest {
   }
 
   @Test
-  void notEvenIfOldDropsLeaveItMeanwhile() {
+  void aNewServerKeepsItsFillThoughOldDropsLeaveTheLogMeanwhile() {
     dropManyOthers();
     time.pass(10 * SECOND);
     dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
@@ -477,7 +477,7 @@ class DropNewsTest {
   }
 
   @Test
-  void butOneThatWasFilledBeforeItHeardHeedsThem() {
+  void aNewServerThatWasFilledBeforeItHeardHeedsTheDrops() {
     dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
     writeAndDrop();
     time.pass(3 * SECOND);
@@ -514,7 +514,7 @@ class DropNewsTest {
   }
 
   @Test
-  void soIsOneThatThePolicyDoesNotPool() {
+  void dropsReachEveryServerThoughThePolicyDoesNotPoolTheBackend() {
     var share = new Share(0, 0, false, false, Terms.guaranteeing(0, Share.WHOLE));
     var allocation = new Allocation(Allocation.Mode.LENDING, Map.of(origin.name, share));
     var policy = new Policy(new PolicyVersion(1, "c", 0), allocation);
@@ -526,7 +526,7 @@ class DropNewsTest {
   }
 
   @Test
-  void soIsAServerThatIsCutOffFromTheDropper() {
+  void aServerThatIsCutOffFromTheDropperIsTold() {
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     time.pass(1500 * MS);
@@ -535,7 +535,7 @@ class DropNewsTest {
   }
 
   @Test
-  void soIsOneThatWasAwayUntilAfterTheDropperRestarted() {
+  void aServerThatReturnsAfterTheDropperRestartedIsTold() {
     ArenaStore kept = cell.servers.get("b").stop();
     writeAndDrop();
     time.pass(SECOND);
@@ -549,7 +549,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orAfterItCrashedForGood() {
+  void aServerThatReturnsAfterTheDropperCrashedForGoodIsTold() {
     ArenaStore kept = cell.servers.remove("b").stop();
     cell.join();
     writeAndDrop();
@@ -560,7 +560,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orStoppedJustAfterTheDrop() {
+  void aServerThatReturnsIsToldThoughTheDropperStoppedJustAfterTheDrop() {
     ArenaStore kept = cell.servers.get("b").stop();
     writeAndDrop();
     cell.start("a", 1, dropper.stop(), settings -> settings);
@@ -569,7 +569,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orAfterEveryOtherServerRestartedInTurn() {
+  void aServerThatReturnsAfterAllOthersRestartedInTurnIsTold() {
     ArenaStore kept = cell.servers.remove("b").stop();
     cell.join();
     writeAndDrop();
@@ -583,7 +583,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orAfterTheyAllRestartedAtOnce() {
+  void aServerThatReturnsAfterAllOthersRestartedAtOnceIsTold() {
     ArenaStore kept = cell.servers.remove("b").stop();
     writeAndDrop();
     time.pass(SECOND);
@@ -596,7 +596,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orAfterItsDeputiesDidWithTheDropperGone() {
+  void aServerThatReturnsAfterTheDeputiesRestartedWithTheDropperGoneIsTold() {
     ArenaStore kept = cell.servers.remove("b").stop();
     writeAndDrop();
     time.pass(SECOND);
@@ -607,7 +607,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orAfterTheyDidTwiceWithALogThatHadWrapped() {
+  void aServerThatReturnsAfterTwoRestartsWithAWrappedLogIsTold() {
     dropper.send(origin, OTHERS); // A server with no entry keeps nothing.
     time.pass(SECOND);
     ArenaStore kept = cell.servers.remove("b").stop();
@@ -678,7 +678,7 @@ class DropNewsTest {
 
   @Test
   @ExpectedToFail("Drops that every server has acknowledged are held by the dropping one alone")
-  void evenIfTheDropperHasCrashed() {
+  void aServerThatRanElsewhereHearsAgainThoughTheDropperHasCrashed() {
     ArenaStore older = cell.servers.get("b").stop();
     Server elsewhere = cell.start("b", settings -> settings);
     cell.join();
@@ -691,7 +691,7 @@ class DropNewsTest {
   }
 
   @Test
-  void butNotOneThatKeepsTheCacheThatItBeganAfterACrash() {
+  void aCacheThatBeganAfterACrashLosesNothingToOlderDrops() {
     dropManyOthers();
     time.pass(SECOND);
     Server second = cell.start("b", settings -> settings);
@@ -706,7 +706,7 @@ class DropNewsTest {
   }
 
   @Test
-  void norOneWhoseBackendWasRemovedAndAddedAgain() {
+  void aBackendThatWasRemovedAndAddedAgainLosesNothingToOlderDrops() {
     dropManyOthers();
     time.pass(SECOND);
     Server second = cell.start("b", 1, cell.servers.get("b").stop(), settings -> settings);
@@ -775,7 +775,7 @@ class DropNewsTest {
 
   @Test
   @ExpectedToFail("A dropper that never heard of a server leaves no drop with others for it")
-  void orOneThatWasAwayForTheDroppersWholeLife() {
+  void aServerThatWasAwayForTheDroppersWholeLifeIsTold() {
     ArenaStore kept = cell.servers.remove("b").stop();
     Server restarted = cell.start("a", settings -> settings);
     cell.join();
@@ -823,7 +823,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orOfThoseOfADropperThatStoppedWithNoEntry() {
+  void aServerIsToldThoughTheDropperStoppedWithNoEntry() {
     Server alone = cell.start("h", settings -> settings);
     time.pass(10 * SECOND);
     assertThat(read(alone)).containsOnly("v0");
@@ -881,7 +881,7 @@ class DropNewsTest {
 
   @Test
   @ExpectedToFail("A kept cache does not say whether it is older than the drops that were lost")
-  void soDoesOneThatAlsoRestartedMeanwhile() {
+  void aServerThatJoinedAndRestartedWhileTheDropperWasDownKeepsItsEntries() {
     dropper.send(origin, OTHERS);
     dropManyOthers();
     time.pass(SECOND);
@@ -904,7 +904,7 @@ class DropNewsTest {
   }
 
   @Test
-  void butNotOneThatWasAwayWithItsCacheThroughTwoOfTheDroppersStarts() {
+  void aServerThatWasAwayThroughTwoOfTheDroppersStartsServesNoDroppedValue() {
     ArenaStore kept = cell.servers.remove("b").stop();
     Server restarted = cell.start("a", settings -> settings);
     cell.join();
@@ -930,7 +930,7 @@ class DropNewsTest {
 
   @Test
   @ExpectedToFail("A server that no peer can reach keeps a dropped key that the feed omits")
-  void orOneThatIsCutOffFromThemAll() {
+  void aServerThatIsCutOffFromAllItsPeersKeepsNoDroppedValue() {
     cell.servers.keySet().forEach(name -> cell.peerWire(name, "b").lose(1));
     writeAndDrop();
     time.pass(3 * SECOND);
@@ -939,7 +939,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orOneThatMissedTooManyFromADropperThatStartedMeanwhile() {
+  void aServerThatMissedTooManyDropsOfANewDropperServesNoDroppedValue() {
     ArenaStore kept = cell.servers.remove("b").stop();
     Server restarted = cell.start("a", 1, dropper.stop(), settings -> settings);
     cell.join();
@@ -970,7 +970,7 @@ class DropNewsTest {
   }
 
   @Test
-  void orStopsCleanlyAndComesBackWithItsMemory() {
+  void whatALateHomeHandedOutIsTakenBackThoughItReturnsWithItsMemory() {
     handOutOldValuesToC();
     Server late = cell.servers.get("b");
     late.pool.handOver();
@@ -985,7 +985,7 @@ class DropNewsTest {
 
   @Test
   @ExpectedToFail("A late home that is gone for good names no key, so no drop is repeated")
-  void orNeverComesBack() {
+  void whatALateHomeHandedOutIsTakenBackThoughItNeverReturns() {
     handOutOldValuesToC();
     cell.servers.remove("b").host.kill();
     cell.join();

@@ -39,7 +39,7 @@ class MissedVerdictTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 1200})
-  void oneThatKeptItsCacheGivesUpItsOldEntries(int secondsLater) {
+  void aServerThatKeptItsCacheGivesUpItsOldEntries(int secondsLater) {
     ArenaStore kept = server("away").stop();
     mendByHandAndPassAVerdict();
     time.pass(secondsLater * SECOND);
@@ -51,7 +51,7 @@ class MissedVerdictTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 1200})
-  void soDoesOneThatWasCutOff(int secondsLater) {
+  void aServerThatWasCutOffGivesUpItsOldEntries(int secondsLater) {
     withWiresOfAway(wire -> wire.lose(1));
     mendByHandAndPassAVerdict();
     time.pass(secondsLater * SECOND);
@@ -63,7 +63,7 @@ class MissedVerdictTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void thoughTheOthersRestartInTurnMeanwhile(boolean keepingCaches) {
+  void aVerdictReachesAServerThoughTheOthersRestartInTurnMeanwhile(boolean keepingCaches) {
     withWiresOfAway(wire -> wire.lose(1));
     mendByHandAndPassAVerdict();
     for (String name : List.of("finder", "other")) {
@@ -77,7 +77,7 @@ class MissedVerdictTest {
 
   @Test
   @ExpectedToFail("nobody is left who knows of the verdict")
-  void butNotIfAllThatHeardItCrashTogether() {
+  void aVerdictReachesAServerThoughAllThatHeardItCrashTogether() {
     ArenaStore kept = server("away").stop();
     mendByHandAndPassAVerdict();
     List.of("finder", "other").forEach(name -> cell.start(name, settings -> settings));
@@ -89,11 +89,11 @@ class MissedVerdictTest {
   }
 
   @Test
-  void andThoughItHeardAnEarlierVerdict() {
+  void aVerdictReachesAServerThatHeardAnEarlierVerdict() {
     passAVerdict();
     MENDED.forEach(key -> server("away").read(origin, key));
 
-    oneThatKeptItsCacheGivesUpItsOldEntries(3);
+    aServerThatKeptItsCacheGivesUpItsOldEntries(3);
   }
 
   @Test
@@ -127,7 +127,7 @@ class MissedVerdictTest {
 
   @Test
   void aMissedVerdictIsMadeUpForOnce() {
-    soDoesOneThatWasCutOff(3);
+    aServerThatWasCutOffGivesUpItsOldEntries(3);
 
     withWiresOfAway(wire -> wire.lose(1));
     assertBelievedFor(40);

@@ -21,7 +21,7 @@ class PauseCasesTest {
   private final Server server = cell.start("a", settings -> settings);
 
   @Test
-  void itFetchesOnlyWhatChangedMeanwhile() {
+  void aServerThatWakesFetchesOnlyWhatChangedMeanwhile() {
     List<Read> reads = pauseWithABacklog(() -> {});
 
     assertThat(server.fetches).isEqualTo(KEYS.length + 1);
@@ -30,7 +30,7 @@ class PauseCasesTest {
   }
 
   @Test
-  void itStillAnswersInTimeIfTheFeedDiedMeanwhile() {
+  void aServerThatWakesAnswersInTimeIfTheFeedDiedMeanwhile() {
     List<Read> reads = pauseWithABacklog(() -> server.feedReplies.hold());
 
     assertThat(reads.get(0).content).isEqualTo("v1");

@@ -23,7 +23,7 @@ class RemovedBackendTest {
   private final Backend backend = server.backend(origin);
 
   @Test
-  void itsLookupsAreRefusedThoughAPeerStillHasIt() {
+  void aRemovedBackendsLookupsAreRefusedThoughAPeerStillHasIt() {
     cell.start("b", settings -> settings);
     cell.join();
 
@@ -48,7 +48,7 @@ class RemovedBackendTest {
   }
 
   @Test
-  void itsWaitersAreToldOutsideTheEnginesLock() {
+  void aRemovedBackendsWaitersAreToldOutsideTheEnginesLock() {
     List<Boolean> locked = new ArrayList<>();
     lookUp(() -> locked.add(Thread.holdsLock(server.engine)));
 

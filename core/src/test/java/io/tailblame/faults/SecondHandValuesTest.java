@@ -39,7 +39,7 @@ class SecondHandValuesTest {
   }
 
   @Test
-  void itIsNotRenewedThoughAResetHidesItsChange() {
+  void anOldCardIsNotRenewedThoughAResetHidesItsChange() {
     assertThat(cardAfter(4 * SECOND, cards::restart)).isEqualTo("v1");
   }
 

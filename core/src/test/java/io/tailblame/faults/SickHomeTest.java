@@ -28,7 +28,7 @@ class SickHomeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1900})
-  void itsConnectionsFail(int afterMs) {
+  void lookupsAreServedWhenTheHomesConnectionsFail(int afterMs) {
     Source cutOff =
         new Source() {
           @Override
@@ -49,7 +49,7 @@ class SickHomeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void itIsRefusedWhileSomeKeysFailEverywhere(boolean oneHotKey) {
+  void goodKeysAreServedWhenTheHomeIsRefusedAndSomeKeysFailEverywhere(boolean oneHotKey) {
     start("b").refused = 1;
     cell.servers.values().forEach(server -> server.badKeys = key -> key.startsWith("bad"));
     cell.join();
@@ -63,7 +63,7 @@ class SickHomeTest {
   }
 
   @Test
-  void orLongAfterManyKeysDid() {
+  void lookupsAreServedWhenTheHomeIsRefusedLongAfterManyKeysFailed() {
     Server home = start("b");
     cell.servers.values().forEach(server -> server.badKeys = key -> key.startsWith("bad"));
     cell.join();
@@ -80,7 +80,7 @@ class SickHomeTest {
   }
 
   @Test
-  void itsAnswersComeTooLateAndThenRecover() {
+  void lookupsAreServedWhenTheHomesAnswersComeTooLateAndThenRecover() {
     Server home = start("b");
     cell.join();
     home.fetchReplies.delay(600 * MS, 0);
@@ -97,7 +97,7 @@ class SickHomeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 80})
-  void someOfItsAnswersAreLostOnTheWay(int backendMs) {
+  void lookupsAreServedWhenSomeOfTheHomesAnswersAreLost(int backendMs) {
     Server home = start("b");
     cell.join();
     cell.servers.values().forEach(server -> server.fetchReplies.delay(backendMs * MS, 0));
@@ -112,7 +112,7 @@ class SickHomeTest {
   }
 
   @Test
-  void soAreTheyAtABackendThatIsSometimesSlow() {
+  void lookupsAreServedWhenAnswersAreLostAtABackendThatIsSometimesSlow() {
     Server home = start("b");
     cell.join();
     cell.servers.values().forEach(server -> server.fetchReplies.delay(390 * MS, 0));
@@ -189,7 +189,7 @@ class SickHomeTest {
   }
 
   @Test
-  void andEachKeyOfAHerdAtASlowBackend() {
+  void theCellStillFetchesEachKeyOfAHerdOnceAtASlowBackend() {
     List<Server> healthy = List.of(asker, other, start("d"));
     Server home = start("b");
     cell.join();
@@ -229,13 +229,13 @@ class SickHomeTest {
 
   @Test
   @ExpectedToFail("At a slow backend, a fetch that dies with its home leaves no time for another")
-  void itCrashesInTheMiddleOfSlowFetches() {
+  void lookupsAreServedWhenTheHomeCrashesDuringSlowFetches() {
     assertServedThrough(home -> home.host.kill());
   }
 
   @Test
   @ExpectedToFail("At a slow backend, a home's lost route is noticed too late for another fetch")
-  void itsRouteIsCutInTheMiddleOfSlowFetches() {
+  void lookupsAreServedWhenTheHomesRouteIsCutDuringSlowFetches() {
     assertServedThrough(home -> home.fetchReplies.hold());
   }
 
@@ -250,7 +250,7 @@ class SickHomeTest {
   }
 
   @Test
-  void itStopsCleanlyInTheMiddleOfSlowFetches() {
+  void lookupsAreServedWhenTheHomeStopsCleanlyDuringSlowFetches() {
     Server leaver = start("b");
     cell.join();
     cell.servers.values().forEach(server -> server.fetchReplies.delay(300 * MS, 0));

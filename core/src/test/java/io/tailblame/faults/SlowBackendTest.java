@@ -229,7 +229,7 @@ class SlowBackendTest {
 
   @Test
   @ExpectedToFail("A fresh read waits for two fetches if every peer has just begun one too")
-  void orWithNoneThatIsFree() {
+  void aFreshReadBehindAnotherFetchIsServedWithNoFreePeer() {
     List.of("a", "b", "c").forEach(name -> cell.start(name, settings -> settings));
     cell.join();
     for (Server server : cell.servers.values()) {

@@ -33,7 +33,7 @@ class SourcesVerdictTest {
   }
 
   @Test
-  void itsPeersStopBelievingTheFeedForAsLongAsItDoes() {
+  void peersStopBelievingTheFeedForAsLongAsTheSourceDoes() {
     cell.addOrigin("stock");
     cell.start("finder", settings -> settings.withSource(finding(settings.source())));
     Server peer = cell.start("peer", settings -> settings);

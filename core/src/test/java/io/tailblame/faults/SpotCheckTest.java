@@ -62,7 +62,7 @@ class SpotCheckTest {
   }
 
   @Test
-  void soIsOneWhoseBackendAlwaysHasFetchesInFlight() {
+  void aSilentFeedIsCaughtThoughItsBackendAlwaysHasFetchesInFlight() {
     Server server = start(1, settings -> settings);
     server.fetchReplies.delay(300 * MS, 0);
     omittedShare = 1;
@@ -72,7 +72,7 @@ class SpotCheckTest {
   }
 
   @Test
-  void soIsOneWhoseQuickBackendAnswersEveryCheckLessQuickly() {
+  void aSilentFeedIsCaughtThoughItsQuickBackendAnswersChecksLessQuickly() {
     Server server = start(1, settings -> settings);
     run(3);
     server.fetchReplies.delay(5 * MS, 0);
@@ -216,7 +216,7 @@ class SpotCheckTest {
   }
 
   @Test
-  void soDoesRemovingTheBackendAndAddingItAgain() {
+  void removingTheBackendAndAddingItAgainKeepsTheVerdict() {
     Server server = catchTheFeed(1);
     BackendSettings settings = server.backend(origin).settings();
 

@@ -23,7 +23,7 @@ class SuspendTest {
 
   @ParameterizedTest(name = "with a feed: {0}")
   @ValueSource(booleans = {true, false})
-  void itServesNoEntryOnEvidenceFromBefore(boolean withFeed) {
+  void aResumedServerServesNoEntryOnEvidenceFromBefore(boolean withFeed) {
     Server server = cell.start("a", settings -> withFeed ? settings : settings.withFeed(null));
     time.pass(SECOND);
     server.read(origin, KEY);
@@ -37,7 +37,7 @@ class SuspendTest {
   }
 
   @Test
-  void norGivesOneToAPeer() {
+  void aResumedServerGivesAPeerNoEntryOnEvidenceFromBefore() {
     Server asker = cell.start("a", settings -> settings.withFeed(null));
     Server home = cell.start("b", settings -> settings.withFeed(null));
     cell.join();
@@ -50,7 +50,7 @@ class SuspendTest {
   }
 
   @Test
-  void norMakesDoWithASlowFetchFromBefore() {
+  void aResumedServerDoesNotMakeDoWithASlowFetchFromBefore() {
     Server server = cell.start("a", settings -> settings.withFeed(null));
     server.fetchReplies.hold();
     server.send(origin, KEY);
@@ -67,7 +67,7 @@ class SuspendTest {
   }
 
   @Test
-  void itsFeedRevivesWhatDidNotChange() {
+  void aResumedServersFeedRevivesWhatDidNotChange() {
     Server server = cell.start("a", settings -> settings);
     time.pass(SECOND);
     server.read(origin, "same");
@@ -93,7 +93,7 @@ class SuspendTest {
   }
 
   @Test
-  void norFailsALookupThatIsWaitingForItsHome() {
+  void aStepOfTheWallClockFailsNoLookupThatIsWaitingForItsHome() {
     Server asker = cell.start("a", settings -> settings.withFeed(null));
     cell.start("b", settings -> settings.withFeed(null));
     cell.join();
@@ -128,7 +128,7 @@ class SuspendTest {
 
   @Test
   @ExpectedToFail("After a step of the wall clock, a lookup with no feed waits for two fetches")
-  void norOneThatJoinsASlowFetchWithNoFeed() {
+  void aStepOfTheWallClockFailsNoLookupThatJoinsASlowFetchWithNoFeed() {
     Server server = cell.start("a", settings -> settings.withFeed(null));
     server.fetchReplies.delay(280 * MS, 0);
     server.send(origin, KEY);
@@ -145,7 +145,7 @@ class SuspendTest {
   }
 
   @Test
-  void butNotAValueWithATimeToLive() {
+  void aValuesTimeToLiveRunsOutDuringASuspend() {
     Source expiring = batch -> batch.answerExpiring(0, origin.value(KEY), 30 * SECOND);
     Server server = cell.start("a", settings -> settings.withSource(expiring));
     time.pass(SECOND);
@@ -161,7 +161,7 @@ class SuspendTest {
 
   @Test
   @ExpectedToFail("A restored machine whose wall clock stood still too serves entries from before")
-  void norWhenNoClockShowsTheSuspend() {
+  void noOldValueIsServedAfterASuspendThatNoClockShows() {
     Server server = cell.start("a", settings -> settings.withFeed(null));
     server.read(origin, KEY);
     server.host.noticesSuspends = false;

@@ -86,7 +86,7 @@ class UnannouncedWriteTest {
   }
 
   @Test
-  void norDoesOneThatWasPausedAtTheTime() {
+  void aHomeThatWasPausedDoesNotHandBackWhatWasDropped() {
     Server home = start("b");
     cell.join();
     server.read(origin, KEY);
@@ -101,7 +101,7 @@ class UnannouncedWriteTest {
   }
 
   @Test
-  void norOneWhoseLinkBrokeWithTheDropOnIt() {
+  void aHomeWhoseLinkBrokeDoesNotHandBackWhatWasDropped() {
     start("b");
     cell.join();
     server.read(origin, KEY);
@@ -117,7 +117,7 @@ class UnannouncedWriteTest {
   }
 
   @Test
-  void norOneThatComesBackWithItsMemory() {
+  void aHomeThatReturnsWithItsMemoryDoesNotHandBackWhatWasDropped() {
     Server home = start("b");
     cell.join();
     server.read(origin, KEY);
@@ -135,7 +135,7 @@ class UnannouncedWriteTest {
   }
 
   @Test
-  void norAServerThatBecomesHomeWhenAllTheKeysHomesDie() {
+  void aNewHomeDoesNotHandBackWhatWasDroppedWhenAllTheOldHomesDie() {
     List<String> names = List.of("b", "c", "d", "e", "f", "g");
     names.forEach(this::start);
     cell.join();

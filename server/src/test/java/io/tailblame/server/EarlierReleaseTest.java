@@ -22,7 +22,7 @@ class EarlierReleaseTest {
   private static final Path FILES = Path.of("src/test/resources/release-0.4.0");
 
   @Test
-  void itsFleetFileMeansTheSame() {
+  void anEarlierReleasesFleetFileMeansTheSame() {
     Fleet fleet = Fleet.read(FILES.resolve("fleet.yaml"));
     assertThat(fleet.cacheBytes()).isEqualTo(32L << 30);
     assertThat(fleet.goalNanos()).isEqualTo(MILLISECONDS.toNanos(120));

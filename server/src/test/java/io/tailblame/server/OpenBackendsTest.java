@@ -79,7 +79,7 @@ class OpenBackendsTest {
   }
 
   @Test
-  void unlessAnotherBackendHasFollowedIt() {
+  void aBackendThatAnotherHasFollowedInTheFileIsNotOpenedAgain() {
     edit(Duration.ZERO, Fleets.writtenInPlace(FIRST));
     edit(Duration.ofSeconds(5), Fleets.writtenInPlace(FIRST + NEXT));
     edit(Duration.ofSeconds(5), Fleets.writtenInPlace(LONGER + NEXT));

@@ -75,7 +75,7 @@ class NestedTransactionsTest {
   }
 
   @Test
-  void soDoesAnotherManagersTransaction() {
+  void anotherManagersTransactionPassesAChangeToTheOuterTransaction() {
     app.run(
         context -> {
           TransactionStatus outer = catalog.getTransaction(null);
@@ -95,7 +95,7 @@ class NestedTransactionsTest {
   }
 
   @Test
-  void soIsItAroundOneWhoseManagerIs() throws InterruptedException {
+  void anOuterTransactionOfNoBeanIsWatchedAroundThatOfABean() throws InterruptedException {
     orders.addListener(OpenTransaction.LISTENER);
     new TransactionTemplate(catalog)
         .executeWithoutResult(outer -> announceIn(orders, PROPAGATION_REQUIRES_NEW));
@@ -104,7 +104,7 @@ class NestedTransactionsTest {
   }
 
   @Test
-  void andAroundOneThatIsRunByHand() throws InterruptedException {
+  void anOuterTransactionOfNoBeanIsWatchedAroundOneThatIsRunByHand() throws InterruptedException {
     orders.addListener(OpenTransaction.LISTENER);
     new TransactionTemplate(catalog)
         .executeWithoutResult(
@@ -132,7 +132,8 @@ class NestedTransactionsTest {
   }
 
   @Test
-  void norIsItAroundATransactionWhoseManagerIsNoBean() throws InterruptedException {
+  void anEmptyScopeIsNotWatchedAroundATransactionWhoseManagerIsNoBean()
+      throws InterruptedException {
     Semaphore runs = new Semaphore(0);
     Runnable chunk =
         () ->
@@ -145,7 +146,7 @@ class NestedTransactionsTest {
   }
 
   @Test
-  void butATransactionThatItHasSuspendedIs() throws InterruptedException {
+  void aTransactionThatAnEmptyScopeHasSuspendedIsWatched() throws InterruptedException {
     orders.addListener(OpenTransaction.LISTENER);
     Runnable job = notSupported(() -> announceIn(orders, PROPAGATION_REQUIRES_NEW));
     new TransactionTemplate(catalog).executeWithoutResult(outer -> job.run());
@@ -261,7 +262,7 @@ class NestedTransactionsTest {
   }
 
   @Test
-  void norIsOneWhoseManagerIsWrapped() throws InterruptedException {
+  void aCommittedTransactionWhoseManagerIsWrappedIsNotWatched() throws InterruptedException {
     Semaphore runs = new Semaphore(0);
     new TransactionTemplate(new Wrapper(catalog))
         .executeWithoutResult(status -> Transactions.afterAny(runs::release));
@@ -315,7 +316,7 @@ class NestedTransactionsTest {
   }
 
   @Test
-  void soIsOneWhoseManagerTakesNoHooks() {
+  void aTransactionWhoseManagerTakesNoHooksIsFollowedToItsRealCommit() {
     catalog.setTransactionSynchronization(SYNCHRONIZATION_NEVER);
     app.run(
         context -> {

@@ -67,7 +67,7 @@ class FetchBudgetControllerTest {
   }
 
   @Test
-  void soItIsWhenTooFewConnectionsKeepTheQueueInsideTheDeadline() {
+  void onlyTheExcessIsLateWhenTooFewConnectionsKeepTheQueueInsideTheDeadline() {
     connections = 12;
     run(30).serviceSeconds = 0.03;
     run(10);
@@ -144,7 +144,7 @@ class FetchBudgetControllerTest {
   }
 
   @Test
-  void thatBudgetHasRoomForWhatCanBeAnsweredInTimeAndNoMore() {
+  void aQueuesBudgetHasRoomForWhatCanBeAnsweredInTimeAndNoMore() {
     run(30).networkSeconds = 0.06;
     run(1).networkSeconds = 0.18;
     double inFlight = SERVERS * run(1).last.allocation().fetchBudgets().get("a");
@@ -163,7 +163,7 @@ class FetchBudgetControllerTest {
   }
 
   @Test
-  void oneThatGoesPastTheDeadlineIsCutAndSoonLeftAlone() {
+  void aDelayThatGoesPastTheDeadlineIsCutAndSoonLeftAlone() {
     run(30).networkSeconds = 0.06;
     run(1).networkSeconds = 0.52;
     run(1).networkSeconds = 0.18;
@@ -191,7 +191,7 @@ class FetchBudgetControllerTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.03, 0.15, 0.33, 0.6})
-  void norDoTheyKeepUpABudgetThatHasBegun(double refusedPart) {
+  void refusalsThatNoCutWouldLessenDoNotKeepUpABudget(double refusedPart) {
     run(30).networkSeconds = 0.6;
     assertThat(run(2).last.allocation().fetchBudgets()).isNotEmpty();
     networkSeconds = 0.2;

@@ -24,7 +24,7 @@ class MissingNewsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"edit", "takeover", "start"})
-  void aBackendKeepsItsSpaceThroughAnOutageAndA(String event) {
+  void aBackendKeepsItsSpaceThroughAnEventDuringItsOutage(String event) {
     double before = fleet.run(60).held("stock");
     fleet.backend("stock").failing = 1;
     undergo(event);
@@ -34,7 +34,7 @@ class MissingNewsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"edit", "takeover", "start"})
-  void andThroughATimeWithNoLookupsAndA(String event) {
+  void aBackendKeepsItsSpaceThroughAnEventWhileItHasNoLookups(String event) {
     double before = fleet.run(60).held("stock");
     fleet.backend("stock").idle = true;
     undergo(event);
@@ -64,7 +64,7 @@ class MissingNewsTest {
   }
 
   @Test
-  void andThroughRoundsThatOnlyRepeatTheLastReports() {
+  void aCeilingThatIsBeingApproachedWaitsThroughRepeatedReports() {
     fleet.run(60).allocator.configure(CAPPED);
     Allocation approaching = fleet.run(3).allocation;
     for (int round = 0; round < 3; round++) {

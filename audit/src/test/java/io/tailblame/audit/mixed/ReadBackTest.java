@@ -20,7 +20,7 @@ class ReadBackTest {
   }
 
   @Test
-  void norDoTheyHideThoseOfHotKeys() {
+  void fetchesOfChangedKeysDoNotHideThoseOfHotKeys() {
     List<Key> seen = Stream.concat(Key.range(STOCK, 45, 6).stream(), CHANGED.stream()).toList();
 
     assertThat(ReadBack.ofUnchangedKeys(36, seen, CHANGED, SERVERS)).isEqualTo(6);
@@ -34,21 +34,21 @@ class ReadBackTest {
   }
 
   @Test
-  void howeverManyOfChangedKeysTheBackendSaw() {
+  void fetchesOfUnchangedKeysCountHoweverManyOthersTheBackendSaw() {
     List<Key> seen = Stream.concat(Key.range(STOCK, 131, 6).stream(), CHANGED.stream()).toList();
 
     assertThat(ReadBack.ofUnchangedKeys(6, seen, CHANGED, SERVERS)).isEqualTo(6);
   }
 
   @Test
-  void soDoRepeatsOfAChangedKey() {
+  void repeatedFetchesOfAChangedKeyCount() {
     List<Key> seen = Collections.nCopies(1000, CHANGED.get(0));
 
     assertThat(ReadBack.ofUnchangedKeys(1000, seen, CHANGED, SERVERS)).isEqualTo(1000 - SERVERS);
   }
 
   @Test
-  void soDoThoseThatTheBackendDidNotRecord() {
+  void fetchesThatTheBackendDidNotRecordCount() {
     assertThat(ReadBack.ofUnchangedKeys(7, Key.range(STOCK, 101, 1), CHANGED, SERVERS))
         .isEqualTo(6);
   }
@@ -63,7 +63,7 @@ class ReadBackTest {
   }
 
   @Test
-  void andPostgresAsAnArrayAfterASize() {
+  void postgresRecordsAFetchAsAnArrayAfterASize() {
     String log =
         """
         [19186] DETAIL:  parameters: $1 = '131072', $2 = '{7,126}', $3 = '3'

@@ -143,7 +143,7 @@ class ElectionTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneThatRestartsOrWakesIssuesNothingWhileAnotherLeads(boolean wakes) {
+  void aControllerThatRestartsOrWakesIssuesNothingWhileAnotherLeads(boolean wakes) {
     for (long seed = 0; seed < 50; seed++) {
       SimulatedFleet fleet = settled(seed, 2);
       ControllerProcess first = fleet.leaders().get(0);
@@ -163,7 +163,7 @@ class ElectionTest {
   }
 
   @Test
-  void oneThatReadsAReportBeforeItsFirstTickAfterAPauseSendsNoOldPolicy() {
+  void aControllerThatReadsAReportFirstAfterAPauseSendsNoOldPolicy() {
     SimulatedFleet fleet = settled(1, 1);
     ControllerProcess controller = fleet.controllers.get(0);
     controller.pause(30_000);

@@ -35,7 +35,7 @@ class OldPolicyTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"static", "robinhood"})
-  void oneThatAServerBringsBackMovesNothingOnTheOthers(String allocator) {
+  void anOldPolicyThatAServerBringsBackMovesNothingOnTheOthers(String allocator) {
     for (long seed = 0; seed < 30; seed++) {
       SimulatedFleet fleet = settled(seed, 2);
       fleet.controllers.forEach(
@@ -120,7 +120,7 @@ class OldPolicyTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void oneThatEveryServerBringsBackGivesWayToTheControllers(int controllers) {
+  void anOldPolicyThatEveryServerBringsBackGivesWayToTheControllers(int controllers) {
     for (long seed = 0; seed < 30; seed++) {
       SimulatedFleet fleet = new SimulatedFleet(seed, controllers, 2);
       fleet.time.runMillis(10_000);
@@ -174,7 +174,7 @@ class OldPolicyTest {
   }
 
   @Test
-  void soDoesOneThatFirstHearsOnlyAnOldDisk() {
+  void aControllerThatFirstHearsOnlyAnOldDiskGoesOnFromTheFleetsPolicy() {
     for (long seed = 0; seed < 30; seed++) {
       SimulatedFleet fleet = new SimulatedFleet(seed, 1, 4);
       ControllerProcess controller = fleet.controllers.get(0);
@@ -204,7 +204,7 @@ class OldPolicyTest {
 
   @Test
   @ExpectedToFail("it looks like the first of a fleet whose controller has heard only old disks")
-  void norDoesOneThatHeardAPolicyWhichTheRestMissed() {
+  void aServerDoesNotBringBackAPolicyThatTheRestMissedBeforeTheirRestart() {
     assertASurvivorMovesNothing(3);
   }
 

@@ -34,7 +34,7 @@ class RolloutTest {
   }
 
   @Test
-  void oneThatWasSkippedCountsUntilTheNextWasApplied() {
+  void aSkippedPolicyCountsAsLagUntilTheNextWasApplied() {
     reporter.applied(SECOND, 2020);
     assertThat(lagNanos(report(SECOND, 2500))).isEqualTo(1020);
   }

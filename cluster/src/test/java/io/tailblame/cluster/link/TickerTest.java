@@ -48,7 +48,7 @@ class TickerTest {
   }
 
   @Test
-  void itSleepsBetweenTurnsUntilItsLeaseEndsAndLosesNoTask() {
+  void aLoopSleepsBetweenTurnsUntilItsLeaseEndsAndLosesNoTask() {
     long startNanos = System.nanoTime();
     ticker.loop().submit(() -> ticker.tickEvery(TICK_NANOS)).syncUninterruptibly();
 
@@ -61,7 +61,7 @@ class TickerTest {
   }
 
   @Test
-  void itCountsALongTurnAsWorkAndTheSleepAfterItAsNone() {
+  void aLongTurnCountsAsWorkAndTheSleepAfterItAsNone() {
     long startNanos = System.nanoTime();
     ticker
         .loop()

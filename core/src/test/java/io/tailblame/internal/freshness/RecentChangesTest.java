@@ -18,7 +18,7 @@ class RecentChangesTest {
   private final RecentChanges changes = new RecentChanges(new LogWindow(32 << 20));
 
   @Test
-  void itIsExactOverTheLastSecondsAndNeverMissesAnOlderChange() {
+  void theRecordIsExactOverTheLastSecondsAndNeverMissesAnOlderChange() {
     Random random = new Random(1);
     Map<Key, Integer> changedAt = new HashMap<>();
     changes.restartAt(at(0), 0);

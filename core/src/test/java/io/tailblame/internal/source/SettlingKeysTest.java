@@ -57,7 +57,7 @@ class SettlingKeysTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void butNoneIsOnceTheFeedHasShownThatItNamesOnlyCommits(boolean reset) {
+  void noKeyIsSettlingOnceTheFeedHasShownThatItNamesOnlyCommits(boolean reset) {
     log.appendCommitted(HOT);
 
     assertThat(connectorAfterAGap(reset, 1).among(List.of(HOT)).stream()).isEmpty();

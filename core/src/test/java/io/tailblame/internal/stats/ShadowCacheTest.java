@@ -26,7 +26,7 @@ class ShadowCacheTest {
   private final BackendRecorder starved = recorder.open("starved");
 
   @Test
-  void itMissesAsOneSharedCacheDoesWhateverTheRealSplit() {
+  void theShadowMissesAsOneSharedCacheDoesWhateverTheRealSplit() {
     Store real = ArenaStore.sizesOnly(64 << 20);
     real.allocate(
         new Allocation(

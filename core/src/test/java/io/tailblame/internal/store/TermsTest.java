@@ -36,7 +36,7 @@ class TermsTest {
   }
 
   @Test
-  void norDoesAHandoverWhenAllTheRestIsInUse() {
+  void noHandoverTakesWhatIsGuaranteedWhenAllTheRestIsInUse() {
     double before = percentOfA(terms(40, 40, 1), terms(0, 100, 1));
     for (int rank = 0; rank <= 50_000; rank++) {
       b.read(Key.of(Integer.toString(rank)), sink);

@@ -36,7 +36,7 @@ class QuietBackendTest {
   @TempDir Path folder;
 
   @Test
-  void itsLoadStaysLow() throws IOException {
+  void aQuietBackendsLoadStaysLow() throws IOException {
     Path file = Files.writeString(folder.resolve("quiet.yaml"), SCENARIO);
     Path json = folder.resolve("scores.json");
     Path trace = folder.resolve("trace.csv");

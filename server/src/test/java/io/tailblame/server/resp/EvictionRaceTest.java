@@ -29,7 +29,7 @@ class EvictionRaceTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   @Timeout(value = 30, threadMode = ThreadMode.SEPARATE_THREAD)
-  void neitherWaitsForTheOther(boolean valueFirst) throws IOException {
+  void twoClientsThatEvictEachOtherDoNotDeadlock(boolean valueFirst) throws IOException {
     try (Rig rig = new Rig(Security.NONE, ONE_MEGABYTE)) {
       CompletableFuture<Batch> fetched = new CompletableFuture<>();
       rig.engine.addBackend(BackendSettings.of("held", fetched::complete));

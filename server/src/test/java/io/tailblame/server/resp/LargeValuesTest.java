@@ -44,7 +44,7 @@ class LargeValuesTest {
   }
 
   @Test
-  void norIsOneOfManyHits() throws IOException {
+  void aBatchOfManyHitsIsNotLarge() throws IOException {
     try (Rig rig = new Rig()) {
       put(rig, "cached", 300_000);
       rig.connect().call("GET", "slow:cached");

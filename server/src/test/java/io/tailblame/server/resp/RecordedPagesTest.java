@@ -80,7 +80,7 @@ class RecordedPagesTest {
 
   @Test
   @ExpectedToFail("until it is written to, it looks like a half-closed client that awaits a reply")
-  void soHasOneWhoseClientClosesItsSocket() throws IOException {
+  void aPageWhoseClientClosesItsSocketHasFailed() throws IOException {
     assertAnAbandonedPageHasFailed(false);
   }
 

@@ -101,7 +101,7 @@ class FleetStatusTest {
   }
 
   @Test
-  void norHasItARatioOfFailures() {
+  void anIdleFleetHasNoRatioOfFailures() {
     assertThat(metrics(fleet.run(1)))
         .contains("failure_ratio{cache=\"stock\"} 0", "failed_page_ratio{cache=\"stock\"} 0");
     fleet.idle = true;

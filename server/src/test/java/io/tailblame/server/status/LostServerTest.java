@@ -25,7 +25,7 @@ class LostServerTest {
   }
 
   @Test
-  void butForNoLongerThanTheFirstWouldHave() {
+  void aRestartedControllerMissesAServerNoLongerThanTheFirstWouldHave() {
     fleet.idle = true;
     fleet.run(10);
     fleet.silence("s3");
@@ -61,7 +61,7 @@ class LostServerTest {
 
   @Test
   @ExpectedToFail("no controller or peer heard it leave, so it looks like one that died")
-  void norIsOneWithNoPeerThatStopsCleanlyWhileNoControllerRuns() {
+  void aLoneServerThatStopsCleanlyWhileNoControllerRunsIsNotMissed() {
     fleet.run(10);
     fleet.stop("s3");
     fleet.restartController();
@@ -71,7 +71,7 @@ class LostServerTest {
 
   @Test
   @ExpectedToFail("a controller takes one server's list, which may be from another cell")
-  void norIsOneWhoseStopOnlyItsOwnCellSaw() {
+  void aServerWhoseStopOnlyItsOwnCellSawIsNotMissed() {
     for (String peer : List.of("s1", "s2")) {
       var cells = new VirtualFleet("stock");
       cells.run(10);

@@ -68,7 +68,7 @@ class OverloadOrFaultTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.1, 0.3})
-  void soDoesOneThatSomeKeysSkip(double quickPart) {
+  void aQueueThatSomeKeysSkipFailsOnlyItsExcess(double quickPart) {
     backend.workers = 8;
     backend.quickPart = quickPart;
     fleet.run(20);
@@ -81,7 +81,7 @@ class OverloadOrFaultTest {
   }
 
   @Test
-  void soDoesOneWhoseDeadlineIsTenTimesTheGoal() {
+  void aQueueWhoseDeadlineIsTenTimesTheGoalFailsOnlyItsExcess() {
     aimAt(150, 1500);
     fleet.silence("s2");
     fleet.silence("s3");
@@ -147,7 +147,7 @@ class OverloadOrFaultTest {
 
   @Test
   @ExpectedToFail("a server cannot tell which keys will be quick before it has sent them")
-  void soDoesOneThatHalfTheKeysSkip() {
+  void aQueueThatHalfTheKeysSkipFailsOnlyItsExcess() {
     backend.workers = 2;
     backend.quickPart = 0.5;
     fleet.run(20);
@@ -158,7 +158,7 @@ class OverloadOrFaultTest {
   }
 
   @Test
-  void soDoesOneThatOutlastsEveryFetch() {
+  void aQueueThatOutlastsEveryFetchFailsOnlyItsExcess() {
     backend.workers = 8;
     fleet.configure(new ControllerSettings(SETTINGS.policy(), SETTINGS.allocator(), true));
     fleet.run(20);
@@ -173,12 +173,12 @@ class OverloadOrFaultTest {
   }
 
   @Test
-  void soDoesOneAtABackendThatHasLostMostOfItsWorkers() {
+  void aBackendThatHasLostMostOfItsWorkersFailsOnlyItsExcess() {
     assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ false)).isLessThan(0.8);
   }
 
   @Test
-  void orThatComesBackSoFromAHang() {
+  void aBackendThatComesBackFromAHangWithFewWorkersFailsOnlyItsExcess() {
     assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ true)).isLessThan(0.8);
   }
 
@@ -225,13 +225,13 @@ class OverloadOrFaultTest {
 
   @Test
   @ExpectedToFail("only a cut tells it from a queue that the other keys skip")
-  void norDoesOneThatHoldsMostKeys() {
+  void aSlowShardThatHoldsMostKeysStartsNoBudget() {
     aSlowShardStartsNoBudget(0.9);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 8, 9})
-  void oneThatHoldsMostKeysIsSoonLeftAlone(int calmSeconds) {
+  void aSlowShardThatHoldsMostKeysIsSoonLeftAlone(int calmSeconds) {
     fleet.run(calmSeconds);
     backend.slowPart = 0.9;
 
@@ -240,7 +240,7 @@ class OverloadOrFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void orSoonDoesAfterAQueueOrAnOutage(boolean outage) {
+  void aHungShardSoonFailsOnlyItsOwnKeysAfterAQueueOrAnOutage(boolean outage) {
     backend.workers = outage ? 0 : 8;
     backend.millis = outage ? 200 : 10;
     fleet.run(20);
@@ -298,7 +298,7 @@ class OverloadOrFaultTest {
 
   @ParameterizedTest
   @ValueSource(ints = {250, 350})
-  void norIfTheBackendComesBackSlower(int millis) {
+  void aBackendThatComesBackSlowerFromAStallFailsNothing(int millis) {
     backend.millis = 100;
     fleet.run(15);
     backend.hungPart = 1;
@@ -351,7 +351,7 @@ class OverloadOrFaultTest {
 
   @Test
   @ExpectedToFail("until it stops, a delay that races toward the deadline is just like a queue")
-  void norDoesOneThatRacesToJustInsideIt() {
+  void aDelayThatRacesToJustInsideTheDeadlineFailsNothing() {
     backend.spread = 0.7;
     for (int spell = 0; spell < 6; spell++) {
       backend.delayMillis = 0;

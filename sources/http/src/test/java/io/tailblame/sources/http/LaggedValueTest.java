@@ -53,7 +53,7 @@ class LaggedValueTest {
   }
 
   @Test
-  void itIsDatedByTheLastHeadBeforeItsFetch() {
+  void aLaggedValueIsDatedByTheLastHeadBeforeItsFetch() {
     ChangeFeed feed = follow();
     poll(feed, 250);
     reply(260, 50);

@@ -43,7 +43,7 @@ class OverloadTest {
   }
 
   @Test
-  void soDoesEachRecordOfABatch() {
+  void eachFailedRecordOfABatchSaysWhoseFailureItIs() {
     String url = service.on("/b", x -> reply(x, 200, "tailblame-batch/1\n500 0 a\n\n503 0 b\n\n"));
     try (OpenSource source = HttpBackend.at(url + "/{key}").batchUrl(url).openSource()) {
       assertThat(Outcomes.of("a", "b", "c").faultsFrom(source)).containsExactly(KEY, OVERLOAD, KEY);

@@ -281,7 +281,7 @@ class ProxyTest {
   }
 
   @Test
-  void andByPeersValuesWhenEachServerIsPinnedToOne() {
+  void twoLogsAreFoundOutByPeersValuesWhenEachServerIsPinnedToOne() {
     HttpBackend pinned = HttpBackend.at(one.url + "{key}").feedUrl(one.feedUrl);
     try (OpenSource source = pinned.openSource();
         OpenFeed feed = pinned.openFeed()) {

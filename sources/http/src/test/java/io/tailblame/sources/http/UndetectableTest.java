@@ -65,7 +65,7 @@ class UndetectableTest {
 
   @Test
   @ExpectedToFail("a cache inside the service sends no sign of itself, so it gets no nonce")
-  void soIsAFrameworksOwnCache() {
+  void aFrameworksOwnCacheIsPassed() {
     AtomicReference<String> value = new AtomicReference<>("old");
     Map<URI, String> cached = new ConcurrentHashMap<>();
     String url =

@@ -205,7 +205,7 @@ class CatalogTest extends EachVersion {
   }
 
   @Test
-  void unlessTheyWouldHaveNoReplicaIdentity() {
+  void theAdviceLeavesOutLaterPartitionsThatWouldHaveNoReplicaIdentity() {
     db.sql(
         "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1)");
 
@@ -230,7 +230,7 @@ class CatalogTest extends EachVersion {
 
   /** This is how Citus marks a table whose rows are in shards. */
   @Test
-  void soIsOneThatAnExtensionTakesOver() {
+  void aTableThatAnExtensionTakesOverIsRefused() {
     try (OpenFeed feed = Store.backend(db, Shop.QUERY, "p:id").openFeed()) {
       FeedReader.caughtUp(feed);
       db.sql(

@@ -128,7 +128,7 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
-  void soDoesOneWhoseQueryHasAFallback() throws IOException {
+  void aPooledSessionLosesARemovedSettingThoughTheQueryHasAFallback() throws IOException {
     db.sql("ALTER ROLE postgres SET shop.tier = gold");
     String tier =
         "coalesce(nullif(current_setting('shop.tier', true), ''), set_config('shop.tier', 'plain', true))";
@@ -143,7 +143,7 @@ class DefaultsTest extends EachVersion {
 
   /** An assignment that is rolled back leaves an empty string, where a new session has null. */
   @Test
-  void soDoesOneThatWasOnlyAssignedIt() throws IOException {
+  void aPooledSessionLosesARemovedSettingThatItWasOnlyAssigned() throws IOException {
     String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
         OpenSource first = at(pooler.url(), query).openSource();
@@ -198,7 +198,7 @@ class DefaultsTest extends EachVersion {
 
   @Test
   @ExpectedToFail("PostgreSQL does not list an app's own settings, so a removal must be witnessed")
-  void soDoesOneThatIsOlderThanTheSource() throws IOException {
+  void aPooledSessionThatIsOlderThanTheSourceLosesARemovedSetting() throws IOException {
     db.sql("ALTER ROLE postgres SET shop.sale = yes");
     String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db)) {

@@ -88,7 +88,7 @@ class FailoverTest {
   }
 
   @Test
-  void norDoesOneWhoseLoginsAreSlow() throws Exception {
+  void aRelayWhoseLoginsAreSlowVouchesForNothingSinceTheMove() throws Exception {
     for (int failover = 0; failover < 10; failover++) { // A look may happen to come between.
       name.moveTo(old);
       try (var tap = new TappedSockets.Tap();

@@ -35,7 +35,7 @@ class LargeMessageTest {
         "DELETE FROM p WHERE id = 2; SELECT pg_logical_emit_message(true, 'a', repeat('x', 30000000))",
         "DELETE FROM p WHERE id = 2; SELECT pg_logical_emit_message(true, repeat('x', 30000000), 'a')"
       })
-  void itIsNeverHeld(String statements) throws Exception {
+  void aLargeMessageIsNeverHeldInMemory(String statements) throws Exception {
     Position before = relay.log.head();
     db.sql(statements);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -45,7 +45,7 @@ class LifetimeTest extends EachVersion {
   }
 
   @Test
-  void soDoesOneThatCatchesItsTimeout() {
+  void aQueryThatCatchesItsTimeoutEndsWithItsLifetime() {
     db.sql(
         """
         CREATE FUNCTION stubborn(k int) RETURNS int LANGUAGE plpgsql AS $$BEGIN

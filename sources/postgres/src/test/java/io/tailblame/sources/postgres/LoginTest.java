@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class LoginTest {
   @Test
-  void oneThatIsNeverAnsweredIsGivenUpSoon() throws IOException {
+  void aLoginThatIsNeverAnsweredIsGivenUpSoon() throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       String url =
           "jdbc:postgresql://127.0.0.1:%d/shop?sslmode=disable".formatted(silent.getLocalPort());

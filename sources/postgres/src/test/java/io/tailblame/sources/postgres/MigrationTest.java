@@ -96,13 +96,13 @@ class MigrationTest extends EachVersion {
 
   @Test
   @ExpectedToFail(HALVED)
-  void soDoTheyInAQueryWithAQuestionMark() throws Exception {
+  void badRowsCostFewRoundTripsInAQueryWithAQuestionMark() throws Exception {
     assertThat(roundTripsWithFiveBadKeys(DIVIDES_WITH_JSONB)).isLessThan(9);
   }
 
   @Test
   @ExpectedToFail(HALVED)
-  void soDoTheyInAPartitionedTable() throws Exception {
+  void badRowsCostFewRoundTripsInAPartitionedTable() throws Exception {
     assertThat(roundTripsWithFiveBadKeys(DIVIDES_IN_PARTITIONS)).isLessThan(9);
   }
 

@@ -70,7 +70,7 @@ class PlanTest extends EachVersion {
 
   /** For this many keys the planner prefers one scan, in which row 0 leaves an advisory lock. */
   @Test
-  void soIsAGroupedViewForALargeBatch() {
+  void aGroupedViewIsWorkedOutOnlyForTheKeysOfALargeBatch() {
     db.sql(
         """
         CREATE TABLE wide AS SELECT n % 200 id FROM generate_series(1, 100000) n;
@@ -121,25 +121,25 @@ class PlanTest extends EachVersion {
         "SELECT id, place FROM wide LEFT JOIN brands USING (brand) WHERE id = ANY(?)",
         "SELECT id, place || '' FROM half_indexed WHERE id = ANY(?)"
       })
-  void soIsItForALargeBatch(String query) {
+  void aViewThatNoKeyNarrowsIsWorkedOutOnceForALargeBatch(String query) {
     assertTheViewIsWorkedOutOnce(query);
   }
 
   @Test
   @ExpectedToFail("PostgreSQL cannot make a join of such a query, so each key runs all of it")
-  void andInAQueryThatItselfGroups() {
+  void aViewIsWorkedOutOnceInAQueryThatGroups() {
     assertTheViewIsWorkedOutOnce("SELECT id, min(place) FROM ranked WHERE id = ANY(?) GROUP BY id");
   }
 
   @Test
   @ExpectedToFail("nor of this")
-  void orSorts() {
+  void aViewIsWorkedOutOnceInAQueryThatSorts() {
     assertTheViewIsWorkedOutOnce("SELECT id, place FROM ranked WHERE id = ANY(?) ORDER BY id");
   }
 
   @Test
   @ExpectedToFail("nor of this")
-  void orHasAWithClause() {
+  void aViewIsWorkedOutOnceInAQueryThatHasAWithClause() {
     assertTheViewIsWorkedOutOnce(
         "WITH x AS (TABLE ranked) SELECT id, place FROM x WHERE id = ANY(?)");
   }
@@ -199,7 +199,7 @@ class PlanTest extends EachVersion {
 
   @Test
   @ExpectedToFail("by the old statistics, each key matches a fifth of the table")
-  void norBeforeItIsAnalyzedIfTheQueryWorksOnItsValue() {
+  void aGroupedViewWhoseValueIsWorkedOnIsNotScannedBeforeItsTableIsAnalyzed() {
     assertAGrownViewIsNotScanned("v + 0", "");
   }
 

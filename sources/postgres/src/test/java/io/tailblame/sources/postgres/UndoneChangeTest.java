@@ -66,7 +66,7 @@ class UndoneChangeTest extends EachVersion {
   }
 
   @Test
-  void norIsItWhenTheRoleIsThatOfAnInnerViewsOwner() throws Exception {
+  void whatWasReadUnderABriefChangeToAnInnerViewsOwnerIsNotRenewed() throws Exception {
     String query = "SELECT id, max(v) FROM outer_view WHERE id = ANY(?) GROUP BY id";
 
     assertThat(beforeDuringAndAfter(query, "GRANT staff TO owner", "REVOKE staff FROM owner"))
@@ -74,7 +74,7 @@ class UndoneChangeTest extends EachVersion {
   }
 
   @Test
-  void norIsItWhenTheFetchWaitedForTheChangeToCommit() throws Exception {
+  void whatAFetchReadAfterWaitingForTheChangeToCommitIsNotRenewed() throws Exception {
     try (SteppedRelay relay = relay(QUERY).connect();
         OpenSource source = source(QUERY);
         Connection migration = db.connect()) {
@@ -127,7 +127,7 @@ class UndoneChangeTest extends EachVersion {
   }
 
   @Test
-  void norIsItWhenACastCameAndWent() throws Exception {
+  void whatWasReadUnderACastThatCameAndWentIsNotRenewed() throws Exception {
     String query = "SELECT id, max(n::int2::text) FROM p WHERE id = ANY(?) GROUP BY id";
     db.sql("CREATE FUNCTION spelt(int2) RETURNS text RETURN 'one'");
 
@@ -140,7 +140,7 @@ class UndoneChangeTest extends EachVersion {
   }
 
   @Test
-  void norIsItWhenTheDatabaseChangedHandsAndBack() throws Exception {
+  void whatWasReadWhileTheDatabaseBrieflyChangedHandsIsNotRenewed() throws Exception {
     db.sql("CREATE POLICY proprietor ON p TO pg_database_owner USING (true)");
     String change = "ALTER DATABASE postgres OWNER TO ";
 
@@ -160,7 +160,7 @@ class UndoneChangeTest extends EachVersion {
           'sad'::mood::text # CREATE CAST (mood AS text) WITH FUNCTION cheer # DROP CAST (mood AS text)
           Ébauche_A(v) # CREATE FUNCTION early.Ébauche_A(text) RETURNS text RETURN 'x' # DROP FUNCTION early.Ébauche_A
           """)
-  void norIsItWhenSomethingThatTheQueryDoesNotSpellOutCameAndWent(
+  void whatWasReadUnderABriefChangeThatTheQueryDoesNotSpellOutIsNotRenewed(
       String value, String change, String undoing) throws Exception {
     assumeTrue(
         !change.contains("icu")
@@ -179,7 +179,7 @@ class UndoneChangeTest extends EachVersion {
   }
 
   @Test
-  void norIsItWhenARoleThatWasNotInheritedBrieflyWas() throws Exception {
+  void whatWasReadWhileARoleWasBrieflyInheritedIsNotRenewed() throws Exception {
     db.sql(
         "DROP ROLE IF EXISTS aloof; CREATE ROLE aloof NOINHERIT; GRANT staff TO aloof; GRANT aloof TO owner");
 

@@ -105,7 +105,7 @@ class FailoverTest {
   }
 
   @Test
-  void soDoThoseOfAUserThatMayNotAskWhichRedisItHasReached() {
+  void fetchesFollowAProxyThoughTheUserMayNotAskWhichRedisItHasReached() {
     try (OpenSource blind = withoutInfo().openSource()) {
       assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
       name.moveTo(promoted);
@@ -161,7 +161,7 @@ class FailoverTest {
   }
 
   @Test
-  void soDoesTheFeed() {
+  void theFeedFollowsANameThatMovesToThePromotedRedis() {
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
       cache.awaitCached(Map.of("a", "old"));

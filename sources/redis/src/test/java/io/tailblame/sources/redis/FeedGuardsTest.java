@@ -91,7 +91,7 @@ class FeedGuardsTest {
 
   @Test
   @ExpectedToFail("past 8,192 distinct keys, a backlog takes room for each write, not for each key")
-  void soAreAFewKeysThatWereWrittenAgainAndAgain() throws Exception {
+  void aFewKeysThatWereWrittenAgainAndAgainAreAllNamed() throws Exception {
     tracking.start();
 
     Changes load =

@@ -79,7 +79,7 @@ class ShopTest {
   }
 
   @Test
-  void theyDoSoWhileTheRelayIsFrozen() throws Exception {
+  void threeInstancesShowAWriteWhileTheRelayIsFrozen() throws Exception {
     estate.relay.pause();
     try {
       writeToEveryBackend();
