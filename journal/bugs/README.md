@@ -321,6 +321,7 @@
 | [removed-default-kept-again](removed-default-kept-again.md) | A removed default was served again through a pooler |
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
+| [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
