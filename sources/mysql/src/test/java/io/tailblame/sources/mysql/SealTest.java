@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealTest extends EachFlavour {
   private MysqlChangeTable changes;
@@ -344,5 +345,37 @@ class SealTest extends EachFlavour {
       }
       assertThat(running.round().reason()).contains("back in time");
     }
+  }
+
+  @Test
+  @ExpectedToFail("a seal scans every deleted row that an old snapshot keeps")
+  void aQuietSealReadsNoMorePagesUnderAnOldSnapshot() throws Exception {
+    try (Connection snapshot = db.connect()) {
+      Jdbc.execute(snapshot, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      long usualPages = pagesReadByAQuietSeal();
+      for (int round = 0; round < 10; round++) {
+        db.sql(
+            "INSERT INTO tailblame_changes (cache_key) VALUES ('k')"
+                + ", (REPEAT('k', 500))".repeat(2000));
+        db.sql("CALL tailblame_changes_seal()");
+      }
+
+      assertThat(pagesReadByAQuietSeal()).isLessThan(usualPages + 100);
+    }
+  }
+
+  /** The count is the whole server's, so this takes the least of several. */
+  private long pagesReadByAQuietSeal() throws Exception {
+    long leastPages = Long.MAX_VALUE;
+    try (Connection connection = db.connect()) {
+      String count = "SHOW GLOBAL STATUS LIKE 'Innodb_buffer_pool_read_requests'";
+      Callable<Long> pages = () -> Long.valueOf(Jdbc.rows(connection, count).get(0).get(1));
+      for (int seal = 0; seal < 5; seal++) {
+        long before = pages.call();
+        Jdbc.execute(connection, "CALL tailblame_changes_seal()");
+        leastPages = Math.min(leastPages, pages.call() - before);
+      }
+    }
+    return leastPages;
   }
 }

@@ -1,17 +1,24 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.TestCache;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class PostgresReplicaTest implements ReplicaContract {
@@ -35,6 +42,27 @@ class PostgresReplicaTest implements ReplicaContract {
     replica.sql("UPDATE p SET v = 'of another history'; SELECT pg_switch_wal()");
 
     assertThat(Outcomes.of("1").allowing(Duration.ofHours(1)).from(source)).containsExactly("old");
+  }
+
+  @Test
+  @ExpectedToFail("asking the primary too would give the key two fetches at once")
+  void aLookupWhoseReplicaFreezesIsServedByThePrimary() throws IOException {
+    try (Forwarder route = new Forwarder(replica);
+        OpenSource routed =
+            PostgresBackend.at(db.url())
+                .user("cache")
+                .query(Shop.QUERY)
+                .replica(replica.url().replace(":" + replica.port(), ":" + route.port()))
+                .openSource();
+        TestCache cache = new TestCache(routed, since -> new CompletableFuture<>())) {
+      eventually()
+          .until(
+              () -> Outcomes.of("1").allowing(Duration.ofSeconds(1)).from(routed),
+              List.of("behind: old")::equals);
+      route.silenceOpenConnections();
+
+      assertThat(cache.tryGet("2")).isEqualTo("old");
+    }
   }
 
   @Override
