@@ -89,6 +89,8 @@ The guess about refresh was not needed. A feed's evidence is the older of its la
 The last row is not fully explained. In further runs on such cores the warm-up itself failed lookups, with or without the later changes, which leaves keys cold; one of those hit 60%.
 But 0.6.0 ran between those two runs, and kept its hits.
 
-Nearly all the other failures come in the 0.4 s after the script moves the database away. Servers log in every 900 ms, and a login that suddenly takes 900 ms ends after the last one's 1.49 s. That is still open.
+Nearly all the other failures come in the 0.4 s after the script moves the database away. Servers log in every 900 ms, and a login that suddenly takes 900 ms ends after the last one's 1.49 s.
+A fetch gave up on a login that was 500 ms old, and so failed at once. It now waits until the login is 1.1 s old, which a lookup's deadline allows. A login that hangs is therefore reported up to 0.6 s later.
+Logging in every 500 ms would have needed no wait, but nearly twice the logins, each of which is a new process at PostgreSQL. That was not built.
 
 The few timeouts that remain came every 10 s, when a connection checked its query's shape before a fetch. A busy connection now checks after a fetch instead. One run each had 5 timeouts in 25 s before, and 3 in 30 s after.

@@ -14,6 +14,16 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public long uncheckedSinceNanos() {
+    return inner.uncheckedSinceNanos();
+  }
+
+  @Override
+  public boolean isPaired() {
+    return inner.isPaired();
+  }
+
+  @Override
   public void fetch(Batch batch) {
     inner.fetch(batch);
   }

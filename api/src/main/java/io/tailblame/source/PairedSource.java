@@ -25,6 +25,11 @@ class PairedSource extends ForwardingSource {
   }
 
   @Override
+  public boolean isPaired() {
+    return true;
+  }
+
+  @Override
   public void fetch(Batch batch) {
     inner.fetch(
         new ForwardingBatch(batch) {

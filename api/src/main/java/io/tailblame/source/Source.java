@@ -69,6 +69,20 @@ public interface Source {
   }
 
   /**
+   * Returns when it last ruled out a failover, if its next check is overdue, and otherwise the
+   * greatest long. A {@linkplain #isPaired separate feed} vouches for nothing after that instant.
+   * The engine asks four times a second, and then asks for {@link #settledNanos}.
+   */
+  default long uncheckedSinceNanos() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns whether it comes from {@link #pairedWith}. */
+  default boolean isPaired() {
+    return false;
+  }
+
+  /**
    * Returns whether it has lately found that its feed cannot be naming every change. The whole cell
    * then stops believing the feed.
    */

@@ -161,10 +161,19 @@ public final class FeedFollower {
           "The feed of {} is silent, so its entries last under {} s: {}",
           backend,
           (long) Math.ceil(freshness.leaseNanos() / 1e9),
-          lastFailure == null ? "no fresh answer" : lastFailure.toString());
+          reasonForSilence());
     } else {
       LOG.info("The feed of {} is back", backend);
     }
+  }
+
+  private synchronized String reasonForSilence() {
+    if (lastFailure != null) {
+      return lastFailure.toString();
+    }
+    return freshness.mayHaveMissedFailover()
+        ? "the source cannot log in to check for a failover"
+        : "no fresh answer";
   }
 
   public void close() {

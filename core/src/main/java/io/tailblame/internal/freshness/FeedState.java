@@ -37,6 +37,13 @@ public record FeedState(
     return new FeedState(first, firstNanos, next, bestNanos, trust, previous);
   }
 
+  /** Takes back the evidence after an instant. A later answer may give it again. */
+  FeedState vouchingUpTo(long nanos) {
+    long keptNanos = Math.min(evidenceNanos, Math.max(Lease.NO_EVIDENCE, nanos));
+    FeedState ended = previous == null ? null : previous.vouchingUpTo(nanos);
+    return new FeedState(first, firstNanos, position, keptNanos, trust, ended);
+  }
+
   /** A feed that is believed again vouches for no entry from before, since it may have lied. */
   FeedState trusted(Trust next, long nowNanos) {
     long sinceNanos = next == Trust.BELIEVED ? Math.max(firstNanos, nowNanos) : firstNanos;

@@ -80,6 +80,9 @@ public final class Freshness {
   /** Is made at the first change to a group, so that a backend with none pays nothing. */
   private volatile @Nullable GroupChanges groups;
 
+  /** The feed's evidence stops here. It is written under {@link #applying}. */
+  private volatile long uncheckedSinceNanos = Long.MAX_VALUE;
+
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
 
@@ -498,7 +501,8 @@ public final class Freshness {
         note(named, wildcards, answer.to());
         change(answer.keys(), CarriedValues.latestIn(answer), before);
       }
-      feed = before.advancedTo(answer.to(), sentNanos - answer.ageNanos());
+      long evidenceNanos = Math.min(sentNanos - answer.ageNanos(), uncheckedSinceNanos);
+      feed = before.advancedTo(answer.to(), evidenceNanos);
       return Outcome.APPLIED;
     }
   }
@@ -622,8 +626,25 @@ public final class Freshness {
         feed = feed.trusted(trust, clock.nanos());
       }
     }
-    renewNothingFromBefore(source.settledNanos());
+    heedFailovers();
     checks.takeLogLines().forEach(Runnable::run);
+  }
+
+  /** What a check has found takes effect before the feed may vouch past the check before it. */
+  private void heedFailovers() {
+    long sinceNanos = source.isPaired() ? source.uncheckedSinceNanos() : Long.MAX_VALUE;
+    renewNothingFromBefore(source.settledNanos());
+    if (sinceNanos != uncheckedSinceNanos) {
+      synchronized (applying) {
+        uncheckedSinceNanos = sinceNanos;
+        feed = feed.vouchingUpTo(sinceNanos);
+      }
+    }
+  }
+
+  /** Returns whether neither the source nor the feed can rule out a failover. */
+  boolean mayHaveMissedFailover() {
+    return uncheckedSinceNanos != Long.MAX_VALUE;
   }
 
   private void renewNothingFromBefore(long settledNanos) {

@@ -112,7 +112,10 @@ public final class KeptEntries {
             partition.close();
             return;
           }
-          boolean believed = feed.trust() == Trust.BELIEVED && verdict.leftNanos() <= 0;
+          boolean believed =
+              feed.trust() == Trust.BELIEVED
+                  && verdict.leftNanos() <= 0
+                  && !freshness.mayHaveMissedFailover();
           freshness.settleGroups(feed);
           LongAdder good = new LongAdder();
           partition.keep(

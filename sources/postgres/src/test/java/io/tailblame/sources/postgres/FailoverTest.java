@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenFeed;
@@ -69,6 +70,22 @@ class FailoverTest {
       letTheBoundPass();
       assertThat(cache.get("1")).isEqualTo("new");
       cache.awaitRenewal("1");
+    }
+  }
+
+  @Test
+  void aSeparateFeedRenewsNothingWhileTheNewPrimaryRefusesLogins() {
+    old.sql("CREATE ROLE cache LOGIN IN ROLE pg_read_all_data");
+    ChangeLog events = ChangeLog.origin().asSoleWriter();
+    try (OpenSource limited = named().user("cache").openSource();
+        TestCache cache = new TestCache(limited.pairedWith("events"), events)) {
+      cache.awaitRenewal("1");
+      name.moveTo(promoted);
+      letTheBoundPass();
+      assertThat(cache.tryGet("1")).startsWith("failed: ");
+
+      promoted.sql("CREATE ROLE cache LOGIN IN ROLE pg_read_all_data");
+      assertThat(cache.get("1")).isEqualTo("new");
     }
   }
 

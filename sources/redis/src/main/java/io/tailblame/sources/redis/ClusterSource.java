@@ -1,14 +1,15 @@
 package io.tailblame.sources.redis;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.sources.redis.SlotMap.ClusterNode;
+import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.OpenSource;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -68,9 +69,30 @@ final class ClusterSource implements OpenSource {
 
   /** Returns what fetches from a node, or null if that is no longer a shard. */
   @Nullable OpenSource shard(ClusterNode node) {
+    return currentShards().get(node);
+  }
+
+  private Map<ClusterNode, OpenSource> currentShards() {
     synchronized (shards) {
-      return shards.keep(requireNonNull(survey.latest()).shards()).get(node);
+      SlotMap map = survey.latest();
+      return map == null ? Map.of() : shards.keep(map.shards());
     }
+  }
+
+  /** The survey finds a failover, and a shard's own logins find its restart. */
+  @Override
+  public long settledNanos() {
+    return shards.open().values().stream()
+        .mapToLong(OpenSource::settledNanos)
+        .reduce(survey.lostPrimaryNanos() + Lookout.LASTS_NANOS, Math::max);
+  }
+
+  @Override
+  public long uncheckedSinceNanos() {
+    SlotMap map = survey.latest();
+    return currentShards().values().stream()
+        .mapToLong(OpenSource::uncheckedSinceNanos)
+        .reduce(map == null ? Long.MIN_VALUE : Lookout.ifOverdue(map.beganNanos), Math::min);
   }
 
   @Override

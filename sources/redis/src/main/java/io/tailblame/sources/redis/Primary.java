@@ -75,6 +75,11 @@ final class Primary implements PrimaryWatch.Login<RunId>, FetchThreads.Moves {
   }
 
   @Override
+  public long uncheckedSinceNanos() {
+    return watch.uncheckedSinceNanos();
+  }
+
+  @Override
   public boolean doubts(long fetchedNanos) {
     return watch.doubts(fetchedNanos)
         || fetchedNanos <= overdueNanos

@@ -23,6 +23,11 @@ final class RedisSource implements OpenSource {
   }
 
   @Override
+  public long uncheckedSinceNanos() {
+    return threads.uncheckedSinceNanos();
+  }
+
+  @Override
   public void fetch(Batch batch) {
     threads.fetch(batch);
   }

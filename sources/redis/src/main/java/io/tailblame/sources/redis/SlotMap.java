@@ -153,6 +153,11 @@ final class SlotMap {
         .orElse(null);
   }
 
+  /** Returns whether a node that had slots has none now, as after a failover. */
+  boolean hasLostAPrimaryOf(SlotMap earlier) {
+    return !voters.containsAll(earlier.voters);
+  }
+
   boolean hasMajority() {
     return 2 * voters.stream().filter(this::answered).count() > voters.size();
   }

@@ -52,6 +52,7 @@ final class SlotSurvey implements AutoCloseable {
   private final AtomicReference<CompletableFuture<SlotMap>> next =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile @Nullable SlotMap latest;
+  private volatile long lostPrimaryNanos = Long.MIN_VALUE;
   private volatile String problem = "the cluster has not answered yet";
 
   // Only the surveying thread touches these.
@@ -77,6 +78,11 @@ final class SlotSurvey implements AutoCloseable {
     return latest;
   }
 
+  /** Returns when a survey last found that a primary was one no more, or the least long. */
+  long lostPrimaryNanos() {
+    return lostPrimaryNanos;
+  }
+
   /** Returns why the last survey that failed did so. */
   String problem() {
     return problem;
@@ -96,6 +102,10 @@ final class SlotSurvey implements AutoCloseable {
         CompletableFuture<SlotMap> outcome = next.getAndSet(new CompletableFuture<>());
         try {
           SlotMap map = survey(/* mayRepeat= */ true);
+          SlotMap before = latest;
+          if (before != null && map.hasLostAPrimaryOf(before)) {
+            lostPrimaryNanos = Clock.SYSTEM.nanos();
+          }
           latest = map;
           outcome.complete(map);
           var unused = hurry.tryAcquire(periodMillis, MILLISECONDS);

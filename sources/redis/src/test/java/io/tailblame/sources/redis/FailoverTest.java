@@ -21,6 +21,7 @@ import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -67,6 +68,38 @@ class FailoverTest {
 
       assertThat(List.of(cache.get("a"), cache.get("expiring"))).containsOnly("new");
       cache.awaitRenewal("a");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"maxclients, 1, 500", "requirepass, other, ''"})
+  void aSeparateFeedRenewsNothingWhileTheNewPrimaryRefusesLogins(
+      String setting, String bad, String good) {
+    ChangeLog events = ChangeLog.origin().asSoleWriter();
+    try (TestCache cache = new TestCache(source.pairedWith("events"), events);
+        Jedis admin = new Jedis("127.0.0.1", promoted.port())) {
+      cache.awaitRenewal("a");
+      admin.configSet(setting, bad);
+      name.moveTo(promoted);
+      letTheBoundPass();
+      assertThat(cache.tryGet("a")).contains("cannot check for a failover");
+
+      admin.configSet(setting, good);
+      assertThat(cache.get("a")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void aSeparateFeedRenewsItsEntriesAgainIfLoginsFindTheSamePrimary() {
+    ChangeLog events = ChangeLog.origin().asSoleWriter();
+    try (TestCache cache = new TestCache(source.pairedWith("events"), events)) {
+      cache.awaitRenewal("a");
+      old.pause();
+      letTheBoundPass();
+      old.resume();
+      cache.awaitCached(Map.of());
+
+      assertThat(cache.hits("a")).isTrue();
     }
   }
 
@@ -321,6 +354,16 @@ class FailoverTest {
 
       assertThat(Outcomes.of("a").from(source)).containsExactly("later");
       assertThat(reader.catchUp()).containsExactly("a");
+    }
+  }
+
+  @Test
+  void loginsThatSuddenlyTake900MillisFailNoFetch() {
+    assertThat(Outcomes.of("a").from(source)).containsExactly("old");
+    name.delayNewConnections(Duration.ofMillis(900));
+
+    for (long endNanos = System.nanoTime() + 4_000_000_000L; System.nanoTime() < endNanos; ) {
+      assertThat(Outcomes.of("a").from(source)).containsExactly("old");
     }
   }
 

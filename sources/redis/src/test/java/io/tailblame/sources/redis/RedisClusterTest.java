@@ -5,6 +5,7 @@ import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Source;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
@@ -180,15 +181,63 @@ class RedisClusterTest implements SourceContract, FeedContract {
     String key = cluster.keyAt(0);
     replicateTheFirstNode();
     try (TestCache cache = cacheWithOld(key)) {
-      Stream.of(1, 2, SPARE)
-          .forEach(it -> cluster.at(0).clusterForget(cluster.at(it).clusterMyId()));
-      cluster.at(SPARE).clusterFailover(ClusterFailoverOption.TAKEOVER);
-      eventually().ignoreExceptions().until(() -> cluster.at(SPARE).set(key, "new") != null);
-      cluster.at(0).configSet("cluster-require-full-coverage", "no");
+      replaceTheFirstNodeUnawares(key);
       letTheBoundPass();
 
       assertThat(cache.get(key)).isEqualTo("new");
       assertThat(cluster.at(0).get(key)).isEqualTo("old");
+    }
+  }
+
+  /** Leaves the key with the value {@code new} at the successor. */
+  private void replaceTheFirstNodeUnawares(String key) {
+    Stream.of(1, 2, SPARE).forEach(it -> cluster.at(0).clusterForget(cluster.at(it).clusterMyId()));
+    cluster.at(SPARE).clusterFailover(ClusterFailoverOption.TAKEOVER);
+    eventually().ignoreExceptions().until(() -> cluster.at(SPARE).set(key, "new") != null);
+    cluster.at(0).configSet("cluster-require-full-coverage", "no");
+  }
+
+  /** Its feed names no key, as when a failover or a restart undoes writes. */
+  private TestCache cacheWithASeparateFeed(String key) {
+    var cache = new TestCache(source.pairedWith("events"), ChangeLog.origin().asSoleWriter());
+    write(key, "old");
+    cache.awaitRenewal(key);
+    return cache;
+  }
+
+  @Test
+  void aSeparateFeedRenewsNothingFromAShardThatFailedOver() {
+    String key = cluster.keyAt(0);
+    replicateTheFirstNode();
+    try (TestCache cache = cacheWithASeparateFeed(key)) {
+      replaceTheFirstNodeUnawares(key);
+      letTheBoundPass();
+
+      assertThat(cache.get(key)).isEqualTo("new");
+      cache.awaitRenewal(key);
+    }
+  }
+
+  @Test
+  void aSeparateFeedRenewsNothingFromAShardThatRestartedEmpty() {
+    String key = cluster.keyAt(1);
+    try (TestCache cache = cacheWithASeparateFeed(key)) {
+      cluster.nodes.get(1).restart();
+      letTheBoundPass();
+
+      assertThat(cache.get(key)).isEqualTo(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void aSeparateFeedKeepsItsEntriesWhenASlotMoves() {
+    String key = cluster.keyAt(0);
+    try (TestCache cache = cacheWithASeparateFeed(key)) {
+      cluster.startMoving(key, 1);
+      cluster.giveSlot(key, 1);
+      letTheBoundPass();
+
+      assertThat(cache.hits(key)).isTrue();
     }
   }
 

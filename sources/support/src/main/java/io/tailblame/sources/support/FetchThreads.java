@@ -40,6 +40,11 @@ public final class FetchThreads implements OpenSource {
     default long settledNanos() {
       return Long.MIN_VALUE;
     }
+
+    /** See {@link OpenSource#uncheckedSinceNanos}. */
+    default long uncheckedSinceNanos() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** One connection, used by one thread at a time. */
@@ -97,7 +102,7 @@ public final class FetchThreads implements OpenSource {
     this(threadName, dataset, maxLinks, connector, evidenceNanos -> false);
   }
 
-  /** Also takes what answers {@link #doubts} and {@link #settledNanos}. */
+  /** Also takes what watches for failovers. */
   public FetchThreads(
       String threadName, String dataset, int maxLinks, Callable<Link> connector, Moves moves) {
     if (maxLinks < 1) {
@@ -143,6 +148,11 @@ public final class FetchThreads implements OpenSource {
   @Override
   public long settledNanos() {
     return moves.settledNanos();
+  }
+
+  @Override
+  public long uncheckedSinceNanos() {
+    return moves.uncheckedSinceNanos();
   }
 
   @Override

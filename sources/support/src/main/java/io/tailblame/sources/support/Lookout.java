@@ -28,8 +28,17 @@ public final class Lookout<T> {
    */
   public static final long LASTS_NANOS = MILLISECONDS.toNanos(1490);
 
+  /** A look of this age would run out before the engine next asked. */
+  private static final long OVERDUE_NANOS = LASTS_NANOS - MILLISECONDS.toNanos(250);
+
   /** How long looks are waited for. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  /**
+   * How long a look may take before the fetches that need it fail. A look that is suddenly this
+   * slow ends after the last has run out, but within the usual deadline of a lookup that waits.
+   */
+  private static final long FETCHES_PATIENCE_NANOS = MILLISECONDS.toNanos(1100);
 
   /** How often looks start while they fail, or take longer than that. */
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(240);
@@ -79,6 +88,11 @@ public final class Lookout<T> {
     this.clock = clock;
     this.periodNanos = periodNanos;
     this.look = look;
+  }
+
+  /** Returns the time of the last check if the next is overdue, and otherwise the greatest long. */
+  public static long ifOverdue(long checkedNanos) {
+    return Clock.SYSTEM.nanos() - checkedNanos > OVERDUE_NANOS ? checkedNanos : Long.MAX_VALUE;
   }
 
   /** Takes what a look found, or a connection that the caller began to open at that instant. */
@@ -131,17 +145,28 @@ public final class Lookout<T> {
    * Waits, for half a second at most, until a look that began no earlier than this has ended.
    * Returns an instant before which nothing has moved but what {@link #latest} then shows.
    */
-  public synchronized long checkSince(long nanos) throws InterruptedException {
+  public long checkSince(long nanos) throws InterruptedException {
+    return checkSince(nanos, PATIENCE_NANOS);
+  }
+
+  private synchronized long checkSince(long nanos, long patienceNanos) throws InterruptedException {
     while (checkedNanos < nanos) {
       lookUnlessTriedSince(nanos);
       long nowNanos = clock.nanos();
       waitingSinceNanos = Math.min(waitingSinceNanos, nowNanos);
-      if (isUnanswered(nowNanos)) {
+      long leftNanos = waitingSinceNanos + patienceNanos - nowNanos;
+      if (leftNanos <= 0) {
         break;
       }
-      NANOSECONDS.timedWait(this, waitingSinceNanos + PATIENCE_NANOS - nowNanos);
+      // A longer wait would pass for a pause, which starts the patience afresh.
+      NANOSECONDS.timedWait(this, Math.min(leftNanos, PATIENCE_NANOS));
     }
     return checkedNanos;
+  }
+
+  /** Does the same for a fetch that would otherwise fail, and so waits for a slower look. */
+  long checkPatientlySince(long nanos) throws InterruptedException {
+    return checkSince(nanos, FETCHES_PATIENCE_NANOS);
   }
 
   /**

@@ -183,8 +183,9 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
     Lookout<T> lookout = asking(sightings.forFetches);
     if (sinceNanos == freshNanos) {
       checkForFreshRead(own, sinceNanos, knock);
+    } else {
+      lookout.checkPatientlySince(sinceNanos);
     }
-    lookout.checkSince(sinceNanos);
     knockIfRefused(lookout, sinceNanos, own, knock);
     boolean checked = lookout.checkedNanos() >= sinceNanos; // Before what it is a check of.
     boolean moved = hasMovedFrom(own);
@@ -201,6 +202,14 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
   @Override
   public long settledNanos() {
     return sightings.forFetches.settledNanos();
+  }
+
+  /** It also starts a look if one is due, since the source may have no open connection. */
+  @Override
+  public long uncheckedSinceNanos() {
+    Lookout<T> lookout = asking(sightings.forFetches);
+    var unused = lookout.latest();
+    return Lookout.ifOverdue(lookout.checkedNanos());
   }
 
   @Override

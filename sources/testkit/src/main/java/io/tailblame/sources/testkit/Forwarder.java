@@ -20,6 +20,7 @@ public final class Forwarder implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile int targetPort;
   private volatile long oneWayNanos;
+  private volatile long dialDelayNanos;
 
   public Forwarder(Child target) throws IOException {
     this(target.port());
@@ -47,6 +48,11 @@ public final class Forwarder implements AutoCloseable {
     oneWayNanos = roundTrip.toNanos() / 2;
   }
 
+  /** Has each new connection wait this much longer, as when logins are slow. */
+  public void delayNewConnections(Duration delay) {
+    dialDelayNanos = delay.toNanos();
+  }
+
   /** Stops reading from the connections that are open, as when their packets are dropped. */
   public void silenceOpenConnections() {
     generation.incrementAndGet();
@@ -64,7 +70,7 @@ public final class Forwarder implements AutoCloseable {
   }
 
   private void join(Socket caller) {
-    LockSupport.parkNanos(2 * oneWayNanos);
+    LockSupport.parkNanos(2 * oneWayNanos + dialDelayNanos);
     try (caller;
         Socket callee = new Socket(listener.getInetAddress(), targetPort)) {
       inBackground(() -> copy(callee, caller));

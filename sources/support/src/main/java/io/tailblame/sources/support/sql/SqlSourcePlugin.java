@@ -4,6 +4,8 @@ import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
+import io.tailblame.source.ForwardingSource;
+import io.tailblame.source.Source;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +58,17 @@ public abstract class SqlSourcePlugin<B extends SqlBackend> implements SourcePlu
     }
     ConfiguredFeed feed = ChangeTablePlugin.feedOf(changeTable(backend, source));
     return new ConfiguredSource(
-        context -> context.own(backend.openSource()).pairedWith(feed.dataset()), feed);
+        context -> withOwnChangeTable(context.own(backend.openSource()), feed), feed);
+  }
+
+  /** The table sees its database's failovers, so a server that cannot log in keeps its hits. */
+  private static Source withOwnChangeTable(Source source, ConfiguredFeed feed) {
+    return new ForwardingSource(source.pairedWith(feed.dataset())) {
+      @Override
+      public long uncheckedSinceNanos() {
+        return Long.MAX_VALUE;
+      }
+    };
   }
 
   @Override
