@@ -16,9 +16,9 @@ import redis.clients.jedis.exceptions.JedisDataException;
  * Prints the processor time of a miss beside that of the backend's usual client, as rows of a
  * table. Takes the backend's name, the {@link Corpus}, the launcher, and the number of laps.
  *
- * <p>In a lap, callers read as fast as they can, and no key twice. The three clients take turns,
- * and each rests for 2 s between its laps, so every lookup is a miss. Four laps of every key warm
- * up, and each figure is the median of the later half of its laps.
+ * <p>In a lap, callers read as fast as they can, and no key twice. The clients take turns, and each
+ * rests for 2 s between its laps, so every lookup is a miss. Six laps of every key warm up, and
+ * each figure is the median of the later half of its laps.
  */
 final class SourceTiming {
   private static final long LAP_NANOS = 700_000_000;
@@ -27,6 +27,7 @@ final class SourceTiming {
   private static final int MOST_CALLERS = 8;
 
   private final ExecutorService threads = Executors.newFixedThreadPool(MOST_CALLERS);
+  private final ExecutorService otherThreads = Executors.newFixedThreadPool(MOST_CALLERS);
   private final Corpus corpus;
   private final long sidecarPid;
   private final AtomicInteger failedPages = new AtomicInteger();
@@ -65,31 +66,35 @@ final class SourceTiming {
     CacheClients caches = new CacheClients(backend, launcher);
     SourceTiming timing = new SourceTiming(corpus, caches.sidecarPid);
     Runner usual = new Runner(backend.usual());
+    Runner handedOff = new Runner(() -> timing.onAnotherThread(backend.usual().call()));
     Runner java = new Runner(caches::fromJava);
     Runner sidecar = new Runner(caches::throughSidecar);
-    for (int keysInPage : new int[] {1, 10, 10, 10}) {
-      for (Runner runner : List.of(usual, java, sidecar)) {
-        timing.lap(runner, keysInPage, MOST_CALLERS, WARM_UP_LAP_NANOS);
+    for (int keysInPage : new int[] {1, 10, 1, 10, 1, 10}) {
+      for (Runner runner : List.of(usual, handedOff, java, sidecar)) {
+        timing.lap(runner, keysInPage, MOST_CALLERS, Corpus.KEYS, WARM_UP_LAP_NANOS);
       }
     }
     timing.failedPages.set(0);
     for (int[] shape : new int[][] {{10, MOST_CALLERS}, {1, MOST_CALLERS}, {1, 1}}) {
       for (int lap = 0; lap < laps; lap++) {
-        for (Runner runner : List.of(usual, java, sidecar)) {
-          timing.lap(runner, shape[0], shape[1], LAP_NANOS);
+        for (Runner runner : List.of(usual, handedOff, java, sidecar)) {
+          timing.lap(runner, shape[0], shape[1], corpus.timedKeys, LAP_NANOS);
         }
       }
       double bare = median(usual.inApp, laps);
+      double handed = median(handedOff.inApp, laps);
       double embedded = median(java.inApp, laps);
       double beside = median(sidecar.inSidecar, laps);
       System.out.printf(
           Locale.ROOT,
-          "| %s | %,d B | %d | %d | %.1f | %.1f (%.1f) | %.1f (%.1f) | %.1f | %d |%n",
+          "| %s | %,d B | %d | %d | %.1f | %.1f (%.1f) | %.1f (%.1f) | %.1f (%.1f) | %.1f | %d |%n",
           name,
           corpus.valueBytes,
           shape[0],
           shape[1],
           bare,
+          handed,
+          handed / bare,
           embedded,
           embedded / bare,
           beside,
@@ -99,12 +104,20 @@ final class SourceTiming {
     }
   }
 
+  /**
+   * A fetch must outlast a caller that reaches its deadline, so the cache pays this hand-off too.
+   */
+  private TimedClient onAnotherThread(TimedClient client) {
+    return keys -> otherThreads.submit(() -> client.read(keys)).get();
+  }
+
   private static double median(List<Double> all, int laps) {
     List<Double> warm = all.subList(all.size() - (laps + 1) / 2, all.size());
     return warm.stream().sorted().toList().get(warm.size() / 2);
   }
 
-  private void lap(Runner runner, int keysInPage, int callers, long mostNanos) throws Exception {
+  private void lap(Runner runner, int keysInPage, int callers, int mostKeys, long mostNanos)
+      throws Exception {
     Thread.sleep(Math.max(0, (runner.restedNanos - System.nanoTime()) / 1_000_000));
     ThreadTimes sidecar = ThreadTimes.of(sidecarPid);
     ThreadTimes app = ThreadTimes.of(ProcessHandle.current().pid());
@@ -112,7 +125,7 @@ final class SourceTiming {
     long endNanos = System.nanoTime() + mostNanos;
     List<Callable<Integer>> tasks = new ArrayList<>();
     for (TimedClient client : runner.clients.subList(0, callers)) {
-      tasks.add(() -> readPages(client, keysInPage, nextKey, endNanos));
+      tasks.add(() -> readPages(client, keysInPage, nextKey, mostKeys, endNanos));
     }
     int keys = 0;
     for (Future<Integer> count : threads.invokeAll(tasks)) {
@@ -124,12 +137,13 @@ final class SourceTiming {
   }
 
   /** Returns how many keys were answered. */
-  private int readPages(TimedClient client, int keysInPage, AtomicInteger nextKey, long endNanos)
+  private int readPages(
+      TimedClient client, int keysInPage, AtomicInteger nextKey, int mostKeys, long endNanos)
       throws Exception {
     int answered = 0;
     while (true) {
       int first = nextKey.getAndAdd(keysInPage);
-      if (first >= corpus.keys || System.nanoTime() > endNanos) {
+      if (first >= mostKeys || System.nanoTime() > endNanos) {
         return answered;
       }
       List<String> keys =

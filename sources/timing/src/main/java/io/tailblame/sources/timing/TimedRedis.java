@@ -24,7 +24,7 @@ final class TimedRedis {
   static TimedBackend single(Corpus corpus) {
     ScratchRedis server = new ScratchRedis();
     try (Jedis loader = new Jedis(HOST, server.port())) {
-      IntStream.range(0, corpus.keys).forEach(key -> loader.set("" + key, corpus.text("" + key)));
+      IntStream.range(0, Corpus.KEYS).forEach(key -> loader.set("" + key, corpus.text("" + key)));
     }
     return new TimedBackend(
         "redis",
@@ -44,7 +44,7 @@ final class TimedRedis {
     TestCache.eventually()
         .until(() -> shards.stream().allMatch(it -> it.clusterInfo().contains("cluster_state:ok")));
     RedisClusterClient client = RedisClusterClient.create(new HostAndPort(HOST, port));
-    IntStream.range(0, corpus.keys).forEach(key -> client.set("" + key, corpus.text("" + key)));
+    IntStream.range(0, Corpus.KEYS).forEach(key -> client.set("" + key, corpus.text("" + key)));
     return new TimedBackend(
         "redis",
         Map.of("url", "redis://" + HOST + ":" + port, "cluster", true),

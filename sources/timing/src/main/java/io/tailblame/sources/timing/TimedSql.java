@@ -38,7 +38,7 @@ final class TimedSql {
   private static void fill(Connection connection, Corpus corpus) throws SQLException {
     try (connection;
         PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?)")) {
-      for (int key = 0; key < corpus.keys; key++) {
+      for (int key = 0; key < Corpus.KEYS; key++) {
         insert.setInt(1, key);
         insert.setString(2, corpus.text("" + key));
         insert.addBatch();
