@@ -2,6 +2,7 @@ package io.tailblame.engine;
 
 import static io.tailblame.Races.race;
 import static io.tailblame.Races.require;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -11,6 +12,7 @@ import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.source.Batch;
 import io.tailblame.time.Scheduler;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -53,5 +55,26 @@ class MissRaceTest {
       require(oneEnded.get() == 1, "its listener did not run once");
       require(allEnded.get() == 1, "the round ended early, twice or never");
     }
+  }
+
+  @Test
+  void aPageDoesNotSendTheMissesThatAnotherIsAboutToSend() {
+    // The second page comes after the first has queued its miss of stock, and before it sends that.
+    Backend meanwhile =
+        engine.addBackend(BackendSettings.of("prices", batch -> sendPage("second", backend)));
+
+    sendPage("first", meanwhile, backend);
+
+    assertThat(sent)
+        .extracting(Batch::keys)
+        .containsExactly(List.of(Key.of("second")), List.of(Key.of("first")));
+  }
+
+  private void sendPage(String key, Backend... backends) {
+    Round round = engine.openPage().round();
+    for (Backend each : backends) {
+      assertThat(round.lookup(each, Key.of(key), ValueSink.DISCARD)).isNotNull();
+    }
+    round.send(() -> {});
   }
 }

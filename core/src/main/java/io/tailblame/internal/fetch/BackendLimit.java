@@ -218,7 +218,9 @@ final class BackendLimit {
 
   /** Notes any other answer from the backend, which ends a pause. */
   void notPutOff() {
-    refused.clear();
+    if (!refused.isEmpty()) { // Clearing writes to the set, which every core's misses read.
+      refused.clear();
+    }
   }
 
   private boolean waitsAreBrief() {

@@ -380,8 +380,6 @@ public final class Fetcher {
     SourceBatch batch = new SourceBatch(this, going);
     for (Flight flight : going) {
       flight.sendIn(batch);
-      recorder.count(
-          (flight.cause == null ? freshness.whyMissed(flight.key) : flight.cause).counter());
     }
     health.sent(limits.deadlineNanos(), batch.beganNanos);
     limit.batchSent(going.size(), batch.beganNanos);

@@ -35,6 +35,12 @@ final class Flight {
   /** The batch in which it is outstanding, if it is. */
   @Nullable SourceBatch batch;
 
+  /**
+   * Whether the thread that queued it is about to send it. No other thread may take it meanwhile:
+   * with a source that answers at once, the first thread would then have to sleep and be woken.
+   */
+  boolean awaitsDispatch;
+
   /** When it last began to wait for a turn. */
   long queuedNanos;
 

@@ -57,6 +57,7 @@ final class FlightQueue {
   List<Flight> take(
       List<Flight> page, long deadlineNanos, long nowNanos, Consumer<Flight> unwanted) {
     List<Flight> going = new ArrayList<>(page.size());
+    page.forEach(flight -> flight.awaitsDispatch = false);
     if (size <= page.size() || !servesOldestFirst(deadlineNanos, nowNanos)) {
       int room = limit.room(reserveFor(page), page.size());
       for (Flight flight : page) {
@@ -67,9 +68,14 @@ final class FlightQueue {
       }
     }
     int room = size == 0 ? 0 : limit.room(BackendLimit.MOST_RESERVE, 1);
-    Flight flight;
-    while (going.size() < room
-        && (flight = servesOldestFirst(deadlineNanos, nowNanos) ? oldest : newest) != null) {
+    boolean oldestFirst = servesOldestFirst(deadlineNanos, nowNanos);
+    Flight next = oldestFirst ? oldest : newest;
+    while (next != null && going.size() < room) {
+      Flight flight = next;
+      next = oldestFirst ? flight.newer : flight.older;
+      if (flight.awaitsDispatch) {
+        continue;
+      }
       remove(flight);
       if (flight.stillWanted(nowNanos)) {
         going.add(flight);
@@ -92,6 +98,7 @@ final class FlightQueue {
   /** Adds a flight as the newest. */
   void add(Flight flight, long nowNanos) {
     flight.stage = Stage.QUEUED;
+    flight.awaitsDispatch = true;
     flight.queuedNanos = nowNanos;
     flight.older = newest;
     if (newest == null) {

@@ -11,6 +11,7 @@ import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.internal.stats.Tracing;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Dating;
@@ -92,11 +93,18 @@ final class SourceBatch implements Batch {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-    this.hasFreshRead =
-        neededNanos == beganNanos
-            && flights.stream()
-                .flatMap(each -> each.waiters.stream())
-                .anyMatch(Waiter::skipsCaches);
+    this.hasFreshRead = neededNanos == beganNanos && anySkipsCaches(flights);
+  }
+
+  private static boolean anySkipsCaches(List<Flight> flights) {
+    for (Flight flight : flights) {
+      for (Waiter waiter : flight.waiters) {
+        if (waiter.skipsCaches()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A fetch that nobody waits for is made to gain a whole lease, so it needs a current value. */
@@ -115,7 +123,7 @@ final class SourceBatch implements Batch {
 
   /** Hands it to the source, on behalf of a dispatch that is running. */
   void send(Dispatch running) {
-    fetcher.recorder.fetchStarted(keys.size());
+    countFetches();
     if (tracing != null && tracedPage != null) {
       span = tracing.fetch(tracedPage, fetcher.recorder.name, keys.size());
     }
@@ -129,6 +137,18 @@ final class SourceBatch implements Batch {
     }
     sending = null;
     sentNanos = clock.nanos();
+  }
+
+  /** Finding a miss's cause reads the store, so this runs outside the fetcher's lock. */
+  private synchronized void countFetches() {
+    fetcher.recorder.fetchStarted(keys.size());
+    for (Flight flight : flights) {
+      if (flight != null) {
+        FetchCause cause = flight.cause;
+        fetcher.recorder.count(
+            (cause == null ? fetcher.freshness.whyMissed(flight.key) : cause).counter());
+      }
+    }
   }
 
   @Override
