@@ -629,7 +629,7 @@ Each had three cores, on a machine whose load was 40 to 140, and seed 1. "Late" 
 `outbox` and the three trials of events pass only with the operator's `{}*` after a restore or failover of the database.
 Three zones fetched a new key 1.00 times, also with one of them lost, paused or isolated, and 2.00 times across a split.
 
-In `postgres` and `mysql`, the failures were timeouts on healthy servers, in the first 1.2 s after another server was cut off from the primary. Both read a replica. The cause is not known.
+In `postgres` and `mysql`, the failures were timeouts on healthy servers, in the first 1.2 s after another server was cut off from the primary. Both read a replica. The cause was [a narrow fetch window](bugs/narrow-window-bars-retries.md).
 Most other failures and late pages came while other processes were starting on the same cores.
 
 **`groups` misses its 95%.** Its 50 writes change 200 keys a second, on six servers. A key that a server reads r times a second, and that changes w times, misses w/(r+w) of the time unless it is refreshed.

@@ -65,5 +65,8 @@ in the feed. The source then turns each feed answer into a reset, which also dis
 5 minutes, since a balancer can keep a connection on one instance. For the same reason no connection is reused after 10 s, and a feed's first ones are retired much sooner.
 That also makes requests follow a name that moves. A balancer that pins each client to one instance still hides the other log, and only spot checks catch that.
 
+Each poll opens a connection, which takes a second round trip. At 150 ms an answer is then 300 ms old as it arrives, and at least 550 ms old before the next, where a deadline of 1.5 s allows 490.
+Opening the connection ahead of the poll would not help: it shows only where the name led as it opened, so the evidence would have to be dated from then. That was not built, and `DistantFeedTest` still fails.
+
 `Authorization` used to be left out of a source's identity. A token can select a tenant, so now its digest counts for pooling. The way back is a header and not a field, so that
 one fleet file serves both releases during an upgrade.

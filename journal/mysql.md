@@ -55,7 +55,8 @@ One run each, of 60 s, with 100 rows to a transaction unless shown. None of abou
 
 With 10 rows to a transaction, the four writers reached only 5,460 changes a second on MySQL, and the oldest evidence was 0.48 s. What held them back was not traced.
 
-The open snapshot is the design's weak point: a seal scans every deleted row that an old snapshot keeps. [The faults](replicas.md#faults) were run with a replica.
+The open snapshot is the design's weak point: a seal scans every deleted row that an old snapshot keeps. After 20,000 changes with keys of 500 B, a seal with nothing to do read about 720 pages on both servers, against 2 or 3.
+Starting the scan at a high id would cure that, but it is the unsound first option above. [The faults](replicas.md#faults) were run with a replica.
 
 An earlier script, since [replaced](miss-cost.md), gave the processor time of a fetch beside a bare JDBC query, in µs a key. One run, on MariaDB and two busy cores.
 

@@ -41,6 +41,7 @@ a restore that leaves the replica ahead; and a failover that leaves the old prim
 | MariaDB | 442,490 | 0 | 332 |
 
 Two to four of each run's failures were lookups that were at the replica as it froze. The rest came with faults of the primary.
+`PostgresReplicaTest` reproduces that. Asking the primary too would serve those lookups, but the key would then have two fetches outstanding, which promise 5 rules out.
 
 The first run on MariaDB reported 31 stale reads at the restore, and a repeat 55 to 90 at each. Those that were printed were the restored values, judged before the checker had read the restored table. The checker now judges after the run.
 That first run's replica had also never started to replicate, which no lookup showed.

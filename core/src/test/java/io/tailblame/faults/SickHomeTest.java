@@ -112,6 +112,23 @@ class SickHomeTest {
   }
 
   @Test
+  void lookupsAreServedWhenTheHomesRouteIsCutLongAfterAStallNarrowedTheFetchWindows() {
+    Server home = start("b");
+    cell.join();
+    readFor(SECOND, step -> "calm" + step);
+    cell.servers.values().forEach(server -> server.feedReplies.hold());
+    readFor(2 * SECOND, step -> "unrenewed" + step);
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(150 * MS, 0));
+    readFor(300 * MS, step -> "stalled" + step);
+    cell.servers.values().forEach(server -> server.fetchReplies.heal());
+    readFor(5 * SECOND, step -> "healed" + step);
+
+    home.fetchReplies.hold();
+
+    assertThat(readFor(SECOND, step -> "k" + step)).allMatch(this::served);
+  }
+
+  @Test
   void lookupsAreServedWhenAnswersAreLostAtABackendThatIsSometimesSlow() {
     Server home = start("b");
     cell.join();

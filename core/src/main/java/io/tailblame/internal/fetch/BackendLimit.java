@@ -125,6 +125,11 @@ final class BackendLimit {
     return budget > 0 || window < settings.get().maxFetches();
   }
 
+  /** Returns whether the controller thinks so. A narrow window can outlast its cause by minutes. */
+  boolean hasBudget() {
+    return budget > 0;
+  }
+
   boolean isPaused() {
     return refused.size() == REFUSALS_IN_A_ROW && clock.nanos() < pauseEndsNanos;
   }

@@ -210,7 +210,7 @@ public final class Fetcher {
 
   /** Returns whether a new fetch would go at once and probably take less than this. */
   public synchronized boolean answersWithin(long nanos) {
-    return !limit.isLowered() && queue.size() < limit.room(0, 1) && times.medianNanos() < nanos;
+    return !limit.hasBudget() && queue.size() < limit.room(0, 1) && times.medianNanos() < nanos;
   }
 
   /**
