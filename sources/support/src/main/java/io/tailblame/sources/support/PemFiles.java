@@ -42,7 +42,7 @@ final class PemFiles {
 
   /** Returns what shows a chain of certificates, with the first one's key. */
   static KeyManager[] identity(Path chainFile, byte[] chainPem, Path keyFile, byte[] keyPem) {
-    List<byte[]> keys = blocks("PRIVATE KEY", keyPem);
+    List<byte[]> keys = blocks("PRIVATE KEY", keyFile, keyPem);
     if (keys.isEmpty()) {
       throw new IllegalArgumentException(
           keyFile
@@ -90,7 +90,7 @@ final class PemFiles {
   private static List<Certificate> certificates(Path file, byte[] pem)
       throws GeneralSecurityException {
     List<Certificate> all = new ArrayList<>();
-    for (byte[] der : blocks("CERTIFICATE", pem)) {
+    for (byte[] der : blocks("CERTIFICATE", file, pem)) {
       all.add(
           CertificateFactory.getInstance("X.509")
               .generateCertificate(new ByteArrayInputStream(der)));
@@ -101,12 +101,16 @@ final class PemFiles {
     return all;
   }
 
-  private static List<byte[]> blocks(String label, byte[] pem) {
-    return Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
-        .matcher(new String(pem, ISO_8859_1))
-        .results()
-        .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
-        .toList();
+  private static List<byte[]> blocks(String label, Path file, byte[] pem) {
+    try {
+      return Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
+          .matcher(new String(pem, ISO_8859_1))
+          .results()
+          .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + " is damaged (" + e.getMessage() + ")", e);
+    }
   }
 
   private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
