@@ -19,6 +19,9 @@ One machine did not answer the second question: the storm filled its 32 cores, a
 
 Three more for the set of 4-core machines: does the storm hold with a fourth core, do a split and a lost zone hold at the usual rate, and do they hold at the peak when values compress?
 
+After those runs, [two changes for slow servers](slow-server.md) helped in the seeded simulation. Do they help a real fleet in the sale? One machine cannot tell, because there all servers share the same cores and stall together.
+That needs the same 40 machines, for one short run. The first three questions are then asked again of the code that is released.
+
 ## The method
 
 The machines were EPYC virtual machines on shared hosts, with 4 GB a core and Java 17. Their speed differs by up to twice, and in most runs a host withheld one or two cores from one of them.

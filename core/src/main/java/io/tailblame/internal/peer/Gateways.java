@@ -1,5 +1,7 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,18 +9,67 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each other cell look like one peer. What is sent to a cell goes to the gateway that is in
- * use. That is the first on the cell's list, once the first has answered a ping. While the cell is
- * silent, frames go to all its gateways, and whichever answers takes over. Guarded by the pool's
- * lock.
+ * use. While the cell is silent, frames go to all its gateways, and whichever answers takes over.
+ * Guarded by the pool's lock.
+ *
+ * <p>A miss passes through its gateway's loop twice, so one slow gateway slows many of a cell's
+ * pages. Gateways keep nothing, so changing to another costs no fetch. A cell's pings therefore go
+ * to all its gateways, and the one in use is the first on the list for which
+ *
+ * <pre>
+ * lag ≤ 1.5 × the least lag + 2 ms
+ * </pre>
+ *
+ * <p>A lag rises at once to a longer round trip, and falls slowly, so a gateway that keeps stalling
+ * is not chosen between its stalls. See journal/slow-server.md.
  */
 final class Gateways implements PeerNetwork {
+  private static final long SLACK_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A lag falls by one part in this many of the way to a shorter round trip. */
+  private static final int SMOOTHING = 8;
+
+  /** A longer round trip counts as this, so that one long pause is soon forgotten. */
+  private static final long LONGEST_TRIP_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A gateway's lag, and how many pings its cell had been sent when the gateway last answered. */
+  private record Lag(long nanos, long pings) {}
+
   private static final class Way {
     final Peer cell;
+    final Map<String, Lag> lags = new HashMap<>();
     List<String> servers = List.of();
     String inUse = "";
+    boolean askedSincePing;
+    long pings;
 
     Way(Peer cell) {
       this.cell = cell;
+    }
+
+    void time(String server, long tripNanos) {
+      Lag before = lags.get(server);
+      long excessNanos = before == null ? 0 : Math.max(0, before.nanos - tripNanos);
+      lags.put(server, new Lag(tripNanos + excessNanos - excessNanos / SMOOTHING, pings));
+    }
+
+    @Nullable String best() {
+      long leastNanos = Long.MAX_VALUE / 2;
+      for (String server : servers) {
+        leastNanos = Math.min(leastNanos, lagNanos(server));
+      }
+      for (String server : servers) {
+        if (lagNanos(server) <= leastNanos + leastNanos / 2 + SLACK_NANOS) {
+          return server;
+        }
+      }
+      return null;
+    }
+
+    /** A gateway that has missed a whole ping may be dead. */
+    private long lagNanos(String server) {
+      Lag lag = lags.get(server);
+      return lag == null || lag.pings < pings - 1 ? Long.MAX_VALUE : lag.nanos;
     }
   }
 
@@ -41,6 +92,7 @@ final class Gateways implements PeerNetwork {
         (cell, servers) -> {
           Way way = before.getOrDefault(cell.name, new Way(cell));
           way.servers = servers;
+          way.lags.keySet().retainAll(servers);
           byCell.put(cell.name, way);
           byServer.putIfAbsent(way.inUse, way);
           servers.forEach(server -> byServer.put(server, way));
@@ -52,10 +104,10 @@ final class Gateways implements PeerNetwork {
     offered = backends.all;
   }
 
-  /** Returns whether a ping might bring a cell's first gateway into use. */
-  boolean awaitsFirst(Peer cell) {
+  /** Returns whether a cell's gateways should be timed. Those of an idle cell are left alone. */
+  boolean needTiming(Peer cell) {
     Way way = byCell.get(cell.name);
-    return way != null && way.servers.indexOf(way.inUse) != 0;
+    return way != null && (way.askedSincePing || !way.servers.contains(way.inUse));
   }
 
   /** Returns the cell to which a server is a gateway, if any. */
@@ -70,9 +122,13 @@ final class Gateways implements PeerNetwork {
   }
 
   /** Notes a server's answer to a ping, and returns whether the answer is its cell's. */
-  boolean answered(String server) {
+  boolean answered(String server, long pingedNanos, long nowNanos) {
     Way way = byServer.get(server);
-    if (way != null && (!way.cell.health.isPrompt() || way.servers.indexOf(server) == 0)) {
+    if (way == null) {
+      return false;
+    }
+    way.time(server, Math.max(0, Math.min(nowNanos - pingedNanos, LONGEST_TRIP_NANOS)));
+    if (!way.cell.health.isPrompt() || server.equals(way.best())) {
       way.inUse = server;
     }
     return isInUse(server);
@@ -87,13 +143,21 @@ final class Gateways implements PeerNetwork {
     }
     if (frame.kind().isAnswer()) {
       network.send(to, frame);
-    } else if (way != null && way.cell.health.isPrompt()) {
-      network.send(way.inUse, frame);
-      if (frame.kind() == MessageKind.PING && awaitsFirst(way.cell)) {
-        way.servers.stream().limit(1).forEach(first -> network.send(first, frame));
-      }
     } else if (way != null) {
+      send(way, frame);
+    }
+  }
+
+  private void send(Way way, Frame frame) {
+    boolean ping = frame.kind() == MessageKind.PING;
+    boolean prompt = way.cell.health.isPrompt();
+    way.askedSincePing = !ping && (way.askedSincePing || frame.kind() == MessageKind.ASK);
+    way.pings += ping ? 1 : 0;
+    if (ping || !prompt) {
       way.servers.forEach(server -> network.send(server, frame));
+    }
+    if (prompt && !(ping && way.servers.contains(way.inUse))) {
+      network.send(way.inUse, frame);
     }
   }
 

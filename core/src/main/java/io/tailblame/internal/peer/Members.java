@@ -29,6 +29,9 @@ final class Members {
   /** A miss goes no further than this down the prompt homes of its key. */
   private static final int HOMES_TRIED = 3;
 
+  /** Only one in this many servers may rest, or a busy cell would stop pooling. */
+  private static final int SERVERS_A_REST = 6;
+
   final Peer self;
   final RoundTrips roundTrips;
 
@@ -47,6 +50,9 @@ final class Members {
   private Ranking ranking;
   private volatile Placement holders;
   private Placement receivers;
+
+  /** The holders that are not resting. */
+  private volatile Placement asked;
 
   /** What {@link #holders} would be if no peer were silent, or null if none is. */
   private @Nullable Placement withSilent;
@@ -68,11 +74,12 @@ final class Members {
     ranking = new Ranking(List.of(self));
     holders = new Placement(ranking, server -> false);
     receivers = holders;
+    asked = holders;
   }
 
   /** Returns the peer to ask for a key, or null if this server should fetch it. */
   @Nullable Peer homeOf(Key key) {
-    Peer home = holders.first(key);
+    Peer home = asked.first(key);
     return home == self ? null : home;
   }
 
@@ -81,7 +88,7 @@ final class Members {
     if (tried.isEmpty()) {
       return homeOf(key);
     }
-    return holders.homes(key, HOMES_TRIED).stream()
+    return asked.homes(key, HOMES_TRIED).stream()
         .filter(home -> !tried.contains(home.name))
         .findFirst()
         .filter(home -> home != self)
@@ -90,7 +97,7 @@ final class Members {
 
   /** Returns whether the key's home is being passed over for its silence, and is not yet gone. */
   boolean hasSilentHome(Key key) {
-    return withSilent != null && withSilent.first(key) != holders.first(key);
+    return withSilent != null && withSilent.first(key) != asked.first(key);
   }
 
   /** Returns whether this server is filling, and will be the key's first home. */
@@ -219,7 +226,7 @@ final class Members {
         send(peer.name, MessageKind.PING, PeerHealth.NO_PING, peer.filledRun);
       }
     }
-    if (anySilent) {
+    if (anySilent || asked != holders) {
       place(nowNanos);
     }
   }
@@ -240,6 +247,12 @@ final class Members {
 
   void fellSilent(Peer peer, long nowNanos) {
     peer.health.fellSilent();
+    long resting = peers.values().stream().filter(it -> it.health.isResting(nowNanos)).count();
+    if (peer.health.keepsRelapsing(nowNanos)
+        && !peer.isCell()
+        && resting < (peers.size() + 1) / SERVERS_A_REST) {
+      peer.health.rest(nowNanos);
+    }
     place(nowNanos);
   }
 
@@ -329,8 +342,12 @@ final class Members {
     receivers =
         new Placement(ranking, server -> server.health.isPrompt() && server.phase.receives());
     holders = new Placement(ranking, Peer::holdsKeys);
+    asked =
+        ranked.stream().anyMatch(server -> server.health.isResting(nowNanos))
+            ? holders.only(server -> !server.health.isResting(nowNanos))
+            : holders;
     withSilent =
-        ranked.stream().allMatch(server -> server.health.isPrompt())
+        asked == holders && ranked.stream().allMatch(server -> server.health.isPrompt())
             ? null
             : new Placement(ranking, server -> server.phase.holds());
   }

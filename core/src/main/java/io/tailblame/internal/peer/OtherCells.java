@@ -113,7 +113,8 @@ final class OtherCells {
     if (kind == MessageKind.PING && ownCell.self.phase == Phase.SERVING) {
       gateways.offer(backends);
       cells.onStatus(server, kind, in, nowNanos);
-    } else if (kind == MessageKind.PONG && gateways.answered(server)) {
+    } else if (kind == MessageKind.PONG
+        && gateways.answered(server, in.duplicate().getLong(), nowNanos)) {
       Peer cell = requireNonNull(gateways.cellOf(server));
       cells.onStatus(cell.name, kind, in, nowNanos);
       cell.backendIds =
@@ -144,7 +145,7 @@ final class OtherCells {
       // With no asks, nothing else would show that a gateway has fallen silent.
       boolean owed =
           !cell.health.owesPong() && cell.drops.values().stream().anyMatch(it -> it.silent);
-      if (cell.health.isPrompt() && (owed || gateways.awaitsFirst(cell))) {
+      if (cell.health.isPrompt() && (owed || gateways.needTiming(cell))) {
         cells.ping(cell, nowNanos);
       }
     }

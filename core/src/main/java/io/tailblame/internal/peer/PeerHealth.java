@@ -14,6 +14,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * <p>Only a prompt peer is asked for keys. A silent one keeps its rank, so that its return costs
  * nothing. A new peer starts out silent. Patience comes from the whole cell's {@link RoundTrips}.
  *
+ * <p>A peer that keeps stalling would be prompt between its stalls, and each stall would catch some
+ * pages. So its third silence in quick succession makes it <em>rest</em>: it is not asked for keys
+ * for 0.25 s, and for twice as long after each further relapse, up to 4 s. Drops and entries still
+ * go to it. See journal/slow-server.md.
+ *
  * <p>Whether the peer's <em>backend</em> answers is not judged here: the peer knows that best, and
  * declines.
  */
@@ -24,7 +29,17 @@ final class PeerHealth {
   /** How many times its patience a peer gets when it has just shown that it is at work. */
   private static final int BUSY_FACTOR = 3;
 
+  /** A peer has relapsed if it falls silent within this time of being asked again. */
+  private static final long RELAPSE_NANOS = SECONDS.toNanos(1);
+
+  private static final int FREE_RELAPSES = 1;
+  private static final int MOST_DOUBLINGS = 4;
+
   private boolean prompt;
+  private int relapses;
+
+  /** When it was, or will be, asked for keys again after its last silence. */
+  private long backNanos = Long.MIN_VALUE;
 
   /** When it last answered. Its own asks do not count: a link can be cut one way. */
   private long heardNanos;
@@ -53,6 +68,21 @@ final class PeerHealth {
     prompt = false;
   }
 
+  /** Counts a silence, and returns whether the peer has had too many in a row. */
+  boolean keepsRelapsing(long nowNanos) {
+    relapses = nowNanos - RELAPSE_NANOS < backNanos ? relapses + 1 : 0;
+    return relapses > FREE_RELAPSES;
+  }
+
+  void rest(long nowNanos) {
+    int doublings = Math.min(relapses - FREE_RELAPSES - 1, MOST_DOUBLINGS);
+    backNanos = nowNanos + (StallHistory.TICK_NANOS << doublings);
+  }
+
+  boolean isResting(long nowNanos) {
+    return nowNanos < backNanos;
+  }
+
   void pinged(long nowNanos) {
     pingedNanos = nowNanos;
   }
@@ -79,6 +109,7 @@ final class PeerHealth {
     if (!prompt) {
       prompt = nowNanos - token <= cell.patienceNanos();
       cell.add(nowNanos - token);
+      backNanos = Math.max(backNanos, nowNanos);
     }
     return true;
   }

@@ -1,0 +1,105 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.faults.Server.Read;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What one slow server costs the pages of the others. A name's first letter is its cell. */
+class LimpingServerTest {
+  private static final long PAGE_EVERY_NANOS = 2 * MS;
+
+  private final Cell fleet = new Cell(1);
+  private final Origin origin = fleet.addOrigin("stock");
+  private boolean limping = true;
+  private int nextKey;
+
+  @Test
+  void aHomeThatKeepsStallingHoldsUpFewPagesAndAddsFewFetches() {
+    List<Server> all = start("a1", "a2", "a3", "a4", "a5", "a6");
+    limp(all.get(0));
+    readNewKeys(all.get(1), 8 * SECOND);
+    all.forEach(server -> server.fetches = 0);
+
+    List<Read> reads = readNewKeys(all.get(1), 10 * SECOND);
+
+    assertThat(heldUp(reads)).isLessThan(reads.size() / 500);
+    assertThat(all.stream().mapToInt(server -> server.fetches).sum())
+        .isLessThan(reads.size() * 105 / 100);
+  }
+
+  @Test
+  void aHomeThatHasStoppedStallingIsSoonAskedAgain() {
+    List<Server> all = start("a1", "a2", "a3", "a4", "a5", "a6");
+    limp(all.get(0));
+    readNewKeys(all.get(1), 20 * SECOND);
+    limping = false;
+    fleet.time.pass(5 * SECOND);
+    all.get(0).fetches = 0;
+
+    List<Read> reads = readNewKeys(all.get(1), SECOND);
+
+    assertThat(all.get(0).fetches).isGreaterThan(reads.size() / 8);
+  }
+
+  @Test
+  void whenAllHomesKeepStallingOnlyOneInSixIsRested() {
+    List<Server> all = start("a1", "a2", "a3", "a4", "a5", "a6");
+    Server asker = all.get(0);
+    all.subList(1, all.size()).forEach(this::limp);
+    for (int second = 0; second < 10; second++) {
+      asker.peersAsked.clear();
+      readNewKeys(asker, SECOND);
+      assertThat(asker.peersAsked).hasSizeGreaterThanOrEqualTo(4);
+    }
+  }
+
+  @Test
+  void aSlowGatewayIsPassedOverAtNoCostInFetches() {
+    List<Server> all = start("a1", "b1", "b2");
+    fleet.peerWire("b1", "a1").delay(7 * MS, 0);
+    readNewKeys(all.get(0), SECOND);
+    all.get(0).fetches = 0;
+
+    List<Read> reads = readNewKeys(all.get(0), SECOND);
+
+    assertThat(heldUp(reads)).isZero();
+    assertThat(all.get(0).fetches).isLessThan(reads.size() * 6 / 10);
+  }
+
+  private List<Server> start(String... names) {
+    List<Server> all = Stream.of(names).map(name -> fleet.start(name, same -> same)).toList();
+    all.forEach(server -> server.placeAmong(List.of(names)));
+    fleet.time.pass(3 * SECOND);
+    return all;
+  }
+
+  /** Stalls a server for 30 ms in every 70. */
+  private void limp(Server server) {
+    if (limping) {
+      server.host.pause();
+      fleet.time.after(30 * MS, () -> server.host.resume(fleet.random));
+      fleet.time.after(70 * MS, () -> limp(server));
+    }
+  }
+
+  private List<Read> readNewKeys(Server server, long nanos) {
+    List<Read> reads = new ArrayList<>();
+    for (int page = 0; page < nanos / PAGE_EVERY_NANOS; page++) {
+      reads.addAll(server.send(origin, "k" + nextKey++));
+      fleet.time.pass(PAGE_EVERY_NANOS);
+    }
+    fleet.time.pass(100 * MS);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    return reads;
+  }
+
+  private static long heldUp(List<Read> reads) {
+    return reads.stream().filter(read -> read.tookNanos > 5 * MS).count();
+  }
+}
