@@ -1,5 +1,6 @@
 package io.tailblame.cluster.control;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * fetches. Immutable.
  */
 final class CellPlan {
-  static final CellPlan EMPTY = new CellPlan(List.of(), Map.of(), 0);
+  static final CellPlan EMPTY = new CellPlan(List.of(), Map.of(), Map.of(), 0);
 
   /** A zone's cells are halved when they average more servers than this. */
   private static final int MOST_SERVERS = 64;
@@ -42,6 +44,12 @@ final class CellPlan {
    */
   private record Zone(int parts, long sinceNanos) {}
 
+  /** A server's run is remembered for this long after it was last heard. */
+  private static final long REMEMBERED_NANOS = MINUTES.toNanos(10);
+
+  /** When one run of a server was last heard, and its zone as it then was. */
+  private record LastHeard(Zone zone, long nanos) {}
+
   private record Planned(String name, Zone zone, List<ServerId> servers) {}
 
   /** With more other cells than this, each owns so few keys that two gateways to it are enough. */
@@ -53,25 +61,46 @@ final class CellPlan {
   private final Map<String, Zone> zones = new HashMap<>();
   private final List<Planned> cells = new ArrayList<>();
   private final Map<String, Seat> seats = new HashMap<>();
+  private final Map<ServerId, LastHeard> heard;
 
-  private CellPlan(List<ServerId> pooling, Map<String, Zone> before, long nowNanos) {
+  private CellPlan(
+      List<ServerId> pooling,
+      Map<String, Zone> before,
+      Map<ServerId, LastHeard> heardBefore,
+      long nowNanos) {
     this.nowNanos = nowNanos;
+    heard = new HashMap<>(heardBefore);
+    heard.values().removeIf(last -> nowNanos - last.nanos > REMEMBERED_NANOS);
     pooling.stream()
         .collect(groupingBy(ServerId::cell, TreeMap::new, toList()))
         .forEach(
             (name, servers) ->
-                cut(name, servers, before.getOrDefault(name, new Zone(1, nowNanos))));
+                cut(
+                    name,
+                    servers,
+                    requireNonNullElseGet(before.get(name), () -> appearing(servers))));
+  }
+
+  /** A zone whose servers have not restarted was only cut off, and still has its entries. */
+  private Zone appearing(List<ServerId> servers) {
+    return servers.stream()
+        .map(heard::get)
+        .filter(Objects::nonNull)
+        .map(LastHeard::zone)
+        .findFirst()
+        .orElse(new Zone(1, nowNanos));
   }
 
   /** Returns the plan for these servers, which all pool and are in order of name. */
   CellPlan next(List<ServerId> pooling, long nanos) {
-    return new CellPlan(pooling, zones, nanos);
+    return new CellPlan(pooling, zones, heard, nanos);
   }
 
   private void cut(String name, List<ServerId> servers, Zone before) {
     int parts = ServerId.zoneOf(name).isEmpty() ? 1 : parts(servers.size(), before.parts);
     Zone zone = new Zone(parts, before.sinceNanos);
     zones.put(name, zone);
+    servers.forEach(server -> heard.put(server, new LastHeard(zone, nowNanos)));
     servers.stream()
         .collect(
             groupingBy(server -> FleetMap.partOf(server.name(), parts), TreeMap::new, toList()))

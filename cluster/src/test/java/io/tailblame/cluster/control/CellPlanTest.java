@@ -60,10 +60,22 @@ class CellPlanTest {
   }
 
   @Test
-  void aZoneThatComesBackOwnsNoKeysForAMinute() {
+  void aZoneThatWasOnlyCutOffOwnsItsKeysAgainAtOnce() {
     List<ServerId> both = inZones(2, 2);
+    CellPlan split = CellPlan.EMPTY.next(both, 0).next(both.subList(0, 1), SECONDS.toNanos(50));
+    assertThat(split.next(both, SECONDS.toNanos(100)).mapFor(both.get(0)).cells())
+        .map(Listing::weight)
+        .containsExactly(1, 1);
+  }
+
+  @Test
+  void aZoneThatHasRestartedOwnsNoKeysForAMinute() {
+    List<ServerId> before = inZones(2, 2);
+    ServerId old = before.get(1);
+    List<ServerId> both =
+        List.of(before.get(0), new ServerId(old.name(), 2, old.cell(), old.peerAddress()));
     long back = SECONDS.toNanos(100);
-    CellPlan lost = CellPlan.EMPTY.next(both, 0).next(both.subList(0, 1), back / 2);
+    CellPlan lost = CellPlan.EMPTY.next(before, 0).next(both.subList(0, 1), back / 2);
     CellPlan cold = lost.next(both, back).next(both, back + SECONDS.toNanos(55));
     assertThat(cold.mapFor(both.get(0)).cells()).map(Listing::weight).containsExactly(1, 0);
     assertThat(cold.next(both, back + SECONDS.toNanos(60)).mapFor(both.get(0)).cells())
