@@ -35,6 +35,9 @@ final class Neighbour {
   /** When a request to it through the hub was last found to be lost. */
   long relayFailedNanos = Long.MIN_VALUE;
 
+  /** When a request on the shared link was found to be unanswered, if the spare one is on trial. */
+  private long doubtedNanos = Long.MIN_VALUE;
+
   Neighbour(String name) {
     this.name = name;
     this.id = idOf(name);
@@ -53,7 +56,22 @@ final class Neighbour {
     }
     PeerLink shared = self.id < id ? own : theirs;
     PeerLink spare = shared == own ? theirs : own;
-    return shared.link.backlogBytes() > Router.MAX_BATCH_BYTES ? spare : shared;
+    return isInDoubt(shared) || shared.link.backlogBytes() > Router.MAX_BATCH_BYTES
+        ? spare
+        : shared;
+  }
+
+  /**
+   * Notes that a direct request has gone unanswered. One link can be cut alone, so the next
+   * requests take the other. They return to the shared link as soon as anything comes on it.
+   */
+  void tryOtherLink(Neighbour self, long nowNanos) {
+    PeerLink shared = self.id < id ? newestDialled() : newestAccepted();
+    doubtedNanos = shared == null || isInDoubt(shared) ? Long.MIN_VALUE : nowNanos;
+  }
+
+  private boolean isInDoubt(PeerLink shared) {
+    return shared.heardNanos < doubtedNanos;
   }
 
   @Nullable PeerLink forAnswers() {

@@ -284,6 +284,8 @@ final class Router implements PeerNetwork {
     boolean toDoubt = !acknowledged && !hubs.rerouted(sentNanos, false, nowNanos);
     if (peer != null && toDoubt && overdue && hubFor(peer) != null) {
       peer.relayFailedNanos = nowNanos;
+    } else if (peer != null && overdue) {
+      peer.tryOtherLink(self, nowNanos);
     }
     return hubs.rerouted(sentNanos, overdue, nowNanos)
         || (peer != null && toDoubt && sentNanos < peer.relayFailedNanos);

@@ -159,9 +159,9 @@ class HubTest {
         Thread.sleep(5); // Keeps the hub in use for a whole deadline.
       }
       assertThat(pages).allSatisfy(CompletableFuture::join);
-      int fetched = fetches.get();
-      sendPages().forEach(CompletableFuture::join);
-      assertThat(fetches).as("it is no longer asked, though the hub reaches it").hasValue(fetched);
+      assertThat(CompletableFuture.allOf(sendPages().toArray(CompletableFuture[]::new)))
+          .as("no later miss waits on the cut link until it is overdue, at 975 ms")
+          .succeedsWithin(900, MILLISECONDS);
     }
   }
 

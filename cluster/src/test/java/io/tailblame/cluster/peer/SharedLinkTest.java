@@ -124,4 +124,15 @@ class SharedLinkTest {
 
     higher.readThrough(lower, 10);
   }
+
+  @Test
+  void bothPeersTurnToTheOtherLinkBeforeTheCutOneTimesOut() {
+    long closedBefore = higher.dialledThrough.closed.sum();
+    higher.dialledThrough.cut = true;
+
+    higher.readThrough(lower, 10);
+    lower.readThrough(higher, 10);
+
+    assertThat(higher.dialledThrough.closed.sum()).isEqualTo(closedBefore);
+  }
 }

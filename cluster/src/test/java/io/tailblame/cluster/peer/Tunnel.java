@@ -15,6 +15,7 @@ final class Tunnel implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   final Address target;
   final LongAdder bytes = new LongAdder();
+  final LongAdder closed = new LongAdder();
   volatile boolean cut;
 
   Tunnel() throws IOException {
@@ -61,6 +62,7 @@ final class Tunnel implements AutoCloseable {
     } catch (IOException ignored) {
       // One end has gone.
     }
+    closed.increment();
   }
 
   @Override
