@@ -25,12 +25,6 @@ final class HubChoice {
   /** In a smaller cell, a page's few messages cost less than a hub's ticks. */
   private static final int MIN_MEMBERS = 8;
 
-  /**
-   * The same in a fleet of several cells, where a miss would pass two hubs each way, and neither
-   * would share its writes between cells. See journal/black-friday.md.
-   */
-  private static final int MIN_MEMBERS_AMONG_CELLS = 24;
-
   /** A hub pays only if a server has a few requests for each write. */
   static final long MIN_REQUESTS = 200;
 
@@ -82,7 +76,7 @@ final class HubChoice {
   private final Neighbour self;
   private final RandomGenerator random;
   private List<Candidate> candidates = List.of();
-  private int minMembers = MIN_MEMBERS;
+  private boolean amongCells;
   private @Nullable Neighbour hub;
   private long answeredBytes;
   private int round;
@@ -103,9 +97,13 @@ final class HubChoice {
     return hub;
   }
 
-  /** Takes how many cells the fleet has, which counts from the next call of {@link #setPeers}. */
+  /**
+   * Takes how many cells the fleet has, which counts from the next call of {@link #setPeers}. With
+   * several there is no hub: a miss would pass two each way, and neither would share its writes
+   * between cells. See journal/own-cores.md.
+   */
   void setCells(int cells) {
-    minMembers = cells > 1 ? MIN_MEMBERS_AMONG_CELLS : MIN_MEMBERS;
+    amongCells = cells > 1;
   }
 
   /** Takes the servers that this one can send to. */
@@ -115,7 +113,8 @@ final class HubChoice {
     all.sort(Comparator.comparingLong(server -> server.id));
     List<Candidate> before = candidates;
     candidates = new ArrayList<>();
-    for (Neighbour server : all.subList(0, all.size() < minMembers ? 0 : CANDIDATES)) {
+    for (Neighbour server :
+        all.subList(0, amongCells || all.size() < MIN_MEMBERS ? 0 : CANDIDATES)) {
       Candidate known = find(before, server);
       candidates.add(known == null ? new Candidate(server) : known);
     }
