@@ -29,7 +29,19 @@ public final class CacheTracing {
   }
 
   public static void install(Engine engine, OpenTelemetry telemetry) {
-    engine.traceWith(new OtelTracing(telemetry.getTracer("io.tailblame")));
+    Tracing tracing = new OtelTracing(telemetry.getTracer("io.tailblame"));
+    loadClasses(tracing);
+    engine.traceWith(tracing);
+  }
+
+  /**
+   * The first span would stall an event loop for long enough that peers fetch its keys again. These
+   * spans are never ended, so they are not exported.
+   */
+  private static void loadClasses(Tracing tracing) {
+    Tracing.OpenSpan page = tracing.page(new TraceParent(1, 1, 1), 0);
+    page.heldUpBy("warm-up");
+    var unused = tracing.fetch(page.id(), "warm-up", 1).id().toString();
   }
 
   private static Context contextOf(TraceParent span, TraceFlags flags) {

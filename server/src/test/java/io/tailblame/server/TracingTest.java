@@ -12,6 +12,7 @@ import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.testing.exporter.InMemorySpanExporter;
+import io.opentelemetry.sdk.trace.IdGenerator;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -45,13 +47,28 @@ class TracingTest {
   @TempDir Path directory;
   @AutoClose private final Resources running = new Resources();
   private final InMemorySpanExporter spans = InMemorySpanExporter.create();
+  private final AtomicInteger spansStarted = new AtomicInteger();
   private final OpenTelemetrySdk telemetry =
       OpenTelemetrySdk.builder()
           .setTracerProvider(
               SdkTracerProvider.builder()
+                  .setIdGenerator(new CountedIds())
                   .addSpanProcessor(SimpleSpanProcessor.create(spans))
                   .build())
           .buildAndRegisterGlobal();
+
+  private final class CountedIds implements IdGenerator {
+    @Override
+    public String generateSpanId() {
+      spansStarted.incrementAndGet();
+      return IdGenerator.random().generateSpanId();
+    }
+
+    @Override
+    public String generateTraceId() {
+      return IdGenerator.random().generateTraceId();
+    }
+  }
 
   @AfterEach
   void forgetTheGlobalTelemetry() {
@@ -110,6 +127,14 @@ class TracingTest {
         .isEqualTo("slow");
     assertThat(only("fetch slow").getParentSpanId()).isEqualTo(page.getSpanId());
     assertThat(only("query slow").getParentSpanId()).isEqualTo(only("fetch slow").getSpanId());
+  }
+
+  @Test
+  void theFirstSpansAreStartedBeforeAnyPageAndAreNotExported() {
+    tracedCache();
+
+    assertThat(spansStarted).hasPositiveValue();
+    assertThat(spans.getFinishedSpanItems()).isEmpty();
   }
 
   @Test
