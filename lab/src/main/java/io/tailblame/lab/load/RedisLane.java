@@ -13,9 +13,12 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * only.
  *
  * <p>It does what a load balancer would: a page whose server cannot be connected to goes to another
- * one, with its clock still running. A page that has been written is never sent again.
+ * one, with its clock still running, and fails only if every server has refused it. A page that has
+ * been written is never sent again.
  *
  * <p>A page that finds no idle connection takes the first that opens or comes free, and only a few
  * are opened at once. Opening one for every such page costs so much that a loop which once fell
@@ -32,11 +36,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RedisLane implements Lane {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final int MAX_TRIES = 4;
   private static final int MAX_OPENING_A_SERVER = 8;
   private static final int READ_BYTES = 256 << 10;
 
-  private record Attempt(PageRequest page, int tries) {}
+  /** A page, and the servers that it could not be sent to. */
+  private record Attempt(PageRequest page, Set<Integer> refusedBy) {}
 
   /** The way to one server. The pages that wait are among those that {@link PageSender} limits. */
   private static final class Route {
@@ -85,10 +89,10 @@ final class RedisLane implements Lane {
   @Override
   public void send(PageRequest page) {
     PageRequest routed = balancer.route(page);
-    send(routed, routed.server(), 1);
+    send(routed, routed.server(), Set.of());
   }
 
-  private void send(PageRequest page, int server, int tries) {
+  private void send(PageRequest page, int server, Set<Integer> refusedBy) {
     Route route = routes.get(server);
     int outages = balancer.outages(server);
     if (route.outages != outages) {
@@ -102,7 +106,7 @@ final class RedisLane implements Lane {
     if (open != null) {
       open.send(page);
     } else {
-      route.waiting.add(new Attempt(page, tries));
+      route.waiting.add(new Attempt(page, refusedBy));
       openIfNeeded(server);
     }
   }
@@ -141,9 +145,12 @@ final class RedisLane implements Lane {
   private void unreachable(int server) {
     balancer.failed(server);
     for (Attempt attempt : giveUpOpening(server)) {
-      if (attempt.tries() < MAX_TRIES && servers.size() > 1) {
-        int step = ThreadLocalRandom.current().nextInt(1, servers.size());
-        send(attempt.page(), (server + step) % servers.size(), attempt.tries() + 1);
+      Set<Integer> refusedBy = new HashSet<>(attempt.refusedBy());
+      refusedBy.add(server);
+      int[] rest =
+          IntStream.range(0, servers.size()).filter(it -> !refusedBy.contains(it)).toArray();
+      if (rest.length > 0) {
+        send(attempt.page(), rest[ThreadLocalRandom.current().nextInt(rest.length)], refusedBy);
       } else {
         judge.score(attempt.page(), attempt.page().lookups());
         pageEnded.run();

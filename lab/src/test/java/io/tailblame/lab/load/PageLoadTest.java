@@ -17,6 +17,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,19 +30,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every page here is two lookups of {@code a:1}, and the server gives one fixed reply. */
 class PageLoadTest {
   private static final String GOOD = "$7\r\na:1:v0:\r\n";
-  private static final Scenario SCENARIO =
-      ScenarioReader.read(
-          "test",
-          """
-          {name: test, seed: 1, servers: 1, cache: 8MB, goal: 150ms, deadline: 500ms, window: 1s,
+  private static final String SCENARIO =
+      """
+          {name: test, seed: 1, servers: SERVERS, cache: 8MB, goal: 150ms, deadline: 500ms, window: 1s,
            warmup: 0s, duration: 100ms, pages_per_second: [[0s, 100]], products: {count: 1, zipf: 0},
            backends: [{name: a, lookups: 2, keys: 1, zipf: 0, value: 1B, workers: 1, service: 1ms}]}
-          """
-              .getBytes(UTF_8));
+          """;
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final Checker checker = new Checker(List.of("a"), SCENARIO.deadlineNanos(), 0);
+  private final Checker checker = new Checker(List.of("a"), scenarioOf(1).deadlineNanos(), 0);
+  private final List<InetSocketAddress> servers = new ArrayList<>();
   private double lateShare;
+
+  private static Scenario scenarioOf(int servers) {
+    return ScenarioReader.read("test", SCENARIO.replace("SERVERS", "" + servers).getBytes(UTF_8));
+  }
 
   @AfterEach
   void stop() {
@@ -86,16 +90,29 @@ class PageLoadTest {
     assertThat(lateShare).isEqualTo(1);
   }
 
+  @Test
+  void aPageFindsTheOneServerThatListensAmongManyThatRefuse() throws Exception {
+    try (Socket notListening = new Socket()) {
+      notListening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      servers.addAll(
+          Collections.nCopies(14, (InetSocketAddress) notListening.getLocalSocketAddress()));
+
+      assertThat(run("*2\r\n" + GOOD + GOOD, 0).failedPages()).isZero();
+    }
+  }
+
+  private Sidecars serversAnd(ServerSocket last, Scenario scenario) {
+    servers.add((InetSocketAddress) last.getLocalSocketAddress());
+    return Loads.to(scenario, servers);
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored")
   private Summary run(String reply, long behindNanos) throws Exception {
+    Scenario scenario = scenarioOf(servers.size() + 1);
     Run run =
-        new Run(SCENARIO, new Timeline(SCENARIO), checker, Clock.SYSTEM.nanos() - behindNanos);
+        new Run(scenario, new Timeline(scenario), checker, Clock.SYSTEM.nanos() - behindNanos);
     try (ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
-        PageLoad load =
-            new PageLoad(
-                run,
-                Loads.to(SCENARIO, List.of((InetSocketAddress) server.getLocalSocketAddress())),
-                1)) {
+        PageLoad load = new PageLoad(run, serversAnd(server, scenario), 1)) {
       threads.submit(
           () -> {
             while (true) {
