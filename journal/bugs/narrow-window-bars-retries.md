@@ -7,6 +7,7 @@ A stall of the database had narrowed each server's fetch window. The window stay
 A server with a finite window took the backend to be overloaded, and retried no overdue miss, though its fetches took 4 to 18 ms and the window had room for 16 to 76 more.
 
 Now only the controller's budget bars a retry. The window still limits retries, as it does every fetch.
+The same run then failed no lookup at a cut. Three timed out on one server a second after its feed came back, which was not traced.
 
 The replica was a wrong guess. It probably only lengthens the trouble, since its answers keep the cut-off home from seeming to ail.
 

@@ -88,11 +88,12 @@ final class ProtoFiles {
     if (!begun.add(name)) {
       throw new IllegalArgumentException(name + " imports itself");
     }
+    FileDescriptor[] imports =
+        file.getDependencyList().stream().map(this::build).toArray(FileDescriptor[]::new);
     try {
-      FileDescriptor[] imports =
-          file.getDependencyList().stream().map(this::build).toArray(FileDescriptor[]::new);
       done = FileDescriptor.buildFrom(file, imports);
-    } catch (DescriptorValidationException e) {
+    } catch (DescriptorValidationException | RuntimeException e) {
+      // Protobuf checks only some of a file. A field with no type gives a NullPointerException.
       throw new IllegalArgumentException(name + " is invalid: " + e.getMessage(), e);
     }
     built.put(name, done);
