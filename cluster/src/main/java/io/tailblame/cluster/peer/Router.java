@@ -214,6 +214,7 @@ final class Router implements PeerNetwork {
     }
     if (MessageKind.of(in.getByte(in.readerIndex())).isAnswer()) {
       hubs.answered(length);
+      ticks.answered(length);
     } else if (kind == Records.DIRECT) {
       from.askedOn = link;
       from.replyVia = null;

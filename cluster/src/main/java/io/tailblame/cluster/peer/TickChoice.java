@@ -28,13 +28,21 @@ final class TickChoice {
   /** A hub is busy if it has this many messages to pass on in each review: four a millisecond. */
   private static final int BUSY_HUB_FORWARDS = 1000;
 
+  /** Where answers average more, the time goes to their bytes, and ticks only delay them. */
+  private static final int MAX_BYTES_A_REQUEST = 6 << 10;
+
   private final LongUnaryOperator longPagesLessShort;
   private long lastBalance;
+  private long answeredBytes;
   private long hubTickNanos = HUB_TICK_NANOS;
 
   /** Takes {@code Engine.longPagesLessShort}. */
   TickChoice(LongUnaryOperator longPagesLessShort) {
     this.longPagesLessShort = longPagesLessShort;
+  }
+
+  void answered(int bytes) {
+    answeredBytes += bytes;
   }
 
   /**
@@ -46,12 +54,14 @@ final class TickChoice {
     long balance = longPagesLessShort.applyAsLong(LONG_PAGE_NANOS);
     boolean mostlyLong = balance > lastBalance;
     lastBalance = balance;
+    boolean largeAnswers = answeredBytes > requests * MAX_BYTES_A_REQUEST;
+    answeredBytes = 0;
     if (forwards >= BUSY_HUB_FORWARDS) {
       long fittingNanos = (long) (hubTickNanos * worked / HUB_WORKS);
       hubTickNanos = Math.max(HUB_TICK_NANOS, Math.min(LONGEST_TICK_NANOS, fittingNanos));
       return hubTickNanos;
     }
-    if (requests < HubChoice.MIN_REQUESTS || !mostlyLong) {
+    if (requests < HubChoice.MIN_REQUESTS || !mostlyLong || largeAnswers) {
       return 0;
     }
     long fittingNanos = TICK_NANOS * requests / MANY_REQUESTS;

@@ -33,6 +33,17 @@ class TickChoiceTest {
   }
 
   @Test
+  void aServerWhosePeersSendLargeValuesDoesNotTick() {
+    finishPages(100, 6);
+    ticks.answered(1000 * 9000);
+    assertThat(ticks.review(1000, 0, 0.3)).isZero();
+
+    finishPages(100, 6);
+    ticks.answered(1000 * 4000);
+    assertThat(ticks.review(1000, 0, 0.3)).isEqualTo(TickChoice.TICK_NANOS);
+  }
+
+  @Test
   void aQuietServerAnswersEachEventAsItComes() {
     finishPages(10, 50);
 
