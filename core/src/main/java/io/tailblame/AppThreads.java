@@ -1,11 +1,14 @@
 package io.tailblame;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +18,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Its callers never park, for the reason that {@link io.tailblame.time.SystemScheduler} gives.
  */
 final class AppThreads {
-  private static final int IDLE_SECONDS = 10;
+  private static final long IDLE_NANOS = SECONDS.toNanos(10);
+
+  /**
+   * Idle threads end this far apart. While thousands end at once, the JVM can start no thread for
+   * over a second. See journal/bugs/ending-threads-stall-new-ones.md.
+   */
+  private static final long ENDS_APART_NANOS = MILLISECONDS.toNanos(10);
 
   /** The class loader of the thread that built the cache, which is the app's. */
   final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
@@ -23,10 +32,17 @@ final class AppThreads {
   private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
   private final SynchronousQueue<Runnable> toIdle = new SynchronousQueue<>();
   private final ThreadFactory factory;
+  private final long idleNanos;
+  private final AtomicLong lastEndNanos = new AtomicLong(System.nanoTime());
   private volatile boolean retired;
 
   AppThreads(ThreadFactory factory) {
+    this(factory, IDLE_NANOS);
+  }
+
+  AppThreads(ThreadFactory factory, long idleNanos) {
     this.factory = factory;
+    this.idleNanos = idleNanos;
   }
 
   void start(Runnable task) {
@@ -45,9 +61,19 @@ final class AppThreads {
   }
 
   private @Nullable Runnable next() {
+    Runnable task = nextWithin(idleNanos);
+    if (task != null) {
+      return task;
+    }
+    long nowNanos = System.nanoTime();
+    long endNanos = lastEndNanos.updateAndGet(last -> Math.max(nowNanos, last + ENDS_APART_NANOS));
+    return nextWithin(endNanos - nowNanos);
+  }
+
+  private @Nullable Runnable nextWithin(long nanos) {
     Thread.interrupted();
     try {
-      return retired ? null : toIdle.poll(IDLE_SECONDS, SECONDS);
+      return retired ? null : toIdle.poll(nanos, NANOSECONDS);
     } catch (InterruptedException e) {
       return null;
     }

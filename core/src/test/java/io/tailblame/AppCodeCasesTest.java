@@ -13,6 +13,7 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.LookupException;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.source.ChangeLog;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -51,12 +52,25 @@ class AppCodeCasesTest {
   private final Semaphore testEnded = new Semaphore(0);
 
   private final Semaphore blocked = new Semaphore(0);
+  private final int threadsAtFirst = systemThreads();
   private Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
 
+  /** While thousands of threads are ending, the next test could start none within a deadline. */
   @AfterEach
-  void close() {
+  @Timeout(60)
+  void close() throws InterruptedException {
     testEnded.release(Integer.MAX_VALUE);
     cache.close();
+    int mostHelpers = 16 + 3 * Runtime.getRuntime().availableProcessors();
+    while (systemThreads() > threadsAtFirst + mostHelpers) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** Includes the JVM's helpers, and the threads that have been joined but have yet to end. */
+  private static int systemThreads() {
+    String[] threads = new File("/proc/self/task").list();
+    return threads == null ? 0 : threads.length;
   }
 
   @Test
@@ -628,21 +642,22 @@ class AppCodeCasesTest {
   }
 
   /** A callback that is attached too late runs on this thread, and does not count. */
-  private void blockCallbacks(BackendCache<String> from, int count) throws InterruptedException {
+  private void blockCallbacks(BackendCache<String> from, int count) throws Exception {
     for (int i = 0; blocked.availablePermits() < count; i++) {
       Thread caller = Thread.currentThread();
-      Semaphore ran = new Semaphore(0);
+      CompletableFuture<Boolean> ran = new CompletableFuture<>();
       from.getAsync("blocked " + i)
           .thenRun(
               () -> {
                 boolean elsewhere = !Thread.currentThread().equals(caller);
                 blocked.release(elsewhere ? 1 : 0);
-                ran.release();
+                ran.complete(true);
                 if (elsewhere) {
                   testEnded.acquireUninterruptibly();
                 }
-              });
-      ran.acquire();
+              })
+          .handle((none, failure) -> failure != null && ran.completeExceptionally(failure));
+      ran.get();
     }
   }
 
