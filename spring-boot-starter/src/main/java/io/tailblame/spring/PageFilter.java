@@ -2,16 +2,22 @@ package io.tailblame.spring;
 
 import io.tailblame.Page;
 import io.tailblame.Tailblame;
+import io.tailblame.engine.LookupException;
+import io.tailblame.engine.LookupException.Kind;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletRequest;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.springframework.http.MediaType;
 import org.springframework.util.StringUtils;
 import org.springframework.web.filter.OncePerRequestFilter;
@@ -19,15 +25,27 @@ import org.springframework.web.filter.OncePerRequestFilter;
 /**
  * Makes each web request one page, bound to whichever container thread is handling it. An
  * asynchronous request keeps its page until its last dispatch, or until it completes without one. A
- * stream is timed only until it begins.
+ * stream is timed only until it begins. A request that fails with an overloaded lookup gets a 503.
  */
 final class PageFilter extends OncePerRequestFilter {
   private static final String ATTRIBUTE = Page.class.getName();
 
-  private final Tailblame cache;
+  /** A chain of causes may be a loop. */
+  private static final int MAX_CAUSES = 16;
 
-  PageFilter(Tailblame cache) {
+  /** Tells how long a request that is just beginning has waited in an overloaded server. */
+  interface QueueWaits {
+    QueueWaits UNKNOWN = request -> Duration.ZERO;
+
+    Duration of(ServletRequest request);
+  }
+
+  private final Tailblame cache;
+  private final QueueWaits waits;
+
+  PageFilter(Tailblame cache, QueueWaits waits) {
     this.cache = cache;
+    this.waits = waits;
   }
 
   @Override
@@ -39,10 +57,20 @@ final class PageFilter extends OncePerRequestFilter {
   protected void doFilterInternal(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws ServletException, IOException {
-    Page page = request.getAttribute(ATTRIBUTE) instanceof Page open ? open : cache.openPage();
+    Page page =
+        request.getAttribute(ATTRIBUTE) instanceof Page open
+            ? open
+            : cache.openPage(waits.of(request));
     request.setAttribute(ATTRIBUTE, page);
     try (Page.Binding binding = page.bind()) {
       chain.doFilter(request, new StreamWatch(request, response, page));
+    } catch (ServletException | RuntimeException failure) {
+      if (!isOverload(failure) || response.isCommitted() || request.isAsyncStarted()) {
+        throw failure;
+      }
+      // The container's log and error page would cost more than the page that was refused.
+      response.reset();
+      response.setStatus(HttpServletResponse.SC_SERVICE_UNAVAILABLE);
     } finally {
       if (request.isAsyncStarted()) {
         request.getAsyncContext().addListener(new CloseAtEnd(page));
@@ -58,6 +86,13 @@ final class PageFilter extends OncePerRequestFilter {
         page.close();
       }
     }
+  }
+
+  private static boolean isOverload(Exception failure) {
+    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSES)
+        .anyMatch(
+            cause -> cause instanceof LookupException lookup && lookup.kind() == Kind.OVERLOADED);
   }
 
   /** Such a stream may have nothing to send for a long time. */

@@ -13,11 +13,13 @@ import io.tailblame.metrics.CacheTracing;
 import io.tailblame.server.EmbeddedServer;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
+import io.tailblame.spring.PageFilter.QueueWaits;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.catalina.connector.Connector;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanPostProcessor;
@@ -151,10 +153,21 @@ public class TailblameAutoConfiguration {
     private static final int ORDER = Ordered.HIGHEST_PRECEDENCE + 10;
 
     @Bean
-    FilterRegistrationBean<PageFilter> tailblamePageFilter(Tailblame cache) {
-      var registration = new FilterRegistrationBean<>(new PageFilter(cache));
+    FilterRegistrationBean<PageFilter> tailblamePageFilter(
+        Tailblame cache, ObjectProvider<QueueWaits> waits) {
+      var filter = new PageFilter(cache, waits.getIfAvailable(() -> QueueWaits.UNKNOWN));
+      var registration = new FilterRegistrationBean<>(filter);
       registration.setOrder(ORDER);
       return registration;
+    }
+
+    @Configuration(proxyBeanMethods = false)
+    @ConditionalOnClass(Connector.class)
+    static class OnTomcat {
+      @Bean
+      TomcatQueues tailblameTomcatQueues() {
+        return new TomcatQueues();
+      }
     }
   }
 }

@@ -26,7 +26,7 @@ class PageFilterTest {
       request.setAsyncSupported(true);
       AtomicReference<Page> page = new AtomicReference<>();
 
-      new PageFilter(cache)
+      new PageFilter(cache, PageFilter.QueueWaits.UNKNOWN)
           .doFilter(
               request,
               new MockHttpServletResponse(),
@@ -48,7 +48,7 @@ class PageFilterTest {
       BackendCache<String> echo =
           cache.backend("echo", Codec.utf8()).deadline(Duration.ofMillis(1500)).build(key -> key);
 
-      new PageFilter(cache)
+      new PageFilter(cache, PageFilter.QueueWaits.UNKNOWN)
           .doFilter(
               new MockHttpServletRequest(),
               new MockHttpServletResponse(),
@@ -69,7 +69,7 @@ class PageFilterTest {
       request.setAsyncSupported(true);
       AtomicReference<Page> page = new AtomicReference<>();
 
-      new PageFilter(cache)
+      new PageFilter(cache, PageFilter.QueueWaits.UNKNOWN)
           .doFilter(
               request,
               new MockHttpServletResponse(),
