@@ -44,7 +44,7 @@ public final class Page implements AutoCloseable {
   private final boolean endsWithItsLookup;
   private final long queuedNanos;
 
-  /** The only backend that it will look up, if that is known. */
+  /** The backend of a page that is one call. Its caller sends it at once, with no timer. */
   private final @Nullable Backend sole;
 
   /** Also the lock. The engine's threads take it, so it is not the page, which the app can lock. */
@@ -322,7 +322,7 @@ public final class Page implements AutoCloseable {
   }
 
   private void sendLater() {
-    if (!timed) {
+    if (!timed && sole == null) {
       timed = true;
       cache.unsent.add(this);
       if (cache.closed) {
