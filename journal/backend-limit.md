@@ -114,6 +114,26 @@ The longer warm-up only made that spell longer. A light copy of the scenario had
 - **A histogram alone to find a queue after a reset.** One slow batch of ten keys filled it. A slow value now also must not have been overtaken by a later fetch.
 - **A window that grew only on brief waits** stayed small at a backend that then took 70 ms. And **a budget that ended only when three quarters unused** outlasted one slowdown by 20 s. Both are mended.
 
+## Two mends from seeds 101 to 120
+
+**A budget outlasted its trouble** in 4 of 120 overloads. Those backends' usual p96 was close to the goal, so after they recovered, each step of √(aim ÷ p96) added about 3%. One still failed 60% of its misses 18 s later.
+A raise now also begins when throughput has risen with no queue. Figures are *failed / slow*, in percent, over the six overloads, the gradual delay and the slow shard.
+
+| a raise begins | 160 cases | budgets left |
+| --- | --- | --- |
+| Only when a cut has cost throughput, as before | 37.80 / 51.9 | 4 |
+| After four rounds in a row with no queue | 37.66 / 51.8 | 0 |
+| When throughput is past that of the last trial, by more than chance | 37.70 / 51.8 | 0 |
+| **When it is a fifth past that of the last round with a queue** | 37.55 / 51.6 | 0 |
+
+**A gradual delay failed up to 3% of lookups** at about 50 misses a second. The first budget is one round's throughput × the deadline, and by chance that round had 28 answers. It now takes the higher of two rounds.
+Over seeds 101 to 160, that took a gradual delay's failures from 0.16 to 0.05%, and a gradual slowdown's from 38.79 to 39.06%. Going halfway to the higher round gave 0.08 and 38.86%.
+
+Seeds 201 to 240 were then run once, with all twelve kinds. The two mends gave 29.62 / 41.4 against 29.67 / 41.4, and left no budget where one had been left.
+
+**A budget still swings when many servers share under 100 misses a second.** In `SLOWDOWN` with seed 107, 40 servers shared a budget of 5. Each may send a whole fetch on a fraction of one, so 20 to 40 stayed in flight, and waits stayed over a second.
+The controller took that for a backend with no queue, and ended the budget. 87% of misses failed, where the excess was 53%. With seed 231, 40% failed for an excess of 15%. Both are tests that are expected to fail.
+
 ## Three smaller decisions
 
 **`max_fetches` and lost fetches.** Two tests could not both pass, because a gateway's 502 and a broken connection were reported alike. [They now differ](bugs/lost-fetches-pass-the-cap.md).

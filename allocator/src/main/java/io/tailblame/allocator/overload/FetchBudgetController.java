@@ -25,6 +25,7 @@ import io.tailblame.policy.Allocation;
  * cutting   at first, as answers come too late    throughput × 0.7 × aim
  *           then                                  budget × √(aim ÷ p96)
  * raising   a cut has cost throughput             enough to regain it, then × 1.5 until a queue shows
+ *           throughput has risen with no queue    × 1.5 until a queue shows
  * </pre>
  *
  * <p>A raise that regained throughput leaves a floor, which fades. A budget ends once it is half
@@ -68,6 +69,7 @@ final class FetchBudgetController {
   private Phase phase = Phase.CUTTING;
 
   private double lastMedianNanos;
+  private double lastPerSecond;
 
   /** For how long lookups have been failing as they would behind a queue. */
   private double troubledNanos;
@@ -77,6 +79,9 @@ final class FetchBudgetController {
 
   /** The throughput that a cut must not lose. */
   private double bestPerSecond;
+
+  /** The throughput when a queue last showed. */
+  private double queuedPerSecond;
 
   private double floor;
 
@@ -117,6 +122,7 @@ final class FetchBudgetController {
       next = phase == Phase.WATCHING ? watch(budget, round, wasTroubled) : steer(budget, round);
     }
     lastMedianNanos = silent ? 0 : round.medianNanos();
+    lastPerSecond = round.answersPerSecond();
     return next / fleet.serversKnown();
   }
 
@@ -168,9 +174,11 @@ final class FetchBudgetController {
     }
     // A round's news is a round old, and its budget takes two more to act.
     double comingNanos = round.slowNanos() + 3 * (medianNanos - lastMedianNanos);
+    // With no queue, one round's throughput can be well under the demand by chance.
+    double perSecond = Math.max(lastPerSecond, round.answersPerSecond());
     // A delay that stops short of the deadline then loses nothing, and a queue stops there.
     return queueing && rising && comingNanos > failingNanos && round.meanNanos() < failingNanos
-        ? round.skew() * round.inFlightFor(failingNanos)
+        ? round.skew() * perSecond * failingNanos / 1e9
         : 0;
   }
 
@@ -194,26 +202,38 @@ final class FetchBudgetController {
 
   private double firstCut(FetchRound round) {
     bestPerSecond = round.answersPerSecond();
+    queuedPerSecond = bestPerSecond;
     return round.inFlightFor(firstWaitNanos());
   }
 
   private double cut(double budget, FetchRound round) {
     double loss = bestPerSecond / round.answersPerSecond();
     if (loss > round.noise(bestPerSecond) && round.slowNanos() > aimNanos) {
-      phase = Phase.RAISING;
-      starvedPerSecond = round.answersPerSecond();
-      unqueuedNanos = round.meanNanos();
-      unsettledNanos = 2 * round.slowNanos();
+      beginRaising(round);
       return unqueuedNanos > failingNanos ? 0 : budget * SAME * loss;
+    }
+    double room = room(round);
+    if (room <= 1) {
+      queuedPerSecond = round.answersPerSecond();
+    } else if (round.answersPerSecond() > SAME * queuedPerSecond) {
+      // A recovered backend whose usual wait is near the aim would gain only a few percent a round.
+      beginRaising(round);
+      return budget * Math.max(RAISE, room / 2);
     }
     bestPerSecond = Math.max(bestPerSecond, (bestPerSecond + round.answersPerSecond()) / 2);
     floor = round.meanNanos() > failingNanos ? 0 : floor * FLOOR_KEPT;
-    double room = room(round);
     // Half a step, since its effect takes two rounds to be seen; and none while an earlier one
     // acts.
     double step = budget * Math.max(Math.sqrt(room), room / 2);
     double enough = Math.min(budget, room * round.inFlight());
     return Math.max(floor, Math.max(step, enough));
+  }
+
+  private void beginRaising(FetchRound round) {
+    phase = Phase.RAISING;
+    starvedPerSecond = round.answersPerSecond();
+    unqueuedNanos = round.meanNanos();
+    unsettledNanos = 2 * round.slowNanos();
   }
 
   private double raise(double budget, FetchRound round) {
@@ -230,6 +250,7 @@ final class FetchBudgetController {
     phase = Phase.CUTTING;
     floor = regained ? budget * SAME * unqueuedNanos / round.meanNanos() : 0;
     bestPerSecond = round.answersPerSecond();
+    queuedPerSecond = bestPerSecond;
     unsettledNanos = 2 * round.slowNanos();
     return Math.max(floor, budget * room(round));
   }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.server.status.RandomTrouble.Kind;
 import io.tailblame.server.status.RandomTrouble.Outcome;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Fetch budgets in fleets that are drawn from seeds. It also prints each kind's mean outcome, for
@@ -34,5 +37,33 @@ class RandomTroubleTest {
     if (kind == Kind.DELAY || kind == Kind.GRADUAL_DELAY) {
       assertThat(failed).isLessThan(0.001);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SLOWDOWN, 117",
+    "GRADUAL_SLOWDOWN, 106",
+    "GRADUAL_SLOWDOWN, 113",
+    "QUEUE_THAT_SOME_KEYS_SKIP, 113"
+  })
+  void aBackendWhoseUsualWaitIsNearTheGoalLosesItsBudgetWhenItRecovers(Kind kind, long seed) {
+    RandomTrouble trouble = new RandomTrouble(kind, seed);
+    trouble.run();
+
+    assertThat(trouble.fleet.run(10).backends().get("a").fetchBudget()).isZero();
+  }
+
+  /** The excess is 53% of the misses. */
+  @Test
+  @ExpectedToFail("each server sends a whole fetch on a fraction of one, so the queue stays")
+  void fortyServersThatShareABudgetOfAFewFetchesFailLittleMoreThanTheExcess() {
+    assertThat(new RandomTrouble(Kind.SLOWDOWN, 107).run().failed()).isLessThan(0.7);
+  }
+
+  /** The excess is 15% of the misses. */
+  @Test
+  @ExpectedToFail("the budget swings")
+  void aSlightOverloadAtFiftyMissesASecondFailsUnderTwiceTheExcess() {
+    assertThat(new RandomTrouble(Kind.SLOWDOWN, 231).run().failed()).isLessThan(0.3);
   }
 }
