@@ -84,6 +84,7 @@
 | [dropped-search-config-fails-all](dropped-search-config-fails-all.md) | A default that a login only warns of failed every fetch |
 | [dropper-forgets-absent-peer](dropper-forgets-absent-peer.md) | The server that dropped a key served its old value once its link to the key's home had closed |
 | [dropper-takes-old-value-back](dropper-takes-old-value-back.md) | The server that dropped a key took its old value back from a peer |
+| [drops-echo-between-cells](drops-echo-between-cells.md) | Drops echoed between cells until whole backends were flushed |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
@@ -126,6 +127,7 @@
 | [handover-skips-keys-in-use](handover-skips-keys-in-use.md) | A handover left behind the keys that were being read |
 | [healed-split-minority-leader-wins](healed-split-minority-leader-wins.md) | After a split healed, the leader of one server unseated the leader of four |
 | [healed-split-takes-losers-policy](healed-split-takes-losers-policy.md) | After a split healed, the loser's policy came into force |
+| [healed-zone-owned-nothing](healed-zone-owned-nothing.md) | A zone that had only been cut off owned no keys for a minute |
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
 | [hidden-activity-fails-direct-fetches](hidden-activity-fails-direct-fetches.md) | A database that hides its activity failed every lookup |
 | [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
@@ -234,6 +236,7 @@
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
 | [naming-fleet-drops-kept-cache](naming-fleet-drops-kept-cache.md) | Naming a fleet emptied its kept caches |
 | [naming-splits-running-fleet](naming-splits-running-fleet.md) | A fleet that takes a name is split until every process has it |
+| [narrow-window-bars-retries](narrow-window-bars-retries.md) | A narrow fetch window barred retries for minutes |
 | [nested-empty-scope-floods-feed](nested-empty-scope-floods-feed.md) | An empty scope inside a chunk of an empty scope had its writes repeated without end |
 | [new-backend-never-cached](new-backend-never-cached.md) | A backend that is newer than a hard policy is not cached |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |

@@ -169,6 +169,21 @@ class FleetHomesTest {
   }
 
   @Test
+  void aDropDoesNotEchoBetweenCellsThatEachHaveASlowServer() {
+    read("", KEYS);
+    for (String cell : List.of("a", "b", "c")) {
+      between(cell + "[12]", cell + "3", wire -> wire.delay(350 * MS, 0));
+    }
+
+    server("a1").drop(origin, "{group}*");
+    time.pass(10 * SECOND);
+
+    servers("").forEach(server -> server.framesToOtherCells = 0);
+    time.pass(5 * SECOND);
+    assertThat(servers("")).extracting(server -> server.framesToOtherCells).containsOnly(0);
+  }
+
+  @Test
   void aDropReachesEveryCellAndThenTheLinksAreQuiet() {
     read("", KEYS);
     writeAndDrop();

@@ -60,6 +60,8 @@ class FrameFuzzTest {
     pools.get("a").setCells(map, (server, frame) -> {});
     List.of(MessageKind.PULL, MessageKind.HINT, MessageKind.TRANSFER, MessageKind.DROPS_LODGED)
         .forEach(longestToA::remove);
+    // Between cells, a byte follows each dropped key.
+    longestToA.compute(MessageKind.DROP, (kind, frame) -> Arrays.copyOf(frame, frame.length + 1));
     Fuzzer.of(List.copyOf(longestToA.values()))
         .refusingWith(IllegalArgumentException.class)
         .allowingBytes(1 << 20)

@@ -34,17 +34,23 @@ final class DropLog {
     /** It is made again for a peer that heard late, and is not itself repeated. */
     REPEATED,
     /** It came from another cell, and goes no further than this one. */
-    IMPORTED
+    IMPORTED,
+    /** It is another cell's repeat. If this cell repeated it too, it would echo between them. */
+    IMPORTED_REPEAT
   }
 
   record Drop(Key key, long nanos, Cause cause) {
     /** Returns whether it must be made again, if a home that held its key hears no sooner. */
     boolean needsRepeat(long nowNanos) {
-      return cause != Cause.REPEATED && nowNanos - nanos > LATE_NANOS;
+      return !isRepeat() && nowNanos - nanos > LATE_NANOS;
+    }
+
+    boolean isRepeat() {
+      return cause == Cause.REPEATED || cause == Cause.IMPORTED_REPEAT;
     }
 
     boolean goesTo(Peer peer) {
-      return cause != Cause.IMPORTED || !peer.isCell();
+      return cause == Cause.CALLED || cause == Cause.REPEATED || !peer.isCell();
     }
 
     void write(Frame frame, long nowNanos) {

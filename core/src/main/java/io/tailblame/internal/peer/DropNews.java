@@ -208,6 +208,9 @@ final class DropNews {
       for (Drop drop : drops) {
         if (drop.goesTo(peer)) {
           frame.putKey(drop.key());
+          if (peer.isCell()) {
+            frame.room(1).put((byte) (drop.isRepeat() ? 1 : 0));
+          }
         }
       }
       network.send(peer.name, frame);
@@ -270,20 +273,23 @@ final class DropNews {
     long unusedNewestAge = in.getLong();
     long droppedNanos = nowNanos - in.getLong();
     if (in.get() == LOST) {
-      importOne(backend, Wildcards.EVERYTHING, droppedNanos, nowNanos);
+      importOne(backend, Wildcards.EVERYTHING, Cause.IMPORTED, droppedNanos, nowNanos);
     }
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);
-      importOne(backend, Frame.readKey(in), droppedNanos, nowNanos);
+      Key key = Frame.readKey(in);
+      Cause cause = in.get() == 0 ? Cause.IMPORTED : Cause.IMPORTED_REPEAT;
+      importOne(backend, key, cause, droppedNanos, nowNanos);
     }
     if (flushDue) {
       flush(nowNanos); // The other cell stops trying once it has the answer.
     }
   }
 
-  private void importOne(PooledBackend backend, Key key, long droppedNanos, long nowNanos) {
+  private void importOne(
+      PooledBackend backend, Key key, Cause cause, long droppedNanos, long nowNanos) {
     backend.freshness.droppedByPeer(key, droppedNanos);
-    announce(backend.id, key, Cause.IMPORTED, nowNanos);
+    announce(backend.id, key, cause, nowNanos);
   }
 
   /** Returns the numbers of the drops whose old values it may have given to others. */
