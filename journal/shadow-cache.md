@@ -22,7 +22,7 @@ The price is time: a small cache of large values samples every key.
 
 **Entries older than the model counted as its misses.** A deploy keeps the cache, but the model starts empty. Once the model was full, the first hit on each old entry looked like an eviction.
 Two minutes after the deploy in `deploys.yaml`, `ratings` had an estimate of 233 fetches a second. It really made 40, none of them for want of space. We tried counting an absent key only if the model remembered
-it, or had met as many keys as the cache began with, and giving a handed-over key its count of uses. That cost backends their spares after servers were replaced, so **it was reverted, and this cause remains**.
+it, or had met as many keys as the cache began with, and giving a handed-over key its count of uses. That cost backends their spares after servers were replaced, so it was reverted. [A later pass](#after-a-deploy) mended it.
 
 | within 10%; mean error; range | unpooled | pooled |
 | --- | --- | --- |
@@ -41,7 +41,55 @@ it, or had met as many keys as the cache began with, and giving a handed-over ke
   Following the real fetches would cure that, but would be wrong for a minute after each move of space.
 - **Spares.** A shared cache makes other spares than ours, and the model sees only ours. Spares cost `shared-lru` up to 15% more fetches in these scenarios.
 - **Refetches.** The figure adds the real refetches, which include prefetches that a shared cache would not make.
-- **Not traced.** In several larger unpooled scenarios, the model gives less space to a backend that seldom hits than the real shared store does. The other backends' estimates are then up to 40% too low.
+- **Batches**, as [traced below](#why-a-scale-model-is-biased). In several larger unpooled scenarios, the model gives less space to a backend that seldom hits than the real shared store does. The other backends' estimates are then up to 40% too low.
+
+## After a deploy
+
+`deploys.yaml` had 0.31% slow pages, against 0.056% in 0.6.0, all in a split three minutes after every server is replaced. Three guesses had failed, so we logged each backend's estimate, cost and homes.
+At 600 s, `questions` had an estimate of 238 fetches a second, and the estimate was still rising. It really made 28. So the allocator thought that the backend had room for eight times its fetches, and halved its cost.
+The false misses also counted against its spares: 1.7 homes, against 3.3 before the replacement. `content` was alike.
+
+A store's clock is its writes. The real store takes a handover with its clock stopped, but the model took the same entries as ordinary writes. It saw many rounds pass in which no key was used,
+and learned that these keys are worthless. A backend with few entries in the model unlearns that slowly.
+
+We cut the scenario to five servers, with a quarter of the keys and pages, and replaced them at 250 s. An earlier small copy had not shown the fault, probably because it also cut each server's cache.
+
+| `content`, 70 to 110 s after the replacement begins | estimate | real fetches | homes, of 2 |
+| --- | --- | --- | --- |
+| A run of `shared-lru` | | 20 | |
+| Before | 119 | 19 | 1.4 |
+| The model takes a handover as the store does | 12 | 13 | 2.0 |
+| That, and it is told each key's uses | 12 | 12 | 2.0 |
+| **The handover, and a key's first hit is never a miss** | 11 | 12 | 2.0 |
+
+The rule for first hits does nothing there. It is for a deploy that keeps the cache. A minute after that deploy in `deploys.yaml`, `pricing` had 259 misses a second in the model and 43 in the real sample. With the rule it had 57 and 50.
+The rule takes 4 KB a backend. It errs low for a while: a key that a shared cache would have evicted since the restart is forgiven one miss.
+
+## Why a scale model is biased
+
+We fed the lookups of four generated scenarios straight to one shared store, and to scale models of it, with no fleet. Even a model of half the size was biased, always toward backends of large values.
+So the cause was not the sample's noise. Each figure is the mean error of a backend's misses.
+
+| scenario; the model's scale | `500204`; 1/2 | 1/8 | `500601`; 1/2 | 1/8 |
+| --- | --- | --- | --- | --- |
+| **As it is** | 12% | 11% | 4.1% | 6.2% |
+| The model's learning scaled to its size | 8.9% | 9.9% | 3.2% | 4.9% |
+| Both stores evict one entry at a time | 0.7% | 2.9% | 1.4% | 5.9% |
+| Neither settles for a near tie between donors | 2.2% | 4.3% | 2.9% | 4.6% |
+| The model evicts batches of the real store's size | 0.6% | 3.9% | 1.9% | 3.4% |
+
+A store evicts up to eight entries at once, and fewer if it is small. The batch's size moves the split between backends by a few points of the cache. For a backend whose keys nearly fit, that is a fifth of its misses.
+The last row gained nothing at a scale of 1/16, with batches held to a thirty-second of a backend's entries, and a 32 GB cache has a scale of 1/256. The two rows above it would give up what makes the real store's writes cheap.
+So **the bias stays**, and `theModelIsWithinATenthForLargeValuesThatNearlyFit` is expected to fail.
+
+We also replayed logged runs through other averages, to cut the lag. They improve a run's mean, but not the figure that an operator reads at one moment, so none was taken.
+
+| 187 backends | the run's mean is within 10% | seconds within 10% |
+| --- | --- | --- |
+| **A mean over up to 60 s** | 126 | 63% |
+| Over 5 s | 140 | 63% |
+| The last 3 s of real fetches, with the model's difference over 60 s | 139 | 60% |
+| As long as keeps the noise to 5% | 127 | 60% |
 
 ## "More space helps"
 

@@ -264,7 +264,7 @@ public final class Freshness {
       partition.write(key, arrival.value(), stamp, tier);
     }
     listener.settled(key);
-    recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
+    recorder.filled(key.hash(), tier, arrival.value().sizeBytes(), handedOver);
     return best;
   }
 

@@ -110,11 +110,19 @@ public final class BackendRecorder {
 
   /** Notes that a value arrived, whether or not the store kept it. */
   public void filled(long keyHash, Tier tier, int sizeBytes) {
+    filled(keyHash, tier, sizeBytes, /* handedOver= */ false);
+  }
+
+  /**
+   * Does the same for a value that a peer may have handed over. If the shadow took a handover for
+   * misses, it would learn that this backend's keys are never used again.
+   */
+  public void filled(long keyHash, Tier tier, int sizeBytes, boolean handedOver) {
     add(Counter.FILLED_BYTES, sizeBytes);
     (tier == Tier.HOME ? homeKeys : copyKeys).filled(keyHash, sizeBytes);
     ShadowPartition sampling = shadowOf(keyHash);
     if (sampling != null) {
-      sampling.filled(keyHash, tier, sizeBytes);
+      sampling.filled(keyHash, tier, sizeBytes, handedOver);
     }
   }
 

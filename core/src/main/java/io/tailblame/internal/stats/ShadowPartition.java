@@ -22,6 +22,14 @@ final class ShadowPartition {
   /** The stamp of an entry whose key has changed. */
   private static final long CHANGED = 0;
 
+  private static final int USED_WORDS = 512;
+
+  /**
+   * A bit for each key that has been looked up. Keys share bits, so in time all count as used. A
+   * race can lose a bit, and so one miss.
+   */
+  private final long[] used = new long[USED_WORDS];
+
   private final Partition entries;
   private final BackendRecorder backend;
   private final long salt;
@@ -57,6 +65,7 @@ final class ShadowPartition {
   boolean use(long keyHash, Tier tier, int hitSizeBytes) {
     Key key = key(keyHash);
     long stamp = entries.read(key, ValueSink.DISCARD);
+    boolean firstUse = markUsed(key);
     if (hitSizeBytes < 0) {
       count(tier, Counter.SAMPLED_MISSES);
       if (stamp != fresh.get()) {
@@ -67,21 +76,32 @@ final class ShadowPartition {
     if (stamp != Partition.ABSENT) {
       return false;
     }
-    // Until the shadow has had to evict, such an entry is from before the shadow began.
-    boolean evicted = hasFilled || entries.isFull();
+    // The entry may be from before the shadow began. A shared cache would have kept it too.
+    boolean evicted = !firstUse && (hasFilled || entries.isFull());
     if (evicted) {
       hasFilled = true;
       count(tier, Counter.SHADOW_MISSES);
     }
-    offer(key, tier, hitSizeBytes);
+    offer(key, tier, hitSizeBytes, /* handedOver= */ false);
     return evicted;
   }
 
+  /** Returns whether this is the key's first use. */
+  private boolean markUsed(Key key) {
+    int place = (int) (key.hash() >>> 20) & (USED_WORDS * Long.SIZE - 1);
+    long bit = 1L << (place % Long.SIZE);
+    boolean first = (used[place / Long.SIZE] & bit) == 0;
+    if (first) {
+      used[place / Long.SIZE] |= bit;
+    }
+    return first;
+  }
+
   /** Notes that a sampled key's value arrived. */
-  void filled(long keyHash, Tier tier, int sizeBytes) {
+  void filled(long keyHash, Tier tier, int sizeBytes, boolean handedOver) {
     Key key = key(keyHash);
     if (entries.peek(key, ValueSink.DISCARD) != fresh.get()) {
-      offer(key, tier, sizeBytes);
+      offer(key, tier, sizeBytes, handedOver);
     }
   }
 
@@ -102,9 +122,14 @@ final class ShadowPartition {
     entries.close();
   }
 
-  private void offer(Key key, Tier tier, int sizeBytes) {
+  private void offer(Key key, Tier tier, int sizeBytes, boolean handedOver) {
+    Value value = Value.standIn(NO_TOKEN, sizeBytes);
     try {
-      entries.write(key, Value.standIn(NO_TOKEN, sizeBytes), fresh.get(), tier);
+      if (handedOver) {
+        entries.takeOver(key, value, fresh.get());
+      } else {
+        entries.write(key, value, fresh.get(), tier);
+      }
     } catch (OutOfMemoryError e) {
       // The shadow takes direct memory as it grows, and no lookup should fail for its sake.
       stopped = true;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShadowCacheTest {
   private static final int VALUE_BYTES = 2000;
@@ -123,6 +124,71 @@ class ShadowCacheTest {
   }
 
   @Test
+  void aFirstHitOnAKeptEntryIsNoMissEvenOnceTheModelIsFull() {
+    sampleEveryKey();
+    for (int key = 0; key < 1000; key++) {
+      note(starved, key, false);
+    }
+
+    note(favoured, 7, true);
+
+    assertThat(favoured.total(Counter.SHADOW_MISSES)).isZero();
+  }
+
+  @Test
+  void aHandoverDoesNotTeachTheModelThatKeysAreNeverUsedAgain() {
+    Store shared = ArenaStore.sizesOnly(4 << 20);
+    recorder.measure(shared, 0);
+    Partition popular = shared.open("favoured");
+    Partition uncacheable = shared.open("starved");
+    for (int i = 0; i < 20_000; i++) {
+      boolean isPopular = i < 1000;
+      Key key = Key.of(Integer.toString(i));
+      int bytes = isPopular ? VALUE_BYTES : 100;
+      (isPopular ? popular : uncacheable).takeOver(key, Value.standIn(new byte[0], bytes), 0);
+      (isPopular ? favoured : starved).filled(key.hash(), Tier.HOME, bytes, /* handedOver= */ true);
+    }
+
+    var random = new SplittableRandom(1);
+    long sharedMisses = 0;
+    for (int lookup = 0; lookup < 20_000; lookup++) {
+      Key key = Key.of(Integer.toString(random.nextInt(1000)));
+      sharedMisses += hits(popular, key) ? 0 : 1;
+      note(favoured, key.hash(), true);
+      Key once = Key.of("new" + lookup);
+      note(starved, once.hash(), hits(uncacheable, once));
+    }
+
+    assertThat(favoured.total(Counter.SHADOW_MISSES)).isLessThan(sharedMisses * 11 / 10 + 20);
+  }
+
+  @Test
+  @ExpectedToFail("a store evicts in batches, and the model's smaller ones favour larger values")
+  void theModelIsWithinATenthForLargeValuesThatNearlyFit() {
+    Store shared = ArenaStore.sizesOnly(200 << 20);
+    BackendRecorder[] backends = {favoured, starved};
+    Partition[] partitions = {shared.open("favoured"), shared.open("starved")};
+    int[] keys = {9000, 50_000};
+    int[] medianBytes = {14_000, 5000};
+
+    var random = new SplittableRandom(1);
+    for (int lookup = 0; lookup < 1_500_000; lookup++) {
+      if (lookup % 10_000 == 0) {
+        recorder.measure(shared, 0);
+      }
+      int i = lookup % 2;
+      int rank = (int) (keys[i] * Math.pow(random.nextDouble(), 3 + 4 * i));
+      int bytes =
+          (int) (medianBytes[i] * Math.exp(0.7 * new SplittableRandom(rank).nextGaussian()));
+      Key key = Key.of(Integer.toString(rank));
+      note(backends[i], key.hash(), hits(partitions[i], key, bytes), bytes);
+    }
+
+    assertThat(favoured.total(Counter.SHADOW_MISSES))
+        .isCloseTo(favoured.total(Counter.SAMPLED_MISSES), withinPercentage(10));
+  }
+
+  @Test
   void aBackendThatFitsOnlyByFavourCountsAsShortOfSpace() {
     sampleEveryKey();
     for (int ask = 0; ask < 10_000; ask++) {
@@ -140,16 +206,24 @@ class ShadowCacheTest {
   }
 
   private static void note(BackendRecorder backend, long keyHash, boolean hit) {
-    backend.use(keyHash, Tier.HOME, hit ? VALUE_BYTES : -1);
+    note(backend, keyHash, hit, VALUE_BYTES);
+  }
+
+  private static void note(BackendRecorder backend, long keyHash, boolean hit, int bytes) {
+    backend.use(keyHash, Tier.HOME, hit ? bytes : -1);
     if (!hit) {
-      backend.filled(keyHash, Tier.HOME, VALUE_BYTES);
+      backend.filled(keyHash, Tier.HOME, bytes);
     }
   }
 
   private static boolean hits(Partition partition, Key key) {
+    return hits(partition, key, VALUE_BYTES);
+  }
+
+  private static boolean hits(Partition partition, Key key, int bytes) {
     boolean hit = partition.read(key, ValueSink.DISCARD) != Partition.ABSENT;
     if (!hit) {
-      partition.write(key, Value.standIn(new byte[0], VALUE_BYTES), 0, Tier.HOME);
+      partition.write(key, Value.standIn(new byte[0], bytes), 0, Tier.HOME);
     }
     return hit;
   }
