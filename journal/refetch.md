@@ -146,3 +146,23 @@ No rule at all would nearly do. We kept one because it lost a window on Larkspur
 ## Since then
 
 The ration by hits and the rule for a slow backend have given way to [grants from the controller](late-refresh.md).
+
+## A slow backend is never idle
+
+Unpooled, `wasted-moves.yaml` had 26% of windows over the goal, against 14% in 0.6.0. We had blamed the allocator, but the slow backend, `stock`, held all its keys in both.
+Its spell sat on the line: about 0.9% slow pages in 0.6.0, and 1.0% since. That difference was not traced, because a log showed a larger loss in both.
+
+Before the spell, all of `stock`'s 200 fetches a second were refetches. In the spell only about 20 were, though nine workers in ten were idle and the controller granted more.
+A refetch waited until its server had nothing in flight. At 100 ms a fetch, that allows at most ten a second, where each server needed 25. The rest became misses, and those kept the server from ever being idle.
+
+That rule dates from before [grants](late-refresh.md), when nothing else knew whether a backend had room. A refetch may now join as many fetches as the server has lately had in flight.
+
+| windows over / slow pages, %, seed 1 | `stock` and `ads` alone, for the spell's first minute | the whole scenario |
+| --- | --- | --- |
+| 0.6.0 | | 14 / 0.67 |
+| Only when idle | 42 / 0.91 | 26 / 0.71 |
+| The recent rate of fetches times their present latency | 0 / 0.018 | |
+| **The mean in flight over 5 s** | 0 / 0.13 | 0 / 0.22 |
+
+The third row follows a slowdown at once, but it would follow a queue at once too. We took the slower rule, under which a queue that forms suddenly stops refetches, as before.
+The whole scenario's miss ratio is 24.3% either way.

@@ -9,6 +9,7 @@ import io.tailblame.faults.Server.Read;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -90,6 +91,22 @@ class RefetchTest {
   @Test
   void aBackendSlowEnoughToHoldUpPagesGetsThemOneAtATime() {
     assertThat(refetchesOnceSlowedTo(100 * MS)).isBetween(35L, 45L);
+  }
+
+  @Test
+  void refetchesKeepUpWithTheWritesOfASlowBackendThatIsNeverIdle() {
+    Server server = warm(true);
+    server.fetchReplies.delay(100 * MS, 0);
+    List<Read> reads = new ArrayList<>();
+
+    // Twenty-five keys change each second, and each is next read three seconds later.
+    for (int step = 0; step < 1000; step++) {
+      origin.write(KEYS[step % KEYS.length]);
+      reads.addAll(server.send(origin, KEYS[(step + 25) % KEYS.length]));
+      time.pass(40 * MS);
+    }
+
+    assertThat(reads.subList(750, 1000)).filteredOn(read -> !read.hit).hasSizeLessThan(25);
   }
 
   @Test

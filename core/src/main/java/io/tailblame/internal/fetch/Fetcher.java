@@ -489,12 +489,12 @@ public final class Fetcher {
     drainQueue(dispatch);
   }
 
-  /** Starts a granted refetch, if this server has no other fetch at the backend. */
+  /** Starts a granted refetch, if this server has no more fetches at the backend than usual. */
   private void refetchIfIdle(Dispatch dispatch) {
-    if (limit.inFlight() + queue.size() == 0
+    if (queue.size() == 0
+        && headroom.allowsRefetch(limit.inFlight())
         && limit.isFarOff(0)
-        && limits.refresh()
-        && headroom.allowsRefetch()) {
+        && limits.refresh()) {
       Key key = refetcher.take(homes::isFleetHome);
       if (key != null) {
         headroom.spendRefetch();

@@ -26,6 +26,9 @@ import java.util.SplittableRandom;
  * <p>A longer lead means more fetches, so a queue that lengthened it for every key would feed
  * itself. That is why a backend that has slowed gets refreshes of its hot keys alone. A key that is
  * {@linkplain SlowKeys slow by itself} gets its own latency on top of the lead.
+ *
+ * <p>A refetch starts only while no more fetches are in flight than in the last few seconds. At a
+ * quick backend that is none. So refetches fill lulls, and stop as soon as a queue starts to grow.
  */
 public final class Headroom {
   /** Nearly every fetch ends within this many times the mean latency. */
@@ -57,6 +60,7 @@ public final class Headroom {
   private long failedBefore;
   private double recentlyEnded;
   private double recentlyFailed;
+  private double usualInFlight;
 
   private long grantEndsNanos = Long.MIN_VALUE;
   private double grantedPerSecond;
@@ -98,6 +102,7 @@ public final class Headroom {
 
   /** Takes the counts of fetches that have ended, and of those that failed. */
   public synchronized void tick(long ended, long failed, long deadlineNanos, long nowNanos) {
+    learnInFlight(ended - endedBefore, nowNanos - tickedNanos);
     recentlyEnded += ended - endedBefore - recentlyEnded / RECENT_TICKS;
     recentlyFailed += failed - failedBefore - recentlyFailed / RECENT_TICKS;
     endedBefore = ended;
@@ -128,7 +133,12 @@ public final class Headroom {
     return hitsNeeded;
   }
 
-  public synchronized boolean allowsRefetch() {
+  /** Returns whether a refetch may join this many fetches. */
+  public boolean allowsRefetch(int inFlight) {
+    return inFlight <= usualInFlight && hasRefetchesLeft();
+  }
+
+  private synchronized boolean hasRefetchesLeft() {
     return refetches > 0;
   }
 
@@ -146,6 +156,12 @@ public final class Headroom {
     return !isFailing()
         && (!isSlow(deadlineNanos, nowNanos)
             || (followsUp && times.meanNanos() < Allocation.briefWaitNanos(deadlineNanos)));
+  }
+
+  /** Goes by Little's law. A burst or a sudden queue counts for at most twice what is allowed. */
+  private void learnInFlight(long ended, long elapsedNanos) {
+    double inFlight = ended * times.meanNanos() / Math.max(1, elapsedNanos);
+    usualInFlight += (Math.min(inFlight, 2 * (usualInFlight + 1)) - usualInFlight) / RECENT_TICKS;
   }
 
   private boolean isFailing() {

@@ -50,6 +50,18 @@ class HeadroomTest {
     assertBackgroundFetchesAllowed(false);
   }
 
+  @Test
+  void aRefetchJoinsAsManyFetchesAsUsualButNoQueueThatHasJustFormed() {
+    for (int tick = 0; tick < 100; tick++) {
+      answer(10, 100 * MS);
+    }
+    headroom.grant(100, nowNanos);
+    answer(10, 900 * MS);
+
+    assertThat(headroom.allowsRefetch(3)).isTrue();
+    assertThat(headroom.allowsRefetch(4)).isFalse();
+  }
+
   private void answer(int count, long tookNanos) {
     nowNanos += 300 * MS;
     for (int i = 0; i < count; i++) {
