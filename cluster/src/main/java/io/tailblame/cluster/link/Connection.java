@@ -14,6 +14,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.io.IOException;
@@ -249,6 +250,9 @@ final class Connection extends ByteToMessageDecoder implements Link {
     // This exception quotes the bytes received, which may be a password sent to the wrong port.
     if (cause instanceof NotSslRecordException) {
       return "only this end uses TLS";
+    }
+    if (cause instanceof SslHandshakeTimeoutException) {
+      return "the TLS handshake did not end in time, so one end may be stalled or cut off";
     }
     return cause instanceof SSLHandshakeException
         ? "TLS failed, so check both ends' certificate, key and trust: " + cause.getMessage()

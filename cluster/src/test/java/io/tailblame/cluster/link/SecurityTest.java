@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.tailblame.cluster.Await;
 import io.tailblame.cluster.Fuzz;
@@ -357,6 +358,15 @@ class SecurityTest {
     assertRefused(FLEET.withTls(tls), FLEET.withTls(theirs.trusting(theirs)), "PKIX");
     assertRefused(STRANGER.withTls(tls), FLEET.withTls(tls), "same secret");
     assertRefused(FLEET.withTls(tls), FLEET, "TLS");
+  }
+
+  @Test
+  void blamesNoCertificateForATlsHandshakeThatTimesOut() {
+    End dialling = new End(PROTOCOL, FLEET.withTls(ours.trusting(ours)), true);
+
+    dialling.channel.pipeline().fireExceptionCaught(new SslHandshakeTimeoutException("timed out"));
+
+    assertThat(dialling.connection.failure()).contains("in time").doesNotContain("certificate");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,7 +142,7 @@ public final class FeedFollower {
   }
 
   private synchronized void failed(Throwable failure) {
-    lastFailure = failure;
+    lastFailure = failure instanceof CompletionException ? failure.getCause() : failure;
   }
 
   /** Takes the age of the feed's evidence, once a tick. */

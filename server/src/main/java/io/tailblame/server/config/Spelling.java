@@ -11,7 +11,7 @@ final class Spelling {
         .filter(name -> close(name, typed))
         .findFirst()
         .map(name -> "did you mean '" + name + "'?")
-        .orElse("remove it. The fields here are: " + String.join(", ", known));
+        .orElse("check its indent, or remove it. The fields here are: " + String.join(", ", known));
   }
 
   /** Returns whether two names start alike, and differ in just one run of at most two letters. */

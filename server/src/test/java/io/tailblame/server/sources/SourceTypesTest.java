@@ -40,6 +40,9 @@ class SourceTypesTest {
           http     | url: "http://localhost/?token=hunter2"                         | put {key} in
           http     | url: "http://localhost/{id}?token=hunter2"                     | put {key} in
           http     | url: "127.0.0.1:8080/{key}?token=hunter2"                      | http://host
+          http     | url: "http://localhost/{key}\u200B"                            | invisible
+          http     | url: "http://localhost/{{key}}"                                | {key...}
+          http     | url: "http://localhost/{key}", max_staleness: 5s               | indent
           http     | url: "http://localhost:80800/{key}"                            | 65535
           redis    | url: "redis://localhost:70000"                                 | 65535
           http     | url: "http://localhost/{key}", headers: {A: "hunter2\\nB: c"}  | on one line

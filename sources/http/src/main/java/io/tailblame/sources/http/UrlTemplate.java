@@ -26,7 +26,12 @@ final class UrlTemplate {
 
   UrlTemplate(String template) {
     String mark = UUID.randomUUID().toString();
-    example = parse(Placeholder.FORM.matcher(template).replaceAll("1"));
+    String filled = Placeholder.FORM.matcher(template).replaceAll("1");
+    if (filled.contains("{") || filled.contains("}")) {
+      throw new IllegalArgumentException(
+          "this is not a URL: write a placeholder as {key}, or as {key...} for a batch");
+    }
+    example = parse(filled);
     URI other = parse(Placeholder.FORM.matcher(template).replaceAll("2"));
     if (!example.getRawAuthority().equals(other.getRawAuthority())) {
       throw new IllegalArgumentException(NO_PLACE);
@@ -64,6 +69,9 @@ final class UrlTemplate {
   static URI parse(String url) {
     if (!url.startsWith("http://") && !url.startsWith("https://")) {
       throw new IllegalArgumentException(Origin.NO_HOST);
+    }
+    if (url.codePoints().anyMatch(point -> Character.getType(point) == Character.FORMAT)) {
+      throw new IllegalArgumentException("this URL has an invisible character; type it again");
     }
     URI parsed;
     try {
