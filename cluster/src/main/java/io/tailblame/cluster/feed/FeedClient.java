@@ -156,7 +156,14 @@ public final class FeedClient implements AutoCloseable {
     long nowNanos = Clock.SYSTEM.nanos();
     if (nowNanos - returnedNanos > RETURN_NANOS) {
       returnedNanos = nowNanos;
-      routes.clear();
+      // A poll that is being repeated would start again at the servers that it has left.
+      routes
+          .keySet()
+          .retainAll(
+              open.values().stream()
+                  .filter(it -> it.polls > 1)
+                  .map(it -> it.subject.topic())
+                  .toList());
     }
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
       Inquiry inquiry = open.computeIfAbsent(call.subject(), Inquiry::new);

@@ -171,21 +171,11 @@ class FeedTest {
   @Test
   void aThirdRelayIsAskedWhileTwoAreSilent() throws Exception {
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();
-    AtomicInteger asked = new AtomicInteger();
-    ChangeFeed pausesTheFirstTwo =
-        since -> {
-          if (asked.incrementAndGet() <= 2) {
-            resumed.join();
-          }
-          return log.changesSince(since);
-        };
     try (Network a = new Network(Security.NONE, 1);
         Network b = new Network(Security.NONE, 1);
         Network c = new Network(Security.NONE, 1)) {
-      List<FeedServer> relays =
-          Stream.of(a, b, c).map(each -> new FeedServer(each, Address.loopback(0))).toList();
-      relays.forEach(relay -> relay.offer("reviews", pausesTheFirstTwo));
-      FeedClient client = linkedToAll(relays);
+      FeedClient client =
+          linkedToAll(firstTwoPausing(List.of(a, b, c), new AtomicInteger(), resumed));
       try {
         // A silent link is closed after 3 s, and entries have expired by then.
         assertThat(client.feed("reviews").changesSince(START))
@@ -194,6 +184,45 @@ class FeedTest {
         resumed.complete(true);
       }
     }
+  }
+
+  @Test
+  void aSilentRelayIsNotAskedAgainWhenReadersReturnToTheFirst() throws Exception {
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    AtomicInteger asked = new AtomicInteger();
+    try (Network a = new Network(Security.NONE, 1);
+        Network b = new Network(Security.NONE, 1);
+        Network c = new Network(Security.NONE, 1)) {
+      List<FeedServer> relays = firstTwoPausing(List.of(a, b, c), asked, resumed);
+      long justBeforeReturnMillis = System.currentTimeMillis() + 4800;
+      ChangeFeed feed = linkedToAll(relays).feed("reviews");
+      Thread.sleep(Math.max(0, justBeforeReturnMillis - System.currentTimeMillis()));
+      try {
+        var unused = feed.changesSince(START);
+        Await.until("the second relay has been asked", () -> asked.get() >= 2);
+        ask(feed, START);
+      } finally {
+        resumed.complete(true);
+      }
+      Thread.sleep(300); // The paused relays read what was sent to them.
+      assertThat(asked).hasValue(3);
+    }
+  }
+
+  /** Starts relays, of which the first two to be asked pause until they are resumed. */
+  private List<FeedServer> firstTwoPausing(
+      List<Network> networks, AtomicInteger asked, CompletableFuture<Boolean> resumed) {
+    ChangeFeed pausing =
+        since -> {
+          if (asked.incrementAndGet() <= 2) {
+            resumed.join();
+          }
+          return log.changesSince(since);
+        };
+    List<FeedServer> relays =
+        networks.stream().map(each -> new FeedServer(each, Address.loopback(0))).toList();
+    relays.forEach(relay -> relay.offer("reviews", pausing));
+    return relays;
   }
 
   @Test
