@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.server.Daemon.Running;
+import io.tailblame.server.config.Fleet;
+import io.tailblame.server.config.Wiring;
+import io.tailblame.source.NonBlocking;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -60,6 +63,17 @@ class ChangeTableFleetTest {
 
   @TempDir Path directory;
   @AutoClose private final Resources running = new Resources();
+
+  @Test
+  void aSourceWithItsOwnChangeTableIsNotTakenForCodeThatBlocks() throws IOException {
+    String text =
+        TABLE.formatted("postgres", "jdbc:postgresql://127.0.0.1:" + Child.freePort() + "/s");
+    Fleet fleet = Fleet.read(Files.writeString(directory.resolve("fleet.yaml"), text));
+    Wiring wiring = new Node("n", fleet, null, null, running).wiring("catalog", running);
+
+    assertThat(fleet.backends().get("catalog").connector().openSource(wiring))
+        .isInstanceOf(NonBlocking.class);
+  }
 
   @Test
   void thePrintedSqlMakesAFeedThatOutlivesItsOnlyRelay() throws Exception {

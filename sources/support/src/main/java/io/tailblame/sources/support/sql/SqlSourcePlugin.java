@@ -5,7 +5,8 @@ import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
 import io.tailblame.source.ForwardingSource;
-import io.tailblame.source.Source;
+import io.tailblame.source.NonBlocking;
+import io.tailblame.sources.support.OpenSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,17 +59,19 @@ public abstract class SqlSourcePlugin<B extends SqlBackend> implements SourcePlu
     }
     ConfiguredFeed feed = ChangeTablePlugin.feedOf(changeTable(backend, source));
     return new ConfiguredSource(
-        context -> withOwnChangeTable(context.own(backend.openSource()), feed), feed);
+        context -> new WithOwnChangeTable(context.own(backend.openSource()), feed), feed);
   }
 
   /** The table sees its database's failovers, so a server that cannot log in keeps its hits. */
-  private static Source withOwnChangeTable(Source source, ConfiguredFeed feed) {
-    return new ForwardingSource(source.pairedWith(feed.dataset())) {
-      @Override
-      public long uncheckedSinceNanos() {
-        return Long.MAX_VALUE;
-      }
-    };
+  private static final class WithOwnChangeTable extends ForwardingSource implements NonBlocking {
+    WithOwnChangeTable(OpenSource source, ConfiguredFeed feed) {
+      super(source.pairedWith(feed.dataset()));
+    }
+
+    @Override
+    public long uncheckedSinceNanos() {
+      return Long.MAX_VALUE;
+    }
   }
 
   @Override
