@@ -88,6 +88,7 @@
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
+| [ending-threads-stall-new-ones](ending-threads-stall-new-ones.md) | After a burst of blocked callbacks, no thread could start for over a second |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [event-streams-raise-alarm](event-streams-raise-alarm.md) | Event streams put a quick fleet over its goal |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
@@ -358,6 +359,7 @@
 | [sidecar-waits-for-dead-controller](sidecar-waits-for-dead-controller.md) | A sidecar waited for controllers that were down |
 | [silent-feed-throttles-idle-backend](silent-feed-throttles-idle-backend.md) | Losing the relay failed pages at backends with no queue |
 | [silent-first-host-fails-new-primary](silent-first-host-fails-new-primary.md) | With a silent first host, lookups on the new primary kept failing |
+| [silent-relay-asked-twice](silent-relay-asked-twice.md) | A silent relay was asked twice before the third was asked at all |
 | [skewed-service-clocks-fail-lookups](skewed-service-clocks-fail-lookups.md) | Instances whose clocks differed were taken for a cache |
 | [slot-left-on-demoted-primary](slot-left-on-demoted-primary.md) | A switchover left a slot on the old primary |
 | [slow-backend-inside-deadline-fails](slow-backend-inside-deadline-fails.md) | Plain reads timed out though the backend always answered inside the deadline |
@@ -396,6 +398,7 @@
 | [stuck-look-keeps-old-primary](stuck-look-keeps-old-primary.md) | One hung login kept a relay on the old primary |
 | [stuck-pool-refuses-plain-lookups](stuck-pool-refuses-plain-lookups.md) | A stuck pool refuses the join of a lookup that has a callback |
 | [subscribed-partition-not-refused](subscribed-partition-not-refused.md) | A partition of a subscribed table was served |
+| [suspend-hides-failover](suspend-hides-failover.md) | A suspend hid a failover |
 | [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
 | [tag-empties-password](tag-empties-password.md) | An unquoted password that starts with `!` was read as empty |
 | [tenants-drop-each-others-slots](tenants-drop-each-others-slots.md) | Backends that differed only in their user dropped each other's slots |

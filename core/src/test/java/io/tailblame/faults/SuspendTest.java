@@ -5,9 +5,11 @@ import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.faults.Server.Read;
+import io.tailblame.source.Batch;
 import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +36,33 @@ class SuspendTest {
     time.pass(10 * MS);
 
     assertThat(reads.get(0).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aSeparateFeedRevivesNothingUntilTheSourceHasCheckedForAFailoverSinceTheSuspend() {
+    AtomicLong uncheckedSinceNanos = new AtomicLong(Long.MAX_VALUE);
+    Source database =
+        new Source() {
+          @Override
+          public void fetch(Batch batch) {
+            batch.answer(0, origin.value(KEY));
+          }
+
+          @Override
+          public long uncheckedSinceNanos() {
+            return uncheckedSinceNanos.get();
+          }
+        };
+    Server server = cell.start("a", settings -> settings.withSource(database.pairedWith("events")));
+    time.pass(SECOND);
+    server.read(origin, KEY);
+    time.pass(50 * MS);
+    origin.writeUnannounced(KEY);
+    uncheckedSinceNanos.set(server.host.nanos() - MS);
+
+    stepWallClock(server); // As after a suspend, with no timer due.
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v1");
   }
 
   @Test

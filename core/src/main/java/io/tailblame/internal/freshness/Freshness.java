@@ -83,6 +83,7 @@ public final class Freshness {
   /** The feed's evidence stops here. It is written under {@link #applying}. */
   private volatile long uncheckedSinceNanos = Long.MAX_VALUE;
 
+  private volatile long heededFailoversNanos;
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
 
@@ -482,6 +483,9 @@ public final class Freshness {
 
   /** Applies the answer to a request for the changes after {@code asked}. */
   Outcome apply(@Nullable Position asked, long sentNanos, Changes answer) {
+    if (isFromBeforeWaking(heededFailoversNanos)) {
+      heedFailovers();
+    }
     synchronized (applying) {
       FeedState before = feed;
       if (!Objects.equals(asked, before.position())) {
@@ -632,6 +636,7 @@ public final class Freshness {
 
   /** What a check has found takes effect before the feed may vouch past the check before it. */
   private void heedFailovers() {
+    long beganNanos = clock.nanos();
     long sinceNanos = source.isPaired() ? source.uncheckedSinceNanos() : Long.MAX_VALUE;
     renewNothingFromBefore(source.settledNanos());
     if (sinceNanos != uncheckedSinceNanos) {
@@ -640,6 +645,7 @@ public final class Freshness {
         feed = feed.vouchingUpTo(sinceNanos);
       }
     }
+    heededFailoversNanos = beganNanos;
   }
 
   /** Returns whether neither the source nor the feed can rule out a failover. */

@@ -66,7 +66,7 @@ final class Primary implements PrimaryWatch.Login<RunId>, FetchThreads.Moves {
     if (nowNanos - openedNanos > BLIND_LINK_NANOS) {
       overdueNanos = nowNanos;
     }
-    return nowNanos - openedNanos <= Lookout.LASTS_NANOS;
+    return openedNanos >= Lookout.earliestWithin(Lookout.LASTS_NANOS);
   }
 
   @Override

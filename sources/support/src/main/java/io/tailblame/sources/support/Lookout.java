@@ -92,7 +92,12 @@ public final class Lookout<T> {
 
   /** Returns the time of the last check if the next is overdue, and otherwise the greatest long. */
   public static long ifOverdue(long checkedNanos) {
-    return Clock.SYSTEM.nanos() - checkedNanos > OVERDUE_NANOS ? checkedNanos : Long.MAX_VALUE;
+    return checkedNanos < earliestWithin(OVERDUE_NANOS) ? checkedNanos : Long.MAX_VALUE;
+  }
+
+  /** Returns the earliest instant that is surely this recent. The clock counts no suspend. */
+  public static long earliestWithin(long ageNanos) {
+    return Math.max(Clock.SYSTEM.nanos() - ageNanos, Clock.SYSTEM.wokeNanos());
   }
 
   /** Takes what a look found, or a connection that the caller began to open at that instant. */
@@ -210,13 +215,14 @@ public final class Lookout<T> {
   }
 
   private void lookUnlessTriedSince(long nanos) {
+    long wokeNanos = clock.wokeNanos();
     long nowNanos = clock.nanos();
     if (nowNanos - askedNanos >= PAUSE_NANOS) {
       waitingSinceNanos = NOT_WAITING;
     }
     askedNanos = nowNanos;
     boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < RETRY_NANOS;
-    if (triedNanos < nanos && !tooSoon && looking < MAX_LOOKS_AT_ONCE) {
+    if (triedNanos < Math.max(nanos, wokeNanos) && !tooSoon && looking < MAX_LOOKS_AT_ONCE) {
       THREADS.execute(() -> look(nowNanos));
       looking++;
       triedNanos = nowNanos;

@@ -179,7 +179,7 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
    */
   public boolean checkMovedFrom(T own, long freshNanos, Knock knock)
       throws InterruptedException, Refusal {
-    long sinceNanos = Math.max(freshNanos, Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS);
+    long sinceNanos = Math.max(freshNanos, Lookout.earliestWithin(Lookout.LASTS_NANOS));
     Lookout<T> lookout = asking(sightings.forFetches);
     if (sinceNanos == freshNanos) {
       checkForFreshRead(own, sinceNanos, knock);

@@ -3,6 +3,7 @@ package io.tailblame.sources.support;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -102,6 +103,26 @@ class LookoutTest {
     clock.set(350 * MILLI);
 
     assertThat(lookout.checkRound(300 * MILLI)).isZero();
+  }
+
+  @Test
+  void aLookFromBeforeASuspendIsMadeAgainAtOnce() {
+    Clock justWoken =
+        new Clock() {
+          @Override
+          public long nanos() {
+            return MILLI;
+          }
+
+          @Override
+          public long wokeNanos() {
+            return MILLI;
+          }
+        };
+    var lookout = new Lookout<>(justWoken, 900 * MILLI, () -> "new");
+    lookout.saw("old", 0);
+
+    eventually().until(() -> "new".equals(lookout.latest()));
   }
 
   @Test
