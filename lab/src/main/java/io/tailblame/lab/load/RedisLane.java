@@ -13,12 +13,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * only.
  *
  * <p>It does what a load balancer would: a page whose server cannot be connected to goes to another
- * one, with its clock still running, and fails only if every server has refused it. A page that has
- * been written is never sent again.
+ * one, with its clock still running. A page that has been written is never sent again.
  *
  * <p>A page that finds no idle connection takes the first that opens or comes free, and only a few
  * are opened at once. Opening one for every such page costs so much that a loop which once fell
@@ -36,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RedisLane implements Lane {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int MAX_TRIES = 4;
   private static final int MAX_OPENING_A_SERVER = 8;
   private static final int READ_BYTES = 256 << 10;
 
-  /** A page, and the servers that it could not be sent to. */
-  private record Attempt(PageRequest page, Set<Integer> refusedBy) {}
+  private record Attempt(PageRequest page, int tries) {}
 
   /** The way to one server. The pages that wait are among those that {@link PageSender} limits. */
   private static final class Route {
@@ -89,10 +85,10 @@ final class RedisLane implements Lane {
   @Override
   public void send(PageRequest page) {
     PageRequest routed = balancer.route(page);
-    send(routed, routed.server(), Set.of());
+    send(routed, routed.server(), 1);
   }
 
-  private void send(PageRequest page, int server, Set<Integer> refusedBy) {
+  private void send(PageRequest page, int server, int tries) {
     Route route = routes.get(server);
     int outages = balancer.outages(server);
     if (route.outages != outages) {
@@ -106,7 +102,7 @@ final class RedisLane implements Lane {
     if (open != null) {
       open.send(page);
     } else {
-      route.waiting.add(new Attempt(page, refusedBy));
+      route.waiting.add(new Attempt(page, tries));
       openIfNeeded(server);
     }
   }
@@ -145,12 +141,9 @@ final class RedisLane implements Lane {
   private void unreachable(int server) {
     balancer.failed(server);
     for (Attempt attempt : giveUpOpening(server)) {
-      Set<Integer> refusedBy = new HashSet<>(attempt.refusedBy());
-      refusedBy.add(server);
-      int[] rest =
-          IntStream.range(0, servers.size()).filter(it -> !refusedBy.contains(it)).toArray();
-      if (rest.length > 0) {
-        send(attempt.page(), rest[ThreadLocalRandom.current().nextInt(rest.length)], refusedBy);
+      if (attempt.tries() < MAX_TRIES && servers.size() > 1) {
+        int step = ThreadLocalRandom.current().nextInt(1, servers.size());
+        send(attempt.page(), (server + step) % servers.size(), attempt.tries() + 1);
       } else {
         judge.score(attempt.page(), attempt.page().lookups());
         pageEnded.run();
