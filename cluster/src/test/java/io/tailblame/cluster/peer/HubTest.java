@@ -135,7 +135,8 @@ class HubTest {
 
   @Test
   void anAnswerTooLargeForTheHubIsNotAwaitedForEverOnACutLink() throws Exception {
-    try (Tunnel tunnel = new Tunnel()) {
+    try (Tunnel tunnel = new Tunnel();
+        Tunnel spare = new Tunnel(reader().cell.advertised())) {
       AtomicInteger fetches = new AtomicInteger();
       AtomicReference<Key> huge = new AtomicReference<>();
       Source source =
@@ -149,9 +150,10 @@ class HubTest {
               batch.answer(i, Value.wrap(lost ? new byte[600_000] : valueOf(key).getBytes(UTF_8)));
             }
           };
-      addFarServer(source, behind(tunnel), fetches);
+      addFarServer(source, behind(tunnel).withSeeds(List.of(spare.address())), fetches);
 
       tunnel.cut = true;
+      spare.cut = true; // Or the reader would turn to the link that the far server dialled.
 
       List<CompletableFuture<Void>> pages = new ArrayList<>();
       for (int i = 0; i < 300; i++) {
@@ -159,9 +161,9 @@ class HubTest {
         Thread.sleep(5); // Keeps the hub in use for a whole deadline.
       }
       assertThat(pages).allSatisfy(CompletableFuture::join);
-      assertThat(CompletableFuture.allOf(sendPages().toArray(CompletableFuture[]::new)))
-          .as("no later miss waits on the cut link until it is overdue, at 975 ms")
-          .succeedsWithin(900, MILLISECONDS);
+      int fetched = fetches.get();
+      sendPages().forEach(CompletableFuture::join);
+      assertThat(fetches).as("it is no longer asked, though the hub reaches it").hasValue(fetched);
     }
   }
 
