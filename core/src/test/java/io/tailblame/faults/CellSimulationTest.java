@@ -168,6 +168,14 @@ class CellSimulationTest {
     threeCellsThatFetchAsOneKeepThePromisesAndRecover(seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewSeeds")
+  void aCellThatIsLargeEnoughToRestAHomeKeepsThePromisesAndRecovers(long seed) {
+    names = List.of("a", "b", "c", "d", "e", "f");
+    cleanStops = seed % 2 == 0;
+    keepsThePromisesAndRecovers(seed);
+  }
+
   private void writeAndNameOnlyASlice() {
     Origin origin = any(origins);
     String key = key(random.nextInt(KEYS));
