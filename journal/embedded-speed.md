@@ -83,3 +83,25 @@ That allows 24 B beside a 216 B key and value. We spend 12 on the header, 5 on r
 on the reserve. By arithmetic, an index that grew smoothly would give 88.4%, and take away the spare slots that remember evicted keys. An 8 B header would give
 89.9%, and needs 13 bits from the stamp, whose precision the rule for dropped keys relies on. Neither is enough alone, and the prize is 4% more entries when
 all are tiny. Not built. At 300 B the figure is 90.8%.
+
+## Misses that another thread sent
+
+After [the backend's queue was redesigned](backend-limit.md), `micro embedded` with 10% new keys ran at 0.45 to 0.85 of 0.6.0's rate. One thread's profile had not changed. We suspected the shadow cache, packing's sampling or the gate.
+None of them stood out in a profile of five threads. What was new there was a page waking *another* thread.
+
+Every flight now passes through its backend's queue. A page queues all its misses, and then sends them. In between, another page could find those flights and send them with its own.
+With a loader that answers at once, the first thread then had nothing to do but sleep until the second had fetched its keys. A flight is now left for the thread that queued it.
+
+Three smaller things went in with that, and were not timed apart. A fetch's cause is looked up outside the fetcher's lock, which was 4% of a miss. Each answer cleared an empty set that every miss reads. And a stream became a loop.
+
+| millions of lookups a second, on 8 threads | 0.6.0 | `9f1e3959` |
+| --- | --- | --- |
+| Hits | 16.6, 15.6 | 15.4, 15.5 |
+| 10% rewritten | 3.7, 3.5 | 2.7, 4.0 |
+| 10% new keys, at first | 5.9, 5.2 | 4.5, 5.8 |
+| 10% new keys, settled | 5.3, 4.7 | 5.3, 5.3 |
+| The same through the typed API | 4.2, 3.9 | 4.5, 4.1 |
+
+That is `micro embedded --entries 2000000 --turn 0.4`, with a heap of 6 GB that was touched at the start, four runs side by side on a quiet 32-core EPYC.
+In turns of a quarter of a second on the same cores, the settled row was 1.00 and 0.93 of 0.6.0's with 8 threads, 0.94 with 4, and 0.91 with one. So a miss probably still costs a few percent more.
+On a busy machine, in such turns, the fix took the typed row from 0.64, 0.62 and 0.74 of 0.6.0's to 1.08, 0.83 and 0.89.

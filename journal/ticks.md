@@ -193,3 +193,14 @@ In one cell, most rows had two hubs, since a hub of forty with a short tick repo
 Ticks must not slow a client whose pages are quick. The sidecar used to count replies that needed no peer, which said nothing of embedded pages or of hits at peers. A server now ticks only while most of its pages take over 4 ms, which ticks alone do not cause.
 
 Above 4,000 requests a second, a server's ticks [grow with its rate](black-friday.md#hubs-links-and-ticks-at-the-sales-rate). Scarcity was tried there once more, and lost again.
+
+## Large values
+
+`true-size.yaml` had a p50 of 9 to 10 ms, against 0.6.0's 6. I guessed that packed answers had fallen under the hub's limit of 8 KB. They had not: they averaged 8.9 to 12.9 KB, and no hub was in use.
+But its servers send about 900 requests a second, which is just enough to tick.
+
+One fleet had its ticks switched off as it ran, on 12 cores beside another fleet. In the last four windows, ticks gave a p50 of 8.6 and 8.6 ms for 5.2 and 5.5 cores. No ticks gave 7.0 and 6.5 ms for 5.7 and 4.8 cores.
+In an earlier turn of that run, both fleets were short of cores, and the two windows with no ticks were the worst of all, at over 100 ms. So the evidence was thin.
+
+A page there copies a megabyte, so a waking is a small part of its cost. A server whose peers' answers average over 6 KB now does not tick. That limit is under the hub's, because packed answers come close to 8 KB.
+A cell of two or three servers has many keys in each answer, so it may stop ticking even with values of 1 or 2 KB. That was not timed.

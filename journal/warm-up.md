@@ -113,3 +113,27 @@ The Redis stand-in logged a warning for each connection that the client reset, a
 | 11,000 | 5,000 | 50, 48 | 34 s |
 
 The warm-up now has 5,500 turns, which adds a few seconds to a start. The figures above, and the Black Friday runs, are with 1,400.
+
+## What the compiler options cost
+
+`versus` at 200 B had lost a quarter against 0.6.0. That run had no warm-up. These ran on a quiet 32-core EPYC, side by side on separate cores, at `9f1e3959`.
+`versus` had `--values 200B --data 500MB --cores 3 --threads 6 --duration 1s`. The start is that of one sidecar on one core, which gets 1,500 pages a second as soon as it is ready.
+
+| | `versus`, thousands of pages a second | with no warm-up | seconds to be ready | first second's p99, ms | failed pages |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 66, 73, 72 | | 10.4 to 10.7 | 249, 308, 281, 242 | 273, 0, 650, 255 |
+| **The shipped options** | 73 | 56 | 19.3 to 20.3 | 21, 26, 14, 40 | 0 |
+| The usual optimiser's threshold | 71 | 59 | 18.9, 19.0 | 38, 26 | 0 |
+| The usual trap limits | 81 | 61 | 18.6, 18.8 | 91, 129 | 0 |
+| One trap for each method | 1.18, 1.42 and 1.01 times the shipped, in a noisier sitting | | 18.2 to 19.2 | 69, 70, 68, 77 | 0 |
+| `InlineSmallCode=2500` | 1.04, 1.09 and 1.04 times | | 21.9, 22.2 | 45, 47 | 0 |
+
+- **With its warm-up, a server is level with 0.6.0.** The lost quarter comes from skipping the warm-up, and neither option alone gives it back.
+- **The lower threshold costs a warmed server nothing.** With no warm-up it doubles the compiling. On two cores, `demo` compiled for 19 µs a lookup, against 11 with the usual threshold and 9 with 0.6.0.
+  Its first window's p99 was 136, 93 and 85 ms, in one run each. So `demo` now uses the usual threshold.
+- **No speculation costs a tenth or more of pure hits.** It stays, because it makes the first second three to five times as quick. On a busy machine, the same start failed no page with it,
+  212 with one trap for each method, and 325 with the usual limits.
+
+Fleets of eight on 3 cores told the same story, less clearly. Under `scripts/overload`, once each, the last window within the goal was at about 12,500 pages a second with the shipped options, 14,500 with the JVM's usual ones, and 15,000 with 0.6.0.
+But each had bad windows before that. The worst lost 12% of its pages with the shipped options, 10% with the usual ones, and 41% with 0.6.0. Two more runs reached 7,500 pages a second in 35 s, while the host took time from the machine.
+The shipped fleet had all but finished compiling by 35 and 40 s. With speculation that took until 50 to 80 s, and 0.6.0 never had a window within the goal.

@@ -87,3 +87,18 @@ Misses were 0.34 and peer bytes 0.35. One was worse, with 0.021% slow pages agai
 
 One of the twenty, `pooled-9311`, then ran once on real processes, beside 0.6.0 on the same 4 busy cores. Misses were 18.0% against 29.7%, as simulated. Slow pages were 0.60% against 1.86%, which **is a third and not a fifth**;
 the simulation had 0.0004% against 1.2%. Most came in two windows in which both fleets were short of processor time. A lookup took 1.2 times the processor time, and 84 pages were late against 16. Those listed were in the cold first second.
+
+## What packing costs in a sale
+
+Those two losses were traced later: see [the warm-up](warm-up.md#what-the-compiler-options-cost) and [embedded speed](embedded-speed.md#misses-that-another-thread-sent).
+
+Black Friday with JSON values took 19.5 cores, against 16.8 with random ones. We profiled its workload on six servers in two zones, at 2,000 pages a second, on a busy machine. So few servers miss 11% of lookups, which overstates the packing.
+
+| | part of the servers' time |
+| --- | --- |
+| Packing values as they are fetched | 12% |
+| Unpacking for peers, since a dictionary never leaves its server | 8% |
+| Other unpacking, mostly for pages | 6% |
+| Training, and the hand | 2% |
+
+Nine tenths of that is inside zstd. We did not make packing stop in a shortage of processor time. That would save under half of the cost, and packing saves a third of the fetches just when backends are busiest.
