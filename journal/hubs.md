@@ -153,3 +153,16 @@ The second row shows no gain. The load and backends, which were the same code, a
 The hub's loop takes 0.85 of a core there, which is where it lengthens its tick. In a trial on that fleet, one link for each pair, and fetched values through the hub, gained nothing clear.
 
 In a fleet of several cells, [a small cell has no hub](black-friday.md#hubs-links-and-ticks-at-the-sales-rate), and relaying from hub to hub was not built.
+
+## For 0.7.0
+
+`peak.yaml --warmup 100s --duration 15s` ran on 32 quiet cores at `bc72c478`, in turn with 0.6.0's jars. This time 0.6.0 had its own compiler and collector options. Each row is one pair, and no page was slow.
+
+| values | µs a lookup: 0.6.0 | now | p50 ms: 0.6.0 | now | p99 ms: 0.6.0 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| JSON | 19.4 | 17.4 | 12.3 | 10.0 | 28 | 21 |
+| Random | 19.3 | 16.9 | 12.3 | 10.1 | 28 | 22 |
+
+Again the load and backends took less in our runs, by 8 and 12%, so part of that gain may be the machine's.
+
+A profile of eight such servers is still flat. Sockets, Netty and wakings take 39% of the time, a page's own lookups and reply 20%, asking and serving peers 16%, storing 11%, and fetching 8%. Nothing in it suggested a small change worth over 1%.

@@ -87,3 +87,16 @@ The rival's load did not keep up in either run. In a third turn it took 27.9, an
 - Other runs starved, every page failing, and say nothing: a first round of eight fleets at once, and later every Hazelcast run in the busiest minutes.
   So its loads on the partition threads (`-Drival.offload=false`), and its split at 256 MB, are unmeasured. Its partition count and collector were not varied.
 - Only one memcached client was tried.
+
+## For 0.7.0
+
+These are `peak.yaml` with JSON values, at `bc72c478`, in turns. No hop was skipped, so both sides missed as often.
+
+| | `caffeine+memcached` | embedded |
+| --- | --- | --- |
+| 6 servers on 6 cores of a busy machine: µs a lookup | 45.2, 43.6, 43.1, with zstd | 40.0, 40.3, 40.0 |
+| stale reads | 0, 167, 288 | none |
+| 40 servers on 32 quiet cores, once: µs a lookup | 36.3 | 20.9 |
+| p50; p99 | 6.7; 127 ms | 9.4; 20 ms |
+
+The rival's load fell behind at some point in every run. Its p99 with forty servers comes from one window in which its collectors took 1.7 cores. In the other two it was 22 ms.

@@ -130,7 +130,7 @@ The warm-up now has 5,500 turns, which adds a few seconds to a start. The figure
 
 - **With its warm-up, a server is level with 0.6.0.** The lost quarter comes from skipping the warm-up, and neither option alone gives it back.
 - **The lower threshold costs a warmed server nothing.** With no warm-up it doubles the compiling. On two cores, `demo` compiled for 19 µs a lookup, against 11 with the usual threshold and 9 with 0.6.0.
-  Its first window's p99 was 136, 93 and 85 ms, in one run each. So `demo` now uses the usual threshold.
+  Its first window's p99 was 136, 93 and 85 ms, in one run each.
 - **No speculation costs a tenth or more of pure hits.** It stays, because it makes the first second three to five times as quick. On a busy machine, the same start failed no page with it,
   212 with one trap for each method, and 325 with the usual limits.
 
