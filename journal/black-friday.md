@@ -136,7 +136,7 @@ A second trial, with the forty on 22 cores, was to time the mesh at 1 ms and ski
 
 ## What is not known
 
-The target is **missed by that one window**, and seeds 2 and 3, JSON values and the baselines have not been run.
+That run **missed the target by one window**. Other seeds, JSON values and the baselines came later, and are below.
 
 The sale leaves six idle cores, and a restart takes four of them. Two things could add slack. A filling server could pull its entries more slowly while hops are slow.
 And a miss that its own cell seldom has could go straight to the gateway, which saves two legs and adds no fetch.
@@ -153,3 +153,39 @@ One run each of `892dd91a`, on a machine whose host took no cores. Neither had a
 | Seed 3, JSON | 4 of 60 | 2.1% | 24, 210 ms | 4.61% | 19.5 | No |
 
 The four windows were the sale's first two, and those at 320 and 335 s, as the lost servers started and returned. The last two had one idle core. Compression saves a third of the misses, but on this machine it probably takes the cores that those moments need.
+
+## The runs of 0.7.0
+
+Four whole runs of `068dc72a`, one after another on one machine, with `lab/bench-watch.py black-friday.yaml --zones 3 --seed N`. No value was wrong or stale.
+That commit's load tried every server before it gave a page up, and not four. That is looser: it can turn a failed page into a served one while servers are down.
+
+| | windows over, of 60 | slow pages | failed pages | past the deadline | p50, p99 | misses | servers' cores | seconds that cores waited for the host | the load kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 1, random values | 0 | 0.012% | 0 | 0 | 20, 66 ms | 7.00% | 18.6 | 169 | No: 0.15% of pages left late |
+| Seed 2, random values | 0 | 0.017% | 0 | 0 | 21, 68 ms | 6.94% | 17.6 | 5 | Yes |
+| Seed 3, random values | 1 | 0.11% | 0 | 0 | 20, 68 ms | 6.93% | 17.3 | 3 | No: 0.20% |
+| Seed 1, JSON | **25** | 27% | 6.4% | 139 | 56, 2,050 ms | 4.54% | 18.9 | 914 | No: 26% |
+
+**Seed 3's window** was at 340 s, with a p99 of 206 ms. The same window was the slowest of seeds 1 and 2, at 119 and 130 ms. The four lost servers return at about that time.
+Bypasses rose from 156 to 740 a second, compilers took 1.4 cores, and four cores were idle. The slowest backend took 27 ms, less than in the window before, so the trouble was probably in the servers. It was not traced further.
+
+**The JSON run's windows:**
+
+| windows | at, in seconds | what was seen |
+| --- | --- | --- |
+| 18 | 190, 210, 215, 270 to 285, 315 to 330, 360, 370, 375, 400 to 415 | The host took 3 to 12 cores. |
+| 3 | 290, 335, 340 | Each came just after such a spell. |
+| 1 | 265 | The sale began. The host took no core, four were idle, and p99 was 338 ms. |
+| 1 | 300 | Four servers were killed. The host took no core, and p99 was 176 ms. |
+| 2 | 435, 440 | The deploy was under way. Their details were cut off. |
+
+So that run mostly measures the host, and was not repeated. But JSON values also missed the goal at the sale's start with no core taken, as they did with seed 3 above.
+
+### Two baselines
+
+One run each of the earlier `d49c0a1a`, with seed 1, random values and `--policy`. Neither had a violation. Other changes lie between that commit and the runs above, and the causes of these windows were not traced.
+
+| policy | windows over, of 60 | slow pages | failed pages | p50 | misses | seconds that cores waited for the host | the load kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `shared-lru` | 6, the last six | 0.58% | 0.41% | 20 ms | 6.13% | 669, though it took no core in those six | Yes |
+| `robinhood` | 17 | 2.9% | 1.4% | 23 ms | 7.5% | 4 | No |

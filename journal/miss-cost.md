@@ -1,6 +1,6 @@
 # What does a miss cost, beside the backend's usual client?
 
-The aim is under twice that client's processor time. It is met for pages of ten keys at an HTTP or gRPC service with no batches, and missed for most else. SQL is furthest from it.
+The aim is under twice that client's processor time. It is met in most shapes at HTTP and gRPC services, and missed at databases. PostgreSQL is furthest from it. [The last section](#the-figures-of-070) has the current figures.
 
 The earlier timing called bare sources. `scripts/time-sources` times whole misses as users make them, storing included, so its ratios are higher: a small MySQL miss is up to 7 times JDBC in the sidecar, not 4.5.
 
@@ -13,7 +13,7 @@ Times are summed over a process's threads, with the kernel and the collector, an
 
 The first version warmed up by time. On loaded cores that left the code cold, and gave ratios of up to 25. It now warms up with whole laps of the keys.
 
-## Figures
+## The first figures
 
 In µs a key, with the ratio in brackets. One run each, with everything on two cores of a virtual machine whose other cores had a load of 60 to 100. Small values had 5 laps a row, and most large values 3.
 Large values ran two backends at once, and their few laps leave some code cold. Rows that are missing were cut off by a limit of 110 s. Another run of small Redis, with one lap on busy cores, gave ratios of 3.5 to 14.5, so read these as rough.
@@ -81,7 +81,85 @@ A fetch now sends no catalog sums where no feed needs them, sets its limits with
 
 So no gain shows in a whole miss. The change stays because it sends the database fewer statements.
 
-## What is left
+## Where the time goes
 
-Redis's source does little, and its miss of one key still takes 30 µs more than Jedis. That is more than two whole JDBC queries, so no change to a SQL source alone can meet the aim.
-The likely cause is the two hand-offs between threads, with the storing of the value; that is not proved. Next to try is to speak Redis and SQL on the page's own loop, as HTTP does.
+**The hand-off alone misses the aim.** A lookup ends at its deadline while its fetch goes on, so the fetch runs on another thread. The script now also times the usual client behind a plain thread pool, with no cache.
+With small values that takes 1.7 to 4.1 times the direct call at Redis, MariaDB and PostgreSQL.
+
+These are shares of an embedded miss of 100 B, from async-profiler at `d49c0a1a`, without the compiler. Each column has 570 to 1,000 samples, on loaded cores.
+
+| % of the time | PostgreSQL, one key | PostgreSQL, ten keys | MariaDB, ten keys | Redis, one key | JSON batch, ten keys |
+| --- | --- | --- | --- | --- | --- |
+| The statement or request, with the driver and its socket calls | 29 | 21 | 16 | 15 | 33 |
+| Parking the caller, and waking it | 25 | 17 | 18 | 28 | 10 |
+| Storing the values | 4 | 12 | 13 | 6 | 13 |
+
+The rest is spread over the page, the lookup and the fetch queue. So a source that cost nothing would save a third at most.
+
+**PostgreSQL itself works much longer.** A fetch is five statements, and the user's query is planned each time, since a kept plan can give old values. By the server's own log, on loaded cores, a fetch took 880 µs: 420 to parse and plan the query,
+55 to run it, 185 to check the session, and 220 for the transaction and its limits. JDBC's prepared query took 6 µs. Logging adds to both.
+That time is not in the ratios. But the database shares the timed cores, and a miss of one key takes two or more times as long beside PostgreSQL as beside Redis, though most of its code is the same. Cold processor caches are the likely reason, which was not proved.
+
+| tried | result |
+| --- | --- |
+| Waking the fetch thread that rested last, and not each in turn | Medians of 124, 24 and 224 µs a key against 141, 25 and 284, in six alternate laps of each shape. It won 10 pairs of 18, which is noise. Not kept. |
+| No timer for a lookup outside a page | The profile put that timer at 14% of a lone caller's miss. It is gone, but the gain was not timed by itself. |
+| A longer warm-up for large values | They had warmed up on 8,000 keys, which left the code cold. PostgreSQL's ratios went from 2.1-11.2 to 2.3-3.8. That corrects the method, and is no gain in the product. |
+
+Speaking Redis and SQL on the sidecar's own loop would remove its hand-off. That needs clients of our own, and was not built.
+
+## The figures of 0.7.0
+
+`LAPS=4 scripts/time-sources` at `068dc72a`, in one run on three cores, which other tests and simulations shared. With small values the ratios at both SQL databases are **worse than in the first figures**, which had two cores.
+Three cores gave PostgreSQL ratios of 10.5 to 30 at `d49c0a1a` too, so the set-up is the likely cause. Another run, at `42830af3`, gave 9.3 to 18.3 at PostgreSQL, 3.8 to 9.8 at MariaDB and 1.7 to 8.2 at Redis.
+
+| backend | value | keys in a page | callers | usual client | on another thread | from Java | in the sidecar | in its client | failed pages |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| http | 100 B | 10 | 8 | 45.5 | 40.3 (0.9) | 44.7 (1.0) | 50.1 (1.1) | 5.4 | 0 |
+| http | 100 B | 1 | 8 | 32.9 | 55.5 (1.7) | 51.2 (1.6) | 51.8 (1.6) | 19.1 | 0 |
+| http | 100 B | 1 | 1 | 48.7 | 125.1 (2.6) | 152.1 (3.1) | 141.5 (2.9) | 48.2 | 0 |
+| http | 100,000 B | 10 | 8 | 139.9 | 155.6 (1.1) | 205.2 (1.5) | 213.0 (1.5) | 84.2 | 0 |
+| http | 100,000 B | 1 | 8 | 191.2 | 248.2 (1.3) | 263.4 (1.4) | 226.5 (1.2) | 114.2 | 0 |
+| http | 100,000 B | 1 | 1 | 168.2 | 339.8 (2.0) | 359.2 (2.1) | 389.9 (2.3) | 156.7 | 0 |
+| http-batch | 100 B | 10 | 8 | 5.6 | 10.8 (1.9) | 15.8 (2.8) | 15.0 (2.7) | 4.2 | 0 |
+| http-batch | 100 B | 1 | 8 | 50.7 | 90.7 (1.8) | 76.1 (1.5) | 65.4 (1.3) | 23.4 | 0 |
+| http-batch | 100 B | 1 | 1 | 63.9 | 79.3 (1.2) | 171.0 (2.7) | 141.7 (2.2) | 60.9 | 0 |
+| http-batch | 100,000 B | 10 | 8 | 317.2 | 319.8 (1.0) | 453.9 (1.4) | 288.4 (0.9) | 312.5 | 0 |
+| http-batch | 100,000 B | 1 | 8 | 289.2 | 351.0 (1.2) | 496.9 (1.7) | 322.4 (1.1) | 299.5 | 0 |
+| http-batch | 100,000 B | 1 | 1 | 318.4 | 407.5 (1.3) | 540.0 (1.7) | 357.0 (1.1) | 280.6 | 0 |
+| grpc | 100 B | 10 | 8 | 68.8 | 79.8 (1.2) | 44.0 (0.6) | 45.0 (0.7) | 5.1 | 0 |
+| grpc | 100 B | 1 | 8 | 52.6 | 64.7 (1.2) | 67.7 (1.3) | 85.0 (1.6) | 24.7 | 0 |
+| grpc | 100 B | 1 | 1 | 144.8 | 272.8 (1.9) | 217.4 (1.5) | 284.3 (2.0) | 59.8 | 0 |
+| grpc | 100,000 B | 10 | 8 | 340.8 | 327.0 (1.0) | 404.2 (1.2) | 391.5 (1.1) | 107.5 | 0 |
+| grpc | 100,000 B | 1 | 8 | 398.3 | 423.1 (1.1) | 589.2 (1.5) | 586.0 (1.5) | 189.0 | 0 |
+| grpc | 100,000 B | 1 | 1 | 461.2 | 764.7 (1.7) | 553.4 (1.2) | 760.9 (1.6) | 181.0 | 0 |
+| grpc-batch | 100 B | 10 | 8 | 7.5 | 12.5 (1.7) | 19.4 (2.6) | 22.1 (3.0) | 5.0 | 0 |
+| grpc-batch | 100 B | 1 | 8 | 79.0 | 105.2 (1.3) | 91.3 (1.2) | 114.5 (1.4) | 29.1 | 0 |
+| grpc-batch | 100 B | 1 | 1 | 125.6 | 169.9 (1.4) | 171.8 (1.4) | 260.3 (2.1) | 50.3 | 0 |
+| grpc-batch | 100,000 B | 10 | 8 | 178.4 | 174.5 (1.0) | 316.4 (1.8) | 423.3 (2.4) | 104.0 | 0 |
+| grpc-batch | 100,000 B | 1 | 8 | 244.6 | 281.2 (1.1) | 282.7 (1.2) | 254.0 (1.0) | 102.4 | 0 |
+| grpc-batch | 100,000 B | 1 | 1 | 313.5 | 384.3 (1.2) | 592.3 (1.9) | 632.6 (2.0) | 157.3 | 0 |
+| postgres | 100 B | 10 | 8 | 1.8 | 5.6 (3.2) | 20.0 (11.4) | 22.4 (12.7) | 6.0 | 0 |
+| postgres | 100 B | 1 | 8 | 12.5 | 51.7 (4.1) | 109.5 (8.8) | 138.4 (11.1) | 41.4 | 0 |
+| postgres | 100 B | 1 | 1 | 18.0 | 44.5 (2.5) | 312.4 (17.3) | 285.0 (15.8) | 62.8 | 0 |
+| postgres | 100,000 B | 10 | 8 | 62.4 | 74.1 (1.2) | 146.1 (2.3) | 167.2 (2.7) | 80.7 | 0 |
+| postgres | 100,000 B | 1 | 8 | 109.2 | 178.5 (1.6) | 374.7 (3.4) | 361.4 (3.3) | 137.3 | 0 |
+| postgres | 100,000 B | 1 | 1 | 146.2 | 258.1 (1.8) | 556.0 (3.8) | 508.2 (3.5) | 168.4 | 0 |
+| mysql | 100 B | 10 | 8 | 2.4 | 6.7 (2.8) | 18.4 (7.8) | 19.6 (8.3) | 5.1 | 0 |
+| mysql | 100 B | 1 | 8 | 15.1 | 57.1 (3.8) | 76.3 (5.0) | 116.4 (7.7) | 36.5 | 0 |
+| mysql | 100 B | 1 | 1 | 53.0 | 164.7 (3.1) | 323.0 (6.1) | 357.6 (6.7) | 91.6 | 0 |
+| mysql | 100,000 B | 10 | 8 | 80.6 | 108.1 (1.3) | 199.7 (2.5) | 192.1 (2.4) | 81.5 | 0 |
+| mysql | 100,000 B | 1 | 8 | 106.5 | 135.0 (1.3) | 307.8 (2.9) | 369.8 (3.5) | 149.9 | 0 |
+| mysql | 100,000 B | 1 | 1 | 162.9 | 262.2 (1.6) | 533.7 (3.3) | 508.3 (3.1) | 161.0 | 0 |
+| redis | 100 B | 10 | 8 | 3.4 | 7.6 (2.3) | 11.0 (3.3) | 17.4 (5.1) | 3.8 | 0 |
+| redis | 100 B | 1 | 8 | 22.9 | 48.5 (2.1) | 44.7 (1.9) | 67.9 (3.0) | 22.1 | 0 |
+| redis | 100 B | 1 | 1 | 17.7 | 29.5 (1.7) | 69.5 (3.9) | 139.4 (7.9) | 40.9 | 0 |
+| redis | 100,000 B | 10 | 8 | 77.3 | 95.2 (1.2) | 134.5 (1.7) | 148.8 (1.9) | 69.7 | 0 |
+| redis | 100,000 B | 1 | 8 | 86.7 | 126.7 (1.5) | 184.6 (2.1) | 166.6 (1.9) | 90.8 | 0 |
+| redis | 100,000 B | 1 | 1 | 86.6 | 211.9 (2.4) | 207.1 (2.4) | 227.1 (2.6) | 93.9 | 0 |
+| redis-cluster | 100 B | 10 | 8 | 25.7 | 33.2 (1.3) | 13.4 (0.5) | 19.5 (0.8) | 3.5 | 0 |
+| redis-cluster | 100 B | 1 | 8 | 27.0 | 58.1 (2.2) | 57.1 (2.1) | 78.1 (2.9) | 21.2 | 0 |
+| redis-cluster | 100 B | 1 | 1 | 47.0 | 153.9 (3.3) | 194.7 (4.1) | 279.4 (5.9) | 73.4 | 0 |
+| redis-cluster | 100,000 B | 10 | 8 | 83.6 | 107.6 (1.3) | 204.8 (2.4) | 183.4 (2.2) | 86.4 | 0 |
+| redis-cluster | 100,000 B | 1 | 8 | 90.1 | 126.4 (1.4) | 175.1 (1.9) | 210.6 (2.3) | 94.4 | 0 |
+| redis-cluster | 100,000 B | 1 | 1 | 88.0 | 175.0 (2.0) | 180.7 (2.1) | 302.2 (3.4) | 112.7 | 0 |
