@@ -166,3 +166,10 @@ In a fleet of several cells, [a small cell has no hub](black-friday.md#hubs-link
 Again the load and backends took less in our runs, by 8 and 12%, so part of that gain may be the machine's.
 
 A profile of eight such servers is still flat. Sockets, Netty and wakings take 39% of the time, a page's own lookups and reply 20%, asking and serving peers 16%, storing 11%, and fetching 8%. Nothing in it suggested a small change worth over 1%.
+
+Since [the second run of 200 servers](own-cores.md#the-storm-and-two-hundred-servers-again), no cell of such a fleet has a hub, whatever its size. That was not timed with many servers on one machine, where hubs save most.
+
+## When the shared link is cut in silence
+
+Two peers bypassed each other until that link timed out, though their other link was sound. Now a request that goes unanswered moves the next ones to the other link, until anything comes on the shared one.
+`SharedLinkTest.bothPeersTurnToTheOtherLinkBeforeTheCutOneTimesOut` holds that. A peer that had only stalled answers on the shared link, so a false alarm costs a ping on the other.

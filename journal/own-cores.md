@@ -20,7 +20,7 @@ One machine did not answer the second question: the storm filled its 32 cores, a
 Three more for the set of 4-core machines: does the storm hold with a fourth core, do a split and a lost zone hold at the usual rate, and do they hold at the peak when values compress?
 
 After those runs, [two changes for slow servers](slow-server.md) helped in the seeded simulation. Do they help a real fleet in the sale? One machine cannot tell, because there all servers share the same cores and stall together.
-That needs the same 40 machines, for one short run. The first three questions are then asked again of the code that is released.
+That needs the same 40 machines, for one short run. The first three questions are then [asked again](#the-second-series) of the code that is released.
 
 ## The method
 
@@ -37,11 +37,11 @@ FLEET="black-friday.yaml --zones 3 --port 14000 --servers-on s1,...,s40 --load-o
 The scenario ran unchanged to its end at 450 s. It then went on for 150 s, with a second sale. From 482 to 502 s one zone was cut off from the other two, from outside. Each side had a controller, and
 reached the backends. At 530 s `lose_zone` killed 14 servers for 20 s. A killed process closes its sockets, so only the split tried silence.
 
-No run served a wrong or stale value, or made a duplicate fetch. Every violation was a late page. All the runs in this entry checked 2.4 billion reads.
+No run served a wrong or stale value, or made a duplicate fetch. Every violation was a late page. The runs of the first series checked 2.4 billion reads.
 
 ## Black Friday
 
-**The target was missed in all four runs.** Each cell gives the windows over the goal, and the slow pages. Runs 3 and 4 had the same machines.
+**The target was missed in all four runs** of the first series. It was met in [the second](#the-second-series). Each cell gives the windows over the goal, and the slow pages. Runs 3 and 4 had the same machines.
 
 | | run 1 | run 2 | run 3 | run 4 |
 | --- | --- | --- | --- | --- |
@@ -95,7 +95,7 @@ The repricing's worst p99 went from 184 ms to 113. The hubs went in the same ste
 
 ### What still misses
 
-None of these is mended.
+None of these was mended until the second series.
 
 **One limping server slows the others' pages.** In run 3, 13 of the 14 windows came while a host withheld 1.5 to 2.1 of one server's 4 cores. Most of the slow pages were other servers'. Run 4 had such a server throughout.
 The likely reason is that one prompt answer to a ping makes a silent peer a home again, so a server that is late half the time is asked half the time. A wait that grows with each relapse is the next thing to try.
@@ -150,3 +150,83 @@ A miss that leaves its cell makes four such trips, some through hubs, and while 
 
 A profile of the driver, at 2,000 pages a second on busy cores, put 35% in socket calls and waking. Drawing keys, verifying bytes and finding a key's writes took 5 to 8% each, and nothing else as much. The backends spend 37% in the kernel, and are as flat.
 No single change would save a tenth, so only the backends' rows were changed, to a flat array. That was not timed alone.
+
+## The second series
+
+Three things had changed: [rests and the choice of gateways](slow-server.md), [a healed zone's keys](bugs/healed-zone-owned-nothing.md), and no hub in any fleet of several cells.
+The method is the same. These are all the runs, but for the trial in the first of those entries. With that trial they checked 1.9 billion reads. None was wrong or stale, and no fetch was a duplicate.
+
+### Black Friday again
+
+**The scenario's target was met in all three runs.** They ran `707fb317` in turn on one set of machines. Each had the second sale, with its split and its lost zone.
+
+| | seed 1, random | seed 2, random | seed 3, JSON |
+| --- | --- | --- | --- |
+| **The whole scenario, of 60** | **0; 0.03%** | **0; 0.03%** | **0; 0.02%** |
+| Its worst window's p99, ms | 101 | 98 | 112 |
+| The sale, as four servers are lost and return, of 8 | 0; 0.06% | 0; 0.04% | 0; 0.03% |
+| Fetches for 100 lookups | 6.70 | 6.73 | 4.64 |
+| The split, of 5 | **5; 31%** | **5; 35%** | **5; 6.5%** |
+| The 25 s after it, of 5 | 1; 0.41% | 1; 0.54% | 0; 0.03% |
+| The zone's loss and return, of 14 | **2; 1.7%** | **2; 1.7%** | **2; 0.84%** |
+| Late pages, in all 600 s | 0 | **2** | 0 |
+
+Part of the gain is the machines'. While the four servers were away or starting, hosts withheld 0.11 to 0.14 cores from the average server, and 0.7 to 1.0 from the worst. In the first series they withheld 0.15 to 0.21, and 0.9 to 1.7.
+The fair comparison is [the trial](slow-server.md#on-forty-machines), in which one fleet switched designs, and slow pages fell to a third. With three very slow servers in one zone, that fleet still missed the goal.
+
+The two late pages took 2.8 and 3.1 s, at one healthy server, as the lost zone returned. In those seconds its machine had 13 TCP timeouts, and two of its feeds fell silent. Four other machines had timeouts too.
+So the network was losing packets. That these two pages waited for lost packets is inferred.
+
+Seeds 1 and 2 ran with a load that tried every server before it gave up a refused page (`311499cc`). That eased the workload, so it was undone, and seed 3 ran with the usual four tries.
+Here a sender avoids a server after its first refusal, so only a few pages are refused at each restart. With four servers away, one such page in 2,000 would have run out of tries, and with a zone away one in 27.
+By that arithmetic it changes no figure of the scenario, and a few tens of the 1.4 million pages around the zone's loss.
+
+### Can the backends carry a lost zone?
+
+Not at first. Each key is kept by one zone, so a third of the keys must be fetched again when they are next read. This table assumes unlimited memory, and no copy in another zone. It is worked out from the scenario's rates and skews.
+
+| fetches a second | its workers can do | the lost keys need: 0 to 5 s | 5 to 10 s | 10 to 15 s |
+| --- | --- | --- | --- | --- |
+| `facets` | 2,430 | **4,400** | 1,710 | 900 |
+| `recommendations` | 2,120 | **3,790** | 1,610 | 950 |
+
+So `facets` owes 30,500 fetches in the first 10 s, and can make 24,300. Cells' copies of the hottest keys take some of that away. With seed 1, both backends ran at their ceilings for about 7 s, and no other backend queued for long.
+The first window had 20% slow pages with random values, and the second had 2.6% and 0.9%. With JSON the first had 9%, and the second none.
+A simulation at a quarter of the size agrees: 21%, and then 0.5%.
+
+With seeds 2 and 3 the other window over the goal was at the zone's return, with 1.9 and 1.4% slow pages. Most of those were the returning servers' own. Several became ready together with empty caches, and for 2 s a quarter or an eighth of their zone's pages took over 134 ms.
+
+The only cure for the first window is a second copy in another zone. I tried the cheap way to get one: a key's *next* cell values its copy at a half, and not a sixteenth.
+
+| simulated at a quarter of the size | fetches for 100 lookups, before the loss | slow pages in the first window | windows over |
+| --- | --- | --- | --- |
+| As released | 6.3 | 21% | 1 |
+| For the backends that keep spares | 6.3 | 22% | 1 |
+| For every backend | 6.7 | 10% | 5 |
+
+Neither helps, so neither was kept. Moving each spare out of its cell, to another zone, is a larger design, and was not built.
+
+### Nor can they carry a split
+
+The smaller side loses two thirds of the fleet's keys, and the larger side a third. So each key that is read must be fetched again. Over 20 s that is 5,600 fetches a second for `facets`, which can do 2,430.
+It is 5,200 for `recommendations`, which the scenario has slowed fivefold just then, to 420. With random values both ran at those ceilings until the split healed. With JSON, cells held more copies, and only `recommendations` did.
+
+The sides shared them fairly with seed 1: the smaller had 46% of the fetches of `facets`, and 28% of those of `recommendations`. Nothing was changed to make them.
+A fleet that must hold through a split at its peak needs each zone to hold the working set, or backends with over twice these workers.
+
+### The storm, and two hundred servers, again
+
+These ran `311499cc`, once each. No server restarts in them, so the load's tries did not matter.
+
+| | cores a machine | windows over | slow pages | p50, p99 ms | fetches a second | a server's cores | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 200,000 writes a second, 40 servers | 4 | **0 of 12** | 0 | 36, 67 | 63,000 | 0.64 | 0 |
+| `peak.yaml`, 40 servers, 591,000 lookups a second | 4 | 0 of 16 | 0.001% | 23, 62 | 39,300 | 0.34 | 0 |
+| `peak.yaml`, 200 servers, 2,960,000 | 3 | **0 of 16** | **0.21%** | 44, 117 | 45,700 | 0.46 | 0 |
+
+The 200 made 1.16 times the fetches of the 40. But the 40 made far more than before, probably because they skipped hops. Against their earlier 24,100, it is 1.90 times.
+
+Without hubs, the 200's p50 fell from 71 ms to 44, and a server's cores went from 0.45 to 0.46. The changes for slow servers came in the same step, so the gain is not the mesh's alone.
+Slow pages are still twice the target. Of the pages over 134 ms, 27% were the own pages of four servers whose hosts withheld 0.5 to 1.3 cores. The fifth of the servers that lost most time had 48%, and the fifth that lost least had 8%.
+
+A thousand servers were not tried on real machines.

@@ -42,6 +42,8 @@ Each cell gives the p99 in ms and the slow pages of the *other* servers, for one
 | 40 ms, in one cell of twelve | 106; 0.21% | | 82; 0.03% | 26,997 → 26,575 |
 
 Resting saved fetches. An ask that is given up is often fetched twice, and a rested home is not asked at all.
+When *every* server of a cell of twelve stalled for a third of the time, rests added no fetches with stalls of 5 or 15 ms, and 2.5% with 40 ms. The p99.9 then rose from 284 ms to 328.
+I also tried that on real processes, but other work filled their cores and every page failed, so that run showed nothing.
 
 ## On forty machines
 

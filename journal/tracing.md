@@ -11,3 +11,10 @@ The first traced page of a sidecar took 0.2 s on a very busy machine, probably w
 ## Replaying traces
 
 `simulate --replay` was checked on traces from OpenTelemetry's Java agent, of a small app with two HTTP backends. The agent records no response sizes by default, and no SQL parameters, so the command says what it has guessed or left out. A present cache hides its hits from any agent. Without a span around each cached call, a replay sees only that cache's misses.
+
+## The first traced page
+
+In a new pool of three sidecars with the Java agent, the first traced page made 11 fetches for 6 keys in three runs of three, and took 67 to 266 ms. The likely reason was that a home's first span loads classes on its event loop, so that the home seems silent.
+`CacheTracing.install` now starts two spans, and never ends them, so that they are not exported. That page then made 6 fetches in three runs of three, and took 38 to 45 ms.
+
+Those servers skipped their warm-up, and served eight untraced pages first. The very first of those still made 6 to 9 fetches.
