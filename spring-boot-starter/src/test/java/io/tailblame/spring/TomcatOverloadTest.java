@@ -1,5 +1,6 @@
 package io.tailblame.spring;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,12 +16,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.coyote.ProtocolHandler;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
+import org.springframework.boot.tomcat.TomcatWebServer;
 import org.springframework.boot.tomcat.autoconfigure.servlet.TomcatServletWebServerAutoConfiguration;
+import org.springframework.boot.web.server.context.WebServerApplicationContext;
 import org.springframework.boot.webmvc.autoconfigure.DispatcherServletAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -68,6 +75,26 @@ class TomcatOverloadTest {
 
   @Test
   void aLastingOverloadHasItsOldestRequestsRefused() throws InterruptedException {
+    assertAnOverloadIsShed();
+  }
+
+  @Test
+  @ExpectedToFail("the starter can time only the queue of Tomcat's own pool")
+  void aLastingOverloadIsShedThoughTomcatRunsOnTheAppsOwnExecutor() throws InterruptedException {
+    var server =
+        (TomcatWebServer) requireNonNull(((WebServerApplicationContext) app).getWebServer());
+    ExecutorService own = Executors.newSingleThreadExecutor();
+    ProtocolHandler http = server.getTomcat().getConnector().getProtocolHandler();
+    ((ExecutorService) http.getExecutor()).shutdown();
+    http.setExecutor(own);
+    try {
+      assertAnOverloadIsShed();
+    } finally {
+      own.shutdown();
+    }
+  }
+
+  private void assertAnOverloadIsShed() throws InterruptedException {
     assertThat(statusOf("0").join()).isEqualTo(200);
     List<CompletableFuture<Integer>> statuses = new ArrayList<>();
 

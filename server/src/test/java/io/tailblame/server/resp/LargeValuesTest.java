@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A large reply goes out in batches, so that its loop's other pages get their turns. */
 class LargeValuesTest {
@@ -143,9 +144,20 @@ class LargeValuesTest {
 
   @Test
   void aSmallReplyIsInTimeBehindAVolleyOfLargeOnes() throws IOException {
+    assertASmallReplyIsInTimeBehindAVolley(2 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "replies of up to 1.5 MB skip the loop's queue, and are all encrypted in one turn")
+  void aSmallReplyIsInTimeBehindAVolleyOfRepliesTooSmallToQueue() throws IOException {
+    assertASmallReplyIsInTimeBehindAVolley(1_400_000);
+  }
+
+  private static void assertASmallReplyIsInTimeBehindAVolley(int valueBytes) throws IOException {
     try (Rig rig = new Rig();
         Network network = new Network(Security.NONE, 1)) {
-      rig.slow.put("large", "v".repeat(2 << 20));
+      rig.slow.put("large", "v".repeat(valueBytes));
       rig.slow.hold();
       rig.reviews.hold();
       CompletableFuture<Long> smallSentNanos = new CompletableFuture<>();
