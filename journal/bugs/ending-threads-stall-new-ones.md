@@ -7,6 +7,7 @@ Stack dumps showed that for up to 1.7 s, while a 10 ms timer in the same JVM was
 
 The product had the same fault. The threads of a burst fall idle together, and so ended together 10 s later.
 **Fix.** Idle threads end 10 ms apart. The test waits until the system no longer lists the threads of the test before it, and reports a failed lookup at once.
-After a burst of 2,000, with three JVMs on two busy cores, the slowest `Thread.start` took 1,469, 1,561 and 1,889 ms before, and 171, 394 and 690 ms after.
+After a burst of 2,000, with three JVMs on two busy cores, the slowest `Thread.start` took 1,469, 1,561 and 1,889 ms before, and 108, 378 and 396 ms after.
+**Tried first.** Each idle thread booked an instant at which to end. A thread that then took a task left its booking behind, so repeated bursts put off the end of idle threads without bound.
 **Cost.** The last of 2,000 idle threads stays for 30 s, not 10. Closing a cache still ends its threads together.
-**Test.** `AppThreadsTest.threadsThatFallIdleTogetherEndOneAtATime`.
+**Test.** `AppThreadsTest.threadsThatFallIdleTogetherEndOneAtATime` and `earlierBurstsDoNotPutOffTheEndOfIdleThreads`. `threadsOfAClosedCacheEndOneAtATime` is expected to fail.

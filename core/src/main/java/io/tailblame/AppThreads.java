@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,10 @@ final class AppThreads {
   private final SynchronousQueue<Runnable> toIdle = new SynchronousQueue<>();
   private final ThreadFactory factory;
   private final long idleNanos;
-  private final AtomicLong lastEndNanos = new AtomicLong(System.nanoTime());
+
+  /** The threads that are waiting for their turn to end. Each may yet take a task instead. */
+  private final AtomicInteger ending = new AtomicInteger();
+
   private volatile boolean retired;
 
   AppThreads(ThreadFactory factory) {
@@ -65,9 +68,9 @@ final class AppThreads {
     if (task != null) {
       return task;
     }
-    long nowNanos = System.nanoTime();
-    long endNanos = lastEndNanos.updateAndGet(last -> Math.max(nowNanos, last + ENDS_APART_NANOS));
-    return nextWithin(endNanos - nowNanos);
+    task = nextWithin(ending.incrementAndGet() * ENDS_APART_NANOS);
+    ending.decrementAndGet();
+    return task;
   }
 
   private @Nullable Runnable nextWithin(long nanos) {

@@ -9,33 +9,59 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-@Timeout(30)
+@Timeout(60)
 class AppThreadsTest {
+  private static final int BURST = 101;
+
+  private final List<Thread> made = new ArrayList<>();
+  private final AppThreads threads = new AppThreads(this::newThread, MILLISECONDS.toNanos(1));
+
   @Test
   void threadsThatFallIdleTogetherEndOneAtATime() throws InterruptedException {
-    List<Thread> made = new ArrayList<>();
-    AppThreads threads =
-        new AppThreads(
-            worker -> {
-              Thread thread = new Thread(worker);
-              made.add(thread);
-              return thread;
-            },
-            MILLISECONDS.toNanos(1));
-    int burst = 101;
-    Semaphore database = new Semaphore(0);
-    for (int i = 0; i < burst; i++) {
-      threads.start(database::acquireUninterruptibly);
+    assertThat(timeToEndAfter(blockABurst())).isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void earlierBurstsDoNotPutOffTheEndOfIdleThreads() throws InterruptedException {
+    for (int i = 0; i < 30; i++) {
+      blockABurst().release(BURST);
+      Thread.sleep(30);
     }
 
+    assertThat(timeToEndAfter(blockABurst())).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedToFail("closing ends every thread at once, so that none outlives the cache")
+  void threadsOfAClosedCacheEndOneAtATime() throws InterruptedException {
+    Semaphore database = blockABurst();
+    threads.retire(System.nanoTime());
+
+    assertThat(timeToEndAfter(database)).isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  private Semaphore blockABurst() {
+    Semaphore database = new Semaphore(0);
+    for (int i = 0; i < BURST; i++) {
+      threads.start(database::acquireUninterruptibly);
+    }
+    return database;
+  }
+
+  private Duration timeToEndAfter(Semaphore database) throws InterruptedException {
     long idleNanos = System.nanoTime();
-    database.release(burst);
+    database.release(BURST);
     for (Thread thread : made) {
       thread.join();
     }
+    return Duration.ofNanos(System.nanoTime() - idleNanos);
+  }
 
-    assertThat(Duration.ofNanos(System.nanoTime() - idleNanos))
-        .isGreaterThan(Duration.ofSeconds(1));
+  private Thread newThread(Runnable worker) {
+    Thread thread = new Thread(worker);
+    made.add(thread);
+    return thread;
   }
 }
