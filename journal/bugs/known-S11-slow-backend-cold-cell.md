@@ -7,3 +7,5 @@
 **Open.** It is the [cold server](known-S9-cold-server.md), whose slow first pages use up the 170 ms that this backend leaves of the deadline. The test is there.
 
 **Since the [longer warm-up](../warm-up.md)**: 175 of 1,421 pages failed, because eight servers on three cores reach the warm-up's limit of 20 s. With `TAILBLAME_WARM_UP=70s`, none of 1,442 did.
+
+**In 0.7.0**: 3 of 1,349 and 24 of 1,470 pages failed, on cores that other work also used. On a very busy machine, 238 of 1,371 did.

@@ -19,3 +19,6 @@ A reply that begins in time can still end late, and its hits are copied out of t
 **Cost.** Such a value stays on the heap until it is sent, within the clients' limit.
 
 **Test.** `LargeValuesTest`.
+
+**In 0.7.0**, with TLS and 32 clients on a shared core: one run failed 61 of 4,245 small pages, and began 54 replies late. A quieter run failed none, and began 6 late. Replies of up to 1.5 MB still skip the queue:
+in virtual time, 64 of them held a small reply for 0.9 s. `LargeValuesTest.aSmallReplyIsInTimeBehindAVolleyOfRepliesTooSmallToQueue` is expected to fail.

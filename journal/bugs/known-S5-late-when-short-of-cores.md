@@ -21,3 +21,5 @@ A third was the loop, which woke for every waiting miss and now wakes once for a
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 511 of 5,979 pages were late, beside 444 for 0.6.0, in one run each.
 
 **Since the [longer warm-up](../warm-up.md)**: 125 of 5,972 pages were late, beside 114 just before it. On a busier machine 286 were, and a process that only kept a timer on the same core was once 249 ms late, which would make a page late too. The longest page was 1,200 ms late, so that is only a part. A server that was told that it had one core, and so had one loop, had 25 late pages, the longest taking 718 ms.
+
+**In 0.7.0**: 981 and 350 of about 5,965 pages were late in two runs, the longest taking 1.4 s. Other work also used the core. A process that only kept a timer there was never 50 ms late.

@@ -35,3 +35,5 @@ With limits of 30 and 10 ms the second had 695 to 1,498, but one pause of the co
 **Stack dumps** then showed about 170 of the app's threads queued for the pool's lock, some for seconds. The gate forgets a page after 200 ms, so it let more in. Counting the threads that are sending, however old, thinned that queue.
 But the crowd moved to the statistics' locks and the run queue: 5,455 and 6,693 pages were late, against 3,841 and 4,520. It was taken out again. In those runs 1,049 to 1,517 pages were late between their opening and their end,
 and a timer in the app was 170 to 442 ms late at worst.
+
+**In 0.7.0**: 6,544 of 87,138 pages were late in one run, the longest taking 15 s, and 7,440 of 95,740 in another. Other work also used the core. A timer in another process there was never 50 ms late.
