@@ -62,12 +62,21 @@ We cut the scenario to five servers, with a quarter of the keys and pages, and r
 | That, and it is told each key's uses | 12 | 12 | 2.0 |
 | **The handover, and a key's first hit is never a miss** | 11 | 12 | 2.0 |
 
-The rule for first hits does nothing there. It is for a deploy that keeps the cache. A minute after that deploy in `deploys.yaml`, `pricing` had 259 misses a second in the model and 43 in the real sample. With the rule it had 57 and 50.
+The rule for first hits does nothing there. It is for a deploy that keeps the cache. A minute after that deploy in `deploys.yaml`, `pricing` had 259 misses a second in the model and 43 in the real sample. With the rule it had 52 and 46.
 The rule takes 4 KB a backend. It errs low for a while: a key that a shared cache would have evicted since the restart is forgiven one miss.
+
+| `deploys.yaml`, seed 1 | windows over | slow pages | miss ratio | at 600 s: `questions`' estimate; its homes; the home space of `content` |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 1 of 84 | 0.056% | 5.35% | |
+| Before | 3 | 0.31% | 5.18% | 238; 1.7; 6.7% |
+| **Both changes** | 0 | 0 | 5.30% | 2; 3.1; 10.3% |
+
+The spares cost 2% more fetches. Twenty of the unseen scenarios ran with both changes, [more refetches](refetch.md#a-slow-backend-is-never-idle) and a trial rule for ending budgets. Their slow pages were 1.02 times the earlier ones, which is noise.
+Their estimates were no better: 44 of 65 were within 10%, against 46.
 
 ## Why a scale model is biased
 
-We fed the lookups of four generated scenarios straight to one shared store, and to scale models of it, with no fleet. Even a model of half the size was biased, always toward backends of large values.
+We fed the lookups of four generated scenarios straight to one shared store, and to scale models of it, with no fleet. In three of them even a model of half the size was biased, toward backends of large values.
 So the cause was not the sample's noise. Each figure is the mean error of a backend's misses.
 
 | scenario; the model's scale | `500204`; 1/2 | 1/8 | `500601`; 1/2 | 1/8 |
