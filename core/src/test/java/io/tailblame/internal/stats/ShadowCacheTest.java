@@ -136,6 +136,26 @@ class ShadowCacheTest {
   }
 
   @Test
+  @ExpectedToFail("a key that shares its bit with a used key is not known to be on its first use")
+  void entriesOlderThanTheModelAreNoMissesEvenOnceItIsFull() {
+    Store real = ArenaStore.sizesOnly(1 << 20);
+    Partition kept = real.open("favoured");
+    for (int key = 0; key < 100; key++) {
+      hits(kept, Key.of("k" + key));
+    }
+    recorder.measure(real, 0);
+    for (int key = 0; key < 1000; key++) {
+      note(starved, key, false);
+    }
+
+    for (int key = 0; key < 100; key++) {
+      note(favoured, Key.of("k" + key).hash(), true);
+    }
+
+    assertThat(favoured.total(Counter.SHADOW_MISSES)).isZero();
+  }
+
+  @Test
   void aHandoverDoesNotTeachTheModelThatKeysAreNeverUsedAgain() {
     Store shared = ArenaStore.sizesOnly(4 << 20);
     recorder.measure(shared, 0);
