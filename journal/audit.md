@@ -649,3 +649,69 @@ The second column would go from 99.0% to 98.4%, and for `groups` from 96.3% to 9
 
 - An upgrade now takes every process back, not one. A server that goes back must keep its saved policy, and the two releases must pool.
 - A process has 180 s to start, not 60. That is no promise: a start that takes longer ends the run with no verdict.
+
+## The results of 0.7.0
+
+These are all the runs of the release's last builds, on one busy machine of 32 virtual cores. The audit had seed 1. No run had a wrong or stale value. No limit, load or timing of the audit was changed.
+
+| build | run | cores | faults | values judged | broken |
+| --- | --- | --- | --- | --- | --- |
+| d49c0a1a | `--parts mixed --tls` | 10, shared | 213 | 17,513,675 | `CONTAINED` 1,611, `DEADLINE` 40, `HUB` 3 of 5 |
+| db069abf | The same | 10 | 219 | 19,657,471 | `CONTAINED` 150, `DEADLINE` 8, `HUB` 1 of 5 |
+| db069abf | `--parts faults`, upgraded from 0.6.0, taken back, and upgraded again | 10 | 36 | 17,165,114 | none |
+
+Of the six lines that 0.6.0 broke, `FETCH_CAP`, `NO_DATA_LOST` and `ONE_QUERY` were kept in both runs. **The other three are still broken**, and `CONTAINED` had more cases than 0.6.0's 11.
+
+In the second run, all 8 late pages came as the load began, and took up to 638 ms. The failed lookups came then, or in the 45 s after five servers began to start at once for `hubs`.
+One more page failed on a server that was cut off from its peers. At each case that was printed, at most 0.3 of the 10 cores was idle. No page was late under large values, as some were with 0.6.0.
+The audit turns the warm-up off, so its servers compile under load. That is the likely reason for the full cores, but no run with the warm-up on has confirmed it.
+
+Where `HUB` broke, two servers each carried about 21% of the bytes, and the line wants one with over 25%. Servers leave a hub that answers 6 ms slower than another, which full cores could cause.
+
+The first run shared its cores with simulations under `chrt -i`. With Linux's autogroups, that yields only to processes of the same session: in a test, such a job took half a core from a normal one.
+
+`scripts/chaos` ran at db069abf. Its only violations were late pages. Seed 1's cores were sampled, and were full throughout its run in zones.
+
+| seed | cores | late, pool off | late, pool on | late, zones |
+| --- | --- | --- | --- | --- |
+| 1 | 6 | 0 | 6 | 201 |
+| 2 | 6 | 0 | 0 | 51 |
+| 3 | 6 | 0 | 0 | 40 |
+| 4 | 10 | 0 | 0 | 0 |
+
+### The trials
+
+Each ran under TLS, on three or four cores. `event-values` and `zone-values` were not run again.
+
+| trial | build | hit on own server | values judged | broken |
+| --- | --- | --- | --- | --- |
+| `event-failover` | 863dca27 | 98.40% | 416,408 | none |
+| `events` | 707fb317 | 98.33% | 1,293,725 | `NO_SLACK` 1 |
+| `zones` | 707fb317 | 97.78% | 1,591,062 | `DEADLINE` 3, `NO_SLACK` 44, `CONTAINED` 126 |
+| `mariadb` | 707fb317 | 98.73% | 861,915 | none |
+| `longer-bound` | 707fb317 | 97.91% | 1,204,227 | `DEADLINE` 1, `NO_SLACK` 6, `CONTAINED` 6 |
+| `grpc` | 707fb317 | 98.70% | 780,152 | none |
+| `http-batches` | 707fb317 | 98.68% | 798,165 | none |
+| `redis-cluster` | 707fb317 | 98.59% | 635,792 | none |
+| `no-feed` | 707fb317 | 42.39% | 865,680 | none |
+| `immutable` | 707fb317 | 100.00% | 646,346 | none |
+| `debezium` | db069abf | 98.68% | 1,296,202 | none |
+| `outbox` | db069abf | 98.55% | 1,223,490 | none |
+| `postgres` | db069abf | 98.65% | 846,786 | `NO_SLACK` 1 |
+| `groups` | db069abf | 93.18% | 1,042,156 | `HITS` 1, `DEADLINE` 2, `NO_SLACK` 16, `CONTAINED` 4 |
+| `mysql` | db069abf | 98.59% | 849,216 | `NO_SLACK` 6, `CONTAINED` 20 |
+
+`events`, `zones` and `longer-bound` each shared six cores with another trial. Under one core was idle at each of their cases that was printed.
+
+### Fuzzing
+
+These parsers were new since 0.6.0 and had no fuzz target: traces, the plugins' settings, gRPC descriptors, PEM files, Redis Cluster's list of nodes, key and URL templates, token replies,
+`Retry-After`, `ETag`, `traceparent`, and the optional fields of peer frames. The peer frames had a target, but its good frames held no trace, version or position in several logs.
+
+The new targets found two faults, and both are fixed.
+
+- A PEM file with damaged Base64 was refused with no word of which file it was.
+- A gRPC descriptor whose field has no type let Protobuf's `NullPointerException` out.
+
+Then 33 test classes with fuzz targets passed with `-Dfuzz.seed=2 -Dfuzz.cases=100000`. A slow target runs a fraction of those cases.
+The Spring cache's entries have no target of their own: Kryo reads them.
