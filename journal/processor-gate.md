@@ -230,3 +230,26 @@ Eight cold servers on 3 cores, with a backend of 280 ms, show what is left. Of a
 | With that, no optimising compiler | **0**, with a p99 of 66 ms in the first second against 511 |
 
 The optimiser and its profiling are the whole cause there. Doing without it costs a warm server [half as much time again](cold-start.md#the-minute-after-that-the-compiler-after-all), so it stays.
+
+## For 0.7.0
+
+`scripts/overload scenarios/highest-rate.yaml 16000 --servers 8`, with the servers on 3 cores, ran beside 0.6.0 with seeds 1 and 2, and swapped cores. Each release had its own JVM options. The host took some time from the first run.
+
+| good pages a second | 0.6.0 | `3be0226d` |
+| --- | --- | --- |
+| Sidecars: highest rate | 9,000, 10,500 | **6,000, 7,600** |
+| offered 16,000 | 670, 2,400 | 8,900, 9,100 |
+| offered 21,800 | 0, 920 | 8,800, 9,500 |
+| offered 31,800 | 0, 0 | 8,900, 9,700 |
+| pages past their deadline | 0, 10 | 0, 0 |
+| Embedded: highest rate | 8,500, 11,000 | **7,500, 6,500** |
+| offered 16,000 | 0, 0 | 7,200, 8,400 |
+| offered 21,800 | 0, 0 | **5,000**, 7,400 |
+| offered 31,800 | 0, 0 | 3,800, 5,500 |
+| pages past their deadline | no verdict in time, 214 | **3**, 0 |
+
+**The highest rate is 28 to 34% lower for sidecars, and 11 to 41% for embedded servers.** That is worse than the third attempt's runs. One earlier pair of sidecar fleets, at `9f1e3959`, gave 10,100 against 6,500,
+but only because 0.6.0 had two bad windows early. It was within the goal again at 12,000.
+
+The cause is only partly known. [The compiler options](warm-up.md#what-the-compiler-options-cost) cost about an eighth in one run. A gate three times as lenient gave 10,600 against that 10,100, which is within the noise.
+The changes to peers between those two commits were not timed apart, and the two runs were on different machines.

@@ -204,3 +204,5 @@ In an earlier turn of that run, both fleets were short of cores, and the two win
 
 A page there copies a megabyte, so a waking is a small part of its cost. A server whose peers' answers average over 6 KB now does not tick. That limit is under the hub's, because packed answers come close to 8 KB.
 A cell of two or three servers has many keys in each answer, so it may stop ticking even with values of 1 or 2 KB. That was not timed.
+
+With that rule, one pair of runs on 20 quiet cores gave a p50 of 7.0 ms against 0.6.0's 6.5. A lookup took 53.6 µs against 43.8, and 1,130 bytes between peers against 4,390.

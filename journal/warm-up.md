@@ -134,6 +134,8 @@ The warm-up now has 5,500 turns, which adds a few seconds to a start. The figure
 - **No speculation costs a tenth or more of pure hits.** It stays, because it makes the first second three to five times as quick. On a busy machine, the same start failed no page with it,
   212 with one trap for each method, and 325 with the usual limits.
 
-Fleets of eight on 3 cores told the same story, less clearly. Under `scripts/overload`, once each, the last window within the goal was at about 12,500 pages a second with the shipped options, 14,500 with the JVM's usual ones, and 15,000 with 0.6.0.
-But each had bad windows before that. The worst lost 12% of its pages with the shipped options, 10% with the usual ones, and 41% with 0.6.0. Two more runs reached 7,500 pages a second in 35 s, while the host took time from the machine.
+Fleets of eight on 3 cores told the same story, less clearly. Under `scripts/overload`, once each, the last window within the goal was at about 10,100 pages a second with the shipped options, 11,500 with the JVM's usual ones, and 12,000 with 0.6.0.
+But each had bad windows before that. The worst lost 12% of its pages with the shipped options, 10% with the usual ones, and 41% with 0.6.0. Two more runs reached 6,000 pages a second in 35 s, while the host took time from the machine.
 The shipped fleet had all but finished compiling by 35 and 40 s. With speculation that took until 50 to 80 s, and 0.6.0 never had a window within the goal.
+
+One more pair, at `3be0226d`, ran `versus --data 1GB --duration 700ms` beside another benchmark. It gave 61,000 pages a second against 0.6.0's 63,800 at 200 B, 34,200 against 38,900 at 2 KB, and 7,300 against 7,100 at 20 KB. The ranges overlap.
