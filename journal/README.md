@@ -27,6 +27,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [ticks](ticks.md) | What does a server gain by waking less, and why is a third of the time out of reach? |
 | | [spares](spares.md) | How does the pool survive servers that come and go? |
 | | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
+| | [a slow server](slow-server.md) | How can one slow server be kept from slowing the whole fleet's pages? |
+| | [Spring's overload](spring-overload.md) | Can a Spring app shed its oldest requests by default? |
 | | [processor gate](processor-gate.md) | How does a server keep serving past its capacity? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |
 | The store | [eviction](eviction.md) | Which entries are kept? |
