@@ -53,6 +53,14 @@ class RandomTroubleTest {
     assertThat(trouble.fleet.run(10).backends().get("a").fetchBudget()).isZero();
   }
 
+  @Test
+  @ExpectedToFail("the first budget is from two rounds' throughput, which can be low by chance")
+  void aGradualDelayNeverFailsALookup() {
+    for (long seed = 101; seed <= 120; seed++) {
+      assertThat(new RandomTrouble(Kind.GRADUAL_DELAY, seed).run().failed()).isZero();
+    }
+  }
+
   /** The excess is 53% of the misses. */
   @Test
   @ExpectedToFail("each server sends a whole fetch on a fraction of one, so the queue stays")
