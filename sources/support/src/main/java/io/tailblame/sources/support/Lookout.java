@@ -155,7 +155,7 @@ public final class Lookout<T> {
   }
 
   private synchronized long checkSince(long nanos, long patienceNanos) throws InterruptedException {
-    while (checkedNanos < nanos) {
+    while (predates(checkedNanos, nanos)) {
       lookUnlessTriedSince(nanos);
       long nowNanos = clock.nanos();
       waitingSinceNanos = Math.min(waitingSinceNanos, nowNanos);
@@ -187,7 +187,7 @@ public final class Lookout<T> {
       throws InterruptedException {
     long sinceNanos = beganNanos - periodNanos;
     lookUnlessTriedSince(sinceNanos);
-    while (checkedNanos < sinceNanos) {
+    while (predates(checkedNanos, sinceNanos)) {
       long leftNanos = beganNanos + ROUND_WAIT_NANOS - clock.nanos();
       if (leftNanos <= 0) {
         return checkSince(sinceNanos - olderNanos);
@@ -210,19 +210,24 @@ public final class Lookout<T> {
     return movedNanos + LASTS_NANOS;
   }
 
+  /** A look from before a suspend is older than its instant says. */
+  private boolean predates(long lookNanos, long nanos) {
+    return lookNanos < Math.max(nanos, clock.wokeNanos());
+  }
+
   private boolean isUnanswered(long nowNanos) {
     return nowNanos - askedNanos < PAUSE_NANOS && nowNanos - waitingSinceNanos >= PATIENCE_NANOS;
   }
 
   private void lookUnlessTriedSince(long nanos) {
-    long wokeNanos = clock.wokeNanos();
+    boolean due = predates(triedNanos, nanos);
     long nowNanos = clock.nanos();
     if (nowNanos - askedNanos >= PAUSE_NANOS) {
       waitingSinceNanos = NOT_WAITING;
     }
     askedNanos = nowNanos;
     boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < RETRY_NANOS;
-    if (triedNanos < Math.max(nanos, wokeNanos) && !tooSoon && looking < MAX_LOOKS_AT_ONCE) {
+    if (due && !tooSoon && looking < MAX_LOOKS_AT_ONCE) {
       THREADS.execute(() -> look(nowNanos));
       looking++;
       triedNanos = nowNanos;

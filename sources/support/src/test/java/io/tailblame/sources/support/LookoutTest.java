@@ -1,6 +1,7 @@
 package io.tailblame.sources.support;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.time.Clock;
@@ -14,6 +15,19 @@ import org.junit.jupiter.api.Test;
 
 class LookoutTest {
   private static final long MILLI = 1_000_000;
+
+  private static final Clock JUST_WOKEN =
+      new Clock() {
+        @Override
+        public long nanos() {
+          return MILLI;
+        }
+
+        @Override
+        public long wokeNanos() {
+          return MILLI;
+        }
+      };
 
   private final AtomicLong clock = new AtomicLong();
   private final CompletableFuture<String> hung = new CompletableFuture<>();
@@ -107,22 +121,20 @@ class LookoutTest {
 
   @Test
   void aLookFromBeforeASuspendIsMadeAgainAtOnce() {
-    Clock justWoken =
-        new Clock() {
-          @Override
-          public long nanos() {
-            return MILLI;
-          }
-
-          @Override
-          public long wokeNanos() {
-            return MILLI;
-          }
-        };
-    var lookout = new Lookout<>(justWoken, 900 * MILLI, () -> "new");
+    var lookout = new Lookout<>(JUST_WOKEN, 900 * MILLI, () -> "new");
     lookout.saw("old", 0);
 
     eventually().until(() -> "new".equals(lookout.latest()));
+  }
+
+  @Test
+  void aBriefCheckWaitsForALookFromAfterASuspend() throws InterruptedException {
+    var lookout =
+        new Lookout<>(
+            JUST_WOKEN, 900 * MILLI, () -> hung.completeOnTimeout("new", 100, MILLISECONDS).get());
+    lookout.saw("old", 0);
+
+    assertThat(lookout.checkBriefly(MILLI, Lookout.LASTS_NANOS)).isEqualTo(MILLI);
   }
 
   @Test
