@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-@Timeout(60)
+@Timeout(30)
 class AppThreadsTest {
   private static final int BURST = 101;
 
@@ -24,6 +24,7 @@ class AppThreadsTest {
   }
 
   @Test
+  @Timeout(60)
   void earlierBurstsDoNotPutOffTheEndOfIdleThreads() throws InterruptedException {
     for (int i = 0; i < 30; i++) {
       blockABurst().release(BURST);

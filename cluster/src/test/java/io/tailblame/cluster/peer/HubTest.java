@@ -38,6 +38,8 @@ import org.junit.jupiter.api.Test;
 
 /** A cell on real sockets that is busy enough to use a hub. */
 class HubTest {
+  private static final byte[] HUGE = new byte[600_000];
+
   /** Keys that begin so are answered only when a test says. */
   private static final String SLOW = "slow";
 
@@ -134,22 +136,48 @@ class HubTest {
   }
 
   @Test
+  void anAnswerTooLargeForTheHubHoldsUpNoLaterMissWhenOneOfTwoLinksIsCut() throws Exception {
+    try (Tunnel tunnel = new Tunnel()) {
+      AtomicInteger fetches = new AtomicInteger();
+      addFarServer(withOneHugeValueOnceCut(tunnel, fetches), behind(tunnel), fetches);
+
+      tunnel.cut = true;
+
+      Map<Key, Miss> misses = new LinkedHashMap<>();
+      List<CompletableFuture<Void>> pages = new ArrayList<>();
+      for (int i = 0; i < 300; i++) {
+        pages.add(send("k", misses));
+        Thread.sleep(5); // Keeps the hub in use for a whole deadline.
+      }
+      pages.forEach(CompletableFuture::join);
+      misses.forEach(
+          (key, miss) ->
+              assertThat(miss.valueOrThrow().bytes()).isIn(valueOf(key).getBytes(UTF_8), HUGE));
+      assertThat(CompletableFuture.allOf(sendPages().toArray(CompletableFuture[]::new)))
+          .as("no later miss waits on the cut link until it is overdue, at 975 ms")
+          .succeedsWithin(900, MILLISECONDS);
+    }
+  }
+
+  /** That value is too large to cache, so each repeat is acknowledged and fetched again. */
+  private Source withOneHugeValueOnceCut(Tunnel tunnel, AtomicInteger fetches) {
+    AtomicReference<Key> huge = new AtomicReference<>();
+    return batch -> {
+      fetches.incrementAndGet();
+      for (int i = 0; i < batch.keys().size(); i++) {
+        Key key = batch.keys().get(i);
+        boolean lost = tunnel.cut && (huge.compareAndSet(null, key) || key.equals(huge.get()));
+        batch.answer(i, Value.wrap(lost ? HUGE : valueOf(key).getBytes(UTF_8)));
+      }
+    };
+  }
+
+  @Test
   void anAnswerTooLargeForTheHubIsNotAwaitedForEverOnACutLink() throws Exception {
     try (Tunnel tunnel = new Tunnel();
         Tunnel spare = new Tunnel(reader().cell.advertised())) {
       AtomicInteger fetches = new AtomicInteger();
-      AtomicReference<Key> huge = new AtomicReference<>();
-      Source source =
-          batch -> {
-            fetches.incrementAndGet();
-            for (int i = 0; i < batch.keys().size(); i++) {
-              Key key = batch.keys().get(i);
-              // One is too large to cache, so each repeat is acknowledged and fetched again.
-              boolean lost =
-                  tunnel.cut && (huge.compareAndSet(null, key) || key.equals(huge.get()));
-              batch.answer(i, Value.wrap(lost ? new byte[600_000] : valueOf(key).getBytes(UTF_8)));
-            }
-          };
+      Source source = withOneHugeValueOnceCut(tunnel, fetches);
       addFarServer(source, behind(tunnel).withSeeds(List.of(spare.address())), fetches);
 
       tunnel.cut = true;
