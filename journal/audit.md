@@ -664,7 +664,8 @@ Of the six lines that 0.6.0 broke, `FETCH_CAP`, `NO_DATA_LOST` and `ONE_QUERY` w
 
 In the second run, all 8 late pages came as the load began, and took up to 638 ms. The failed lookups came then, or in the 45 s after five servers began to start at once for `hubs`.
 One more page failed on a server that was cut off from its peers. At each case that was printed, at most 0.3 of the 10 cores was idle. No page was late under large values, as some were with 0.6.0.
-The audit turns the warm-up off, so its servers compile under load. That is the likely reason for the full cores, but no run with the warm-up on has confirmed it.
+The audit turns the warm-up off, so its servers compile under load. As a control, 12763275 ran `--parts faults,hubs --tls` on ten cores with `TAILBLAME_WARM_UP=45s`, the product's default.
+It kept every line that it saw, those three included, over 117 faults and 8,628,287 values. That is one run, of two parts in six, at a somewhat quieter time.
 
 Where `HUB` broke, two servers each carried about 21% of the bytes, and the line wants one with over 25%. Servers leave a hub that answers 6 ms slower than another, which full cores could cause.
 
@@ -681,7 +682,8 @@ The first run shared its cores with simulations under `chrt -i`. With Linux's au
 
 ### The trials
 
-Each ran under TLS, on three or four cores. `event-values` and `zone-values` were not run again.
+Each ran under TLS, on three or four cores. In `event-values`, two servers' spot checks accused the feed a second after Kafka had been paused for 3.3 s.
+Writers had probably committed, and were still waiting to send their records. `SpotCheckTest` has that case, as an expected failure.
 
 | trial | build | hit on own server | values judged | broken |
 | --- | --- | --- | --- | --- |
@@ -699,6 +701,9 @@ Each ran under TLS, on three or four cores. `event-values` and `zone-values` wer
 | `outbox` | db069abf | 98.55% | 1,223,490 | none |
 | `postgres` | db069abf | 98.65% | 846,786 | `NO_SLACK` 1 |
 | `groups` | db069abf | 93.18% | 1,042,156 | `HITS` 1, `DEADLINE` 2, `NO_SLACK` 16, `CONTAINED` 4 |
+| `event-failover` | 12763275 | 98.32% | 418,184 | none |
+| `zone-values` | 12763275 | 99.79% | 1,535,659 | none |
+| `event-values` | 12763275 | 99.61% | 1,141,107 | `NO_FALSE_ALARM` 2 |
 | `mysql` | db069abf | 98.59% | 849,216 | `NO_SLACK` 6, `CONTAINED` 20 |
 
 `events`, `zones` and `longer-bound` each shared six cores with another trial. Under one core was idle at each of their cases that was printed.

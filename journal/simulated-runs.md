@@ -154,3 +154,30 @@ JDK 17, at `f72281b` unless marked. Its other cores were mostly idle for the fir
 | Caffeine, 0.3.0 | 4 | 24 min | 24 GB, of which 22 GB was heap set aside at the start |
 
 Pooled servers must move together a hop at a time, so [a step's pages start together](simulator.md#fourth-design-a-steps-pages-start-together) to keep threads busy.
+
+## The last runs before 0.7.0
+
+A score here is *% of windows over / % slow pages / % miss ratio*, with seed 1 unless it says otherwise. No run had a violation.
+Unmarked runs are of 707fb317 or later. † marks 627b9157, and ‡ marks d49c0a1a with the shadow cache's and the refetches' mends and a trial rule for budgets. Those two mends were not confirmed on real processes by themselves.
+
+| `--zones 3` | ours | the ideal's miss ratio | `shared-lru` ‡ | `robinhood` ‡ |
+| --- | --- | --- | --- | --- |
+| Black Friday, seeds 1 to 3 | 0 / 0.005-0.006 / 6.87-6.88 | 6.60 | 11.7 / 0.51 / 6.08 | 21.7 / 2.05 / 7.48 |
+| The lean sale, seeds 1 to 3 | 0 / 0 / 6.10-6.11 | 5.35 | 0 / 0 / 6.00 | 0 / 0 / 7.01 |
+| The lean repricing, seeds 1 to 3 | 0 / 0 / 8.25-8.27 | 7.45 | 0 / 0 / 7.96 | 0 / 0 / 9.11 |
+| Few feeds, seeds 1 to 3 | 0 / 0.054-0.071 / 15.07-15.09 | 15.06 | 0 / 0.053 / 15.08 | 0 / 0.072 / 15.28 |
+| 200 servers, seeds 1 to 3 | 0 / 0.002-0.007 / 1.09-1.10 | 1.03 | 0 / 0.007 / 1.08 | 0 / 0.006 / 1.24 |
+
+The baselines ran with seed 1 only. On the lean workloads, one shared cache on the same servers does as well, with slightly fewer fetches.
+
+| scenario | ours | 0.6.0 |
+| --- | --- | --- |
+| `deploys` | 0 / 0 / 5.31 | 1.2 / 0.056 / 5.35 |
+| `rolling` | 0 / 0.0027 / 5.70 | 0 / 0.0027 / 5.70 |
+| `zone-loss` | 0 / 0.001 / 5.64 | 2.8 / 0.088 / 5.66 |
+| `crowded` † | 0 / 0.027 / 15.7 | 0 / 0.067 / 16.2 |
+| `larkspur-quick --pool off` † | 0 / 0.033 / 21.1 | 0 / 0.037 / 22.6 |
+| `larkspur --servers 10` ‡ | 0 / 0.0004 / 8.14 | 0 / 0.0007 / 7.77 |
+
+`larkspur` was not run with its forty servers. `larkspur-quick` in three zones, with one lost for 30 s at the peak, had no window over, and sent 124 B a lookup across zones †.
+With `feed: values`, the rewritten backends of the sale and the repricing got 0.08 to 0.24 of their fetches.

@@ -95,6 +95,23 @@ class SpotCheckTest {
     assertEveryKeyIsFreshFromNowOn();
   }
 
+  /** As when a service has committed its writes, and Kafka is slow to take their records. */
+  @Test
+  @ExpectedToFail("a check cannot tell a write that is not yet acknowledged from an omitted one")
+  void aFeedIsNotAccusedOfWritesThatAreAnnouncedAndAcknowledgedLongAfterTheirCommit() {
+    start(1, settings -> settings);
+    writesAStep = 0;
+    missesAStep = 10;
+    for (int round = 0; round < 3; round++) {
+      run(10);
+      IntStream.range(0, KEYS).forEach(key -> origin.writeUnannounced("key" + key));
+      run(5);
+      IntStream.range(0, KEYS).forEach(key -> origin.announce("key" + key));
+    }
+
+    assertThat(count(Counter.OMITTED_CHANGES)).isZero();
+  }
+
   /** Every key is stale and stays as it is, so the first check must find it. */
   @Test
   void aCellWhoseLookupsAllHitCatchesItTogetherAtItsNextCheck() {
