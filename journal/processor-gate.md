@@ -253,3 +253,9 @@ but only because 0.6.0 had two bad windows early. It was within the goal again a
 
 The cause is only partly known. [The compiler options](warm-up.md#what-the-compiler-options-cost) cost about an eighth in one run. A gate three times as lenient gave 10,600 against that 10,100, which is within the noise.
 The changes to peers between those two commits were not timed apart, and the two runs were on different machines.
+
+### Did the last changes lower the highest rate?
+
+We suspected them, since 9f1e3959 had once reached 10,100 pages a second. So five sidecar ramps ran side by side, twice, each on three cores.
+The highest rates were at most 5,000 with 9f1e3959, at most 6,000 with the last build, and at most 4,500 with that build's rests switched off.
+The host withheld 1,789 core-seconds, and every ramp's load fell behind. So these are not capacities. They show no loss from those changes, but are too noisy to rule one out.
