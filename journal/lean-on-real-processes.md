@@ -20,3 +20,15 @@ once lost the same window. Starting a JVM costs nothing in virtual time.
 
 **Servers that join cost pages that `simulate` does not see.** Nearly all of the sale's slow pages failed, in the windows in which its servers started. With the first build that was 0.2 to 0.7% of one window.
 With the second, whose servers warm up for longer, it was 0.1 to 0.8% of three windows. That is close to losing a window, and misses the aim of 0.1% slow pages. We did not trace where those pages failed.
+
+## With 0.7.0
+
+These are whole runs of 8fed40b8, with `bench --zones 3` on one 32-core machine. None had a violation.
+
+| run | windows over | slow pages | failed pages | misses | seconds that cores waited for the host | the load kept up |
+| --- | --- | --- | --- | --- | --- | --- |
+| The sale, seed 1 | 1 of 24 | 0.26% | 0.21% | 5.73% | 327 | No |
+| The sale, seed 2 | 0 | 0.18% | 0.18% | 5.72% | 227 | Yes |
+| The repricing, seed 1 | 0 | 0 | 0 | 8.23% | 344 | Yes |
+
+The one window had a p99 of 178 ms. It was at 110 s, when five servers start. The failed pages were not traced, but their number fits a load that gives a page up after four servers have refused it.
