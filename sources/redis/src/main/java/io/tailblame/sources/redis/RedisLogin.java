@@ -23,7 +23,10 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.JedisSocketFactory;
 import redis.clients.jedis.Protocol;
+import redis.clients.jedis.exceptions.JedisAccessControlException;
 import redis.clients.jedis.exceptions.JedisConnectionException;
+import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.exceptions.JedisException;
 
 /** Opens connections to one Redis, as one user. Any thread may call it. */
 final class RedisLogin {
@@ -33,6 +36,9 @@ final class RedisLogin {
       super(reason);
     }
   }
+
+  /** An error that holds this much of the password's start is taken to quote it. */
+  private static final int QUOTED_CHARS = 6;
 
   final Authority address;
   final int database;
@@ -92,8 +98,36 @@ final class RedisLogin {
   /** Takes the constructor of a kind of connection. */
   <C extends Connection> C open(BiFunction<JedisSocketFactory, JedisClientConfig, C> kind) {
     return password.use(
-        text -> kind.apply(this::dial, config(text)),
+        text -> {
+          try {
+            return kind.apply(this::dial, config(text));
+          } catch (JedisException e) {
+            throw withoutPassword(e, text);
+          }
+        },
         failure -> String.valueOf(failure.getMessage()).contains("WRONGPASS"));
+  }
+
+  /** An error may quote a command's arguments, or the start of them, and a login's are secret. */
+  private static JedisException withoutPassword(JedisException failure, @Nullable String password) {
+    Throwable error = failure;
+    while (error.getCause() != null) {
+      error = error.getCause();
+    }
+    String message = String.valueOf(error.getMessage());
+    if (message.matches("(?is)ERR unknown command\\W+HELLO.*")) {
+      return new JedisDataException(
+          "ERR the server has no HELLO command; use Redis 7 or later, and do not rename HELLO");
+    }
+    // The other failures have fixed texts, which a weak password may happen to be part of.
+    boolean mayQuote =
+        error instanceof JedisDataException && !(error instanceof JedisAccessControlException);
+    String start =
+        password == null ? "" : password.substring(0, Math.min(password.length(), QUOTED_CHARS));
+    return mayQuote && !start.isEmpty() && message.contains(start)
+        ? new JedisDataException(
+            "ERR the server refused the login, in words that may hold a secret")
+        : failure;
   }
 
   /** Returns a connection that dials at its first command, and does not log in. */

@@ -176,4 +176,14 @@ class RedisLoginTest {
       return Outcomes.of("a").from(source).get(0);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void aServerWithNoHelloIsNotQuotedWithThePassword(int repeats) {
+    try (ScratchRedis old = new ScratchRedis("--rename-command", "HELLO", "GREET")) {
+      assertThat(fetch(at(old.url()).password("hunter2".repeat(repeats))))
+          .contains("no HELLO command")
+          .doesNotContain("hunter2");
+    }
+  }
 }
