@@ -157,6 +157,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
+  /** Closes a connection of a kind that is opened many times a second. */
+  void closeSparingPorts() {
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (channel.isOpen() && !PortBudget.PROCESS.tryHold()) {
+                channel.config().setOption(ChannelOption.SO_LINGER, 0);
+              }
+              channel.close();
+            });
+  }
+
   private boolean tryWrite(Exchange next) {
     HttpRequest request;
     try {

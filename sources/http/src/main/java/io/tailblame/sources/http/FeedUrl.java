@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.sources.http.UnfinishedPolls.Extent;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.net.URI;
@@ -20,6 +21,12 @@ final class FeedUrl {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final int CONNECTIONS = 64;
 
+  /** A reply that is still arriving after this long, and is then given up, was too long. */
+  private static final long SLOW_NANOS = SECONDS.toNanos(1);
+
+  private static final String TOO_SLOW =
+      "its replies took too long to arrive; have the service send fewer keys at a time";
+
   /** A reply, and the connection that brought it, which is left open. */
   record Polled(Changes changes, Connection connection) {}
 
@@ -27,6 +34,7 @@ final class FeedUrl {
   private final Pool pool;
   private final String target;
   private final String sinceParameter;
+  private final UnfinishedPolls unfinished = new UnfinishedPolls();
 
   FeedUrl(Client client, HttpSettings settings) {
     URI url = requireNonNull(settings.feedUrl());
@@ -38,7 +46,7 @@ final class FeedUrl {
 
   /** Asks the process that a new connection reaches. Cancelling the result cancels the request. */
   CompletableFuture<Polled> poll(@Nullable Position since) {
-    Poll poll = new Poll(since);
+    Poll poll = new Poll(since, since == null ? Extent.HEAD : unfinished.begin(since));
     client.authorize(poll, pool::sendOnNew);
     return poll.answer;
   }
@@ -55,7 +63,7 @@ final class FeedUrl {
 
   /** Asks the process that answered an earlier poll for its log's head. */
   CompletableFuture<Polled> askForHead(Connection earlier) {
-    Poll poll = new Poll(null);
+    Poll poll = new Poll(null, Extent.HEAD);
     client.authorize(poll, ready -> sendOn(earlier, ready));
     return poll.answer;
   }
@@ -71,7 +79,7 @@ final class FeedUrl {
   /** Closes the connection of an earlier poll. One that is in use closes once it has been idle. */
   void close(Connection earlier) {
     if (pool.take(earlier)) {
-      earlier.close();
+      earlier.closeSparingPorts();
     }
   }
 
@@ -85,15 +93,23 @@ final class FeedUrl {
     private final FeedReply reply;
     private final CompletableFuture<Polled> answer = new CompletableFuture<>();
 
-    Poll(@Nullable Position since) {
-      super(requestFor(since), Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
-      reply = new FeedReply(since, client.allowance());
+    private final @Nullable Position since;
+    private final Extent extent;
+    private boolean isSlow;
+
+    Poll(@Nullable Position since, Extent extent) {
+      super(requestFor(extent == Extent.HEAD ? null : since), Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
+      this.since = since;
+      this.extent = extent;
+      reply = new FeedReply(extent == Extent.HEAD ? null : since, client.allowance());
     }
 
     @Override
     void onTurn(HttpHeaders headers) throws Refusal {
       checkWanted();
-      headers.set(Protocol.ACCEPT_HEADER, Protocol.VALUES);
+      if (extent == Extent.VALUES) {
+        headers.set(Protocol.ACCEPT_HEADER, Protocol.VALUES);
+      }
     }
 
     @Override
@@ -112,6 +128,7 @@ final class FeedUrl {
 
     @Override
     void onContent(ByteBuffer content) throws Refusal {
+      isSlow = Clock.SYSTEM.nanos() - sentNanos() > SLOW_NANOS;
       checkWanted();
       Changes reset = reply.read(content);
       if (reset != null) {
@@ -128,11 +145,18 @@ final class FeedUrl {
 
     @Override
     void onEnd() throws Refusal {
-      give(reply.end());
+      Changes changes = reply.end();
+      give(
+          since != null && extent == Extent.HEAD
+              ? Changes.startAt(changes.to(), TOO_SLOW)
+              : changes);
     }
 
     private void give(Changes changes) {
       release();
+      if (since != null && !answer.isDone()) {
+        unfinished.end(since, changes);
+      }
       if (!answer.complete(new Polled(changes, carrier()))) {
         close(carrier());
       }
@@ -145,6 +169,9 @@ final class FeedUrl {
 
     @Override
     void onFailure(Refusal refusal, boolean lost) {
+      if (since != null && extent == Extent.KEYS && isSlow) {
+        unfinished.wasTooSlow(since);
+      }
       answer.completeExceptionally(refusal);
     }
   }
