@@ -20,16 +20,15 @@ This was most of the work. Each of these replies is valid, and lacks a key that 
 | case | answer |
 | --- | --- |
 | `items` points at the wrong member, or the service spells the key another way | The reply then has no array there, or has an item that nobody asked for. The absent keys fail. |
-| `7` and `007` are in one request, and the service answers once | An absent key that looks like a found one is asked for again without it. |
+| `7` and `007` are in one request, and the service answers once | The absent key is asked for again without the other. |
 | The service splits `a%2Cb` after decoding it | A key that holds the separator goes alone, and is never "not found". |
 | A partial failure, as in GraphQL | A filled `errors` beside the items fails the absent keys. |
-| The service stops at a page's end | Absent keys are asked for again, unless an earlier reply had more items. |
+| The service stops at a page's end | Absent keys are asked for again. |
 
-The last rule is sound by itself, but would send a second request for every small page that has a missing key, until a larger page came. So it applies only to replies of ten items or more, or with a sign of paging.
-A service that silently stops short of ten needs `max_keys`.
+To save requests, the last rule at first applied only to replies that looked like a full page. That [gave false answers](bugs/short-batch-gives-not-found.md), so it now always applies.
 
 An independent, model-run test with the reply shapes of well-known APIs found three faults in the first rules. `has_more` was ignored once a longer reply had been seen. Envelopes such as `{"code": 500, "items": []}` gave "not found".
-And Go's `null`, Protobuf's `{}` and PHP's `[]` for no items were refused. So an explicit sign of more is always believed, and a status with no items must be a usual word for success, or the one that last came with items. These remain lists of names, and cannot be complete.
+And Go's `null`, Protobuf's `{}` and PHP's `[]` for no items were refused. So an explicit sign of more is always believed, and a status with no items must be a usual word for success, or one that has come with a full reply. These remain lists of names, and cannot be complete. So an absence beside any field that is not listed [is never renewed](bugs/json-error-envelope-gives-not-found.md).
 
 ## ETags
 

@@ -3,15 +3,17 @@ package io.tailblame.sources.grpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.MethodDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Struct;
 import com.google.protobuf.util.JsonFormat;
-import io.tailblame.data.Value;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.BodyTemplate;
 import io.tailblame.sources.templates.WantedKey;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +26,9 @@ final class BoundMethod {
 
   private final BodyTemplate template;
   private final Descriptor requestType;
-  private final Descriptor valueType;
+
   private final @Nullable ProtoSplitter splitter;
-  private final JsonFormat.@Nullable Printer printer;
+  private final @Nullable JsonPrinter printer;
 
   /** Throws {@link IllegalArgumentException}, with the fix, if the shape does not fit. */
   BoundMethod(MethodShape shape, ProtoFiles files) {
@@ -36,27 +38,56 @@ final class BoundMethod {
     requestType = method.getInputType();
     splitter =
         items == null ? null : new ProtoSplitter(method.getOutputType(), items, shape.keyFields());
-    valueType = splitter == null ? method.getOutputType() : splitter.itemType();
-    printer =
-        shape.format() == ValueFormat.JSON
-            ? JsonFormat.printer()
-                .usingTypeRegistry(files.types())
-                .omittingInsignificantWhitespace()
-                .sortingMapKeys()
-            : null;
+    Descriptor valueType = splitter == null ? method.getOutputType() : splitter.itemType();
+    printer = shape.format() == ValueFormat.JSON ? new JsonPrinter(valueType, files.types()) : null;
     checkRequest();
   }
 
   /** Protobuf's JSON would take "007" for the number 7, so a number's placeholder has no quotes. */
   private void checkRequest() {
+    byte[] sample = template.sample(TEXT_SAMPLE);
     try {
-      encode(template.sample(TEXT_SAMPLE));
+      encode(sample);
     } catch (InvalidProtocolBufferException e) {
+      // The parser's message quotes the value, which may be a secret.
       throw new IllegalArgumentException(
           ("the request is no %s (%s); put a placeholder in quotes for a string field,"
                   + " and in none for an integer")
-              .formatted(requestType.getFullName(), e.getMessage()),
-          e);
+              .formatted(requestType.getFullName(), misfitIn(sample)));
+    }
+  }
+
+  /** Names a member of the request that does not fit by itself. */
+  private String misfitIn(byte[] sample) {
+    String suspect = "its fields do not go together";
+    try {
+      Struct.Builder members = Struct.newBuilder();
+      JsonFormat.parser().merge(new String(sample, UTF_8), members);
+      for (String name : members.getFieldsMap().keySet()) {
+        FieldDescriptor field = FieldPath.find(requestType, name);
+        if (field == null) {
+          return "Cannot find field: " + name;
+        }
+        if (!fits(Struct.newBuilder().putFields(name, members.getFieldsOrThrow(name)).build())) {
+          return "the value of %s does not fit its type, %s%s"
+              .formatted(
+                  name,
+                  field.isRepeated() ? "repeated " : "",
+                  field.getType().name().toLowerCase(Locale.ROOT));
+        }
+      }
+      return suspect;
+    } catch (InvalidProtocolBufferException e) {
+      return suspect;
+    }
+  }
+
+  private boolean fits(Struct members) {
+    try {
+      encode(JsonFormat.printer().print(members).getBytes(UTF_8));
+      return true;
+    } catch (InvalidProtocolBufferException e) {
+      return false;
     }
   }
 
@@ -80,16 +111,8 @@ final class BoundMethod {
     return splitter;
   }
 
-  /** Returns a message in the form in which it is kept. */
-  Value format(Value message) throws Refusal {
-    if (printer == null || !message.found()) {
-      return message;
-    }
-    try {
-      return Value.wrap(
-          printer.print(DynamicMessage.parseFrom(valueType, message.bytes())).getBytes(UTF_8));
-    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
-      throw ProtoSplitter.misfit();
-    }
+  /** Returns how to print a value, or null if it is kept as it came. */
+  @Nullable JsonPrinter printer() {
+    return printer;
   }
 }

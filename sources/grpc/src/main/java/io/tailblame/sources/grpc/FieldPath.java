@@ -6,8 +6,14 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.ItemMatcher;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A field of a message, or of the messages within it, as in {@code product.sku}.
@@ -47,12 +53,21 @@ record FieldPath(List<FieldDescriptor> parents, FieldDescriptor last) {
     return found;
   }
 
-  private static FieldDescriptor field(Descriptor type, String name) {
+  static @Nullable FieldDescriptor find(Descriptor type, String name) {
     for (FieldDescriptor field : type.getFields()) {
       if (field.getName().equals(name) || field.getJsonName().equals(name)) {
         return field;
       }
     }
+    return null;
+  }
+
+  private static FieldDescriptor field(Descriptor type, String name) {
+    FieldDescriptor field = find(type, name);
+    if (field != null) {
+      return field;
+    }
+
     throw new IllegalArgumentException(
         "%s has no field %s, only %s"
             .formatted(
@@ -61,20 +76,45 @@ record FieldPath(List<FieldDescriptor> parents, FieldDescriptor last) {
                 type.getFields().stream().map(FieldDescriptor::getName).toList()));
   }
 
+  /** Reads some fields of a message. Each takes far more heap than wire, so they are limited. */
+  static UnknownFieldSet fieldsOf(ByteString message, IntPredicate wanted)
+      throws IOException, Refusal {
+    UnknownFieldSet.Builder fields = UnknownFieldSet.newBuilder();
+    CodedInputStream in = message.newCodedInput();
+    in.enableAliasing(true);
+    int count = 0;
+    for (int tag; (tag = in.readTag()) != 0; ) {
+      boolean keeps = wanted.test(WireFormat.getTagFieldNumber(tag));
+      if (keeps && ++count > ItemMatcher.MAX_ITEMS) {
+        throw ItemMatcher.tooManyItems();
+      }
+      if (!(keeps ? fields.mergeFieldFrom(tag, in) : in.skipField(tag))) {
+        throw new InvalidProtocolBufferException("a group ends that never began");
+      }
+    }
+    return fields.build();
+  }
+
   /** Returns a singular message's bytes. If it comes in several pieces, they are merged. */
   static ByteString message(UnknownFieldSet in, FieldDescriptor field) {
     return ByteString.copyFrom(in.getField(field.getNumber()).getLengthDelimitedList());
   }
 
   /** Returns the key that a message holds here, as text. */
-  String keyIn(UnknownFieldSet message) throws InvalidProtocolBufferException {
-    UnknownFieldSet inner = message;
+  String keyIn(ByteString message) throws IOException, Refusal {
+    ByteString inner = message;
     for (FieldDescriptor parent : parents) {
-      inner = UnknownFieldSet.parseFrom(message(inner, parent));
+      inner = message(fieldsOf(inner, number -> number == parent.getNumber()), parent);
     }
-    UnknownFieldSet.Field field = inner.getField(last.getNumber());
+    UnknownFieldSet.Field field =
+        fieldsOf(inner, number -> number == last.getNumber()).getField(last.getNumber());
+    return textOf(field, last);
+  }
+
+  /** Returns the value of a string or integer field. */
+  static String textOf(UnknownFieldSet.Field field, FieldDescriptor as) {
     long varint = lastOf(field.getVarintList(), 0L);
-    return switch (last.getType()) {
+    return switch (as.getType()) {
       case INT32, INT64 -> Long.toString(varint);
       case UINT32, UINT64 -> Long.toUnsignedString(varint);
       case SINT32, SINT64 -> Long.toString(CodedInputStream.decodeZigZag64(varint));
@@ -87,7 +127,7 @@ record FieldPath(List<FieldDescriptor> parents, FieldDescriptor last) {
   }
 
   /** A field that has its default value is not sent. */
-  private static <T> T lastOf(List<T> values, T usual) {
+  static <T> T lastOf(List<T> values, T usual) {
     return values.isEmpty() ? usual : values.get(values.size() - 1);
   }
 }

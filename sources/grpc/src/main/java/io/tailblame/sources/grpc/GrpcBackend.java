@@ -17,8 +17,10 @@ import io.tailblame.sources.templates.KeyPlaces;
 import io.tailblame.sources.templates.Placeholder;
 import java.net.InetAddress;
 import java.net.URI;
+import java.net.URL;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -215,7 +217,10 @@ public final class GrpcBackend {
             keyFields,
             format,
             headers.inDataset(),
-            oauth == null ? headers.credential() : oauth.identity())
+            headers.credential(tls),
+            oauth == null ? null : oauth.identity(),
+            maxKeys,
+            descriptorSet == null ? null : UUID.nameUUIDFromBytes(descriptorSet))
         .toString();
   }
 

@@ -26,6 +26,7 @@ import io.tailblame.sources.templates.HeaderValue;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -166,6 +167,10 @@ final class GrpcChannel implements AutoCloseable {
           CallOptions.DEFAULT.withDeadline(deadline).withStreamTracerFactory(call.tracers());
       return call.start(channel.newCall(method, options), metadata, message);
     }
+  }
+
+  Executor loop() {
+    return loop;
   }
 
   /** Returns where to do slow work that is seldom needed. */

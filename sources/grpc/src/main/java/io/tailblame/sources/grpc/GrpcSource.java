@@ -1,7 +1,11 @@
 package io.tailblame.sources.grpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.MethodDescriptor;
+import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
@@ -10,14 +14,13 @@ import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ItemMatcher;
+import io.tailblame.sources.templates.ItemMatcher.KeyList;
 import io.tailblame.sources.templates.OpenRequests;
 import io.tailblame.sources.templates.ReplySigns;
 import io.tailblame.sources.templates.WantedKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches by calling one method, for each key or for each batch. Any thread may call it. */
@@ -26,24 +29,27 @@ final class GrpcSource implements OpenSource {
   private final GrpcChannel channel;
   private final MethodShape shape;
   private final MethodDescriptor<byte[], byte[]> method;
-  private final Supplier<CompletableFuture<BoundMethod>> binding;
+  private final Binding binding;
   private final ItemMatcher matcher;
+  private final ReplyReader reader;
+  private final CallLimit limit;
   private final Concurrency concurrency;
   private final String dataset;
 
-  /** Takes what gives the method once its descriptors are known, or else a {@link Refusal}. */
   GrpcSource(
       GrpcChannel channel,
       MethodShape shape,
-      Supplier<CompletableFuture<BoundMethod>> binding,
+      Binding binding,
       Concurrency concurrency,
       String dataset) {
     this.channel = channel;
     this.shape = shape;
     this.method = UnaryCall.method(shape.method());
     this.binding = binding;
+    this.reader = new ReplyReader(binding, new Allowance());
     this.matcher = new ItemMatcher(shape.places());
     this.concurrency = concurrency;
+    this.limit = new CallLimit(concurrency.batches(), channel.loop());
     this.dataset = dataset;
   }
 
@@ -75,6 +81,7 @@ final class GrpcSource implements OpenSource {
   @Override
   public void close() {
     channel.close();
+    reader.close();
   }
 
   /** One batch's calls. */
@@ -100,41 +107,52 @@ final class GrpcSource implements OpenSource {
           item.fail(e);
         }
       }
-      shape.places().alike(keys).forEach(this::send);
+      for (List<WantedKey> alike : shape.places().alike(keys)) {
+        send(new KeyList(alike, /* wereLeftOut= */ false));
+      }
       open.ended();
     }
 
-    private void send(List<WantedKey> keys) {
+    private void send(KeyList list) {
+      List<WantedKey> keys = list.keys();
       try {
-        CompletableFuture<byte[]> call =
-            channel.call(
-                method,
-                bound.request(keys),
-                job.remainingMillis(),
-                keys.get(0).item().batch().traceParent());
+        byte[] request = bound.request(keys);
+        TraceParent span = keys.get(0).item().batch().traceParent();
         open.began();
-        call.whenComplete((reply, failure) -> end(keys, reply, failure));
+        limit
+            .run(() -> channel.call(method, request, job.remainingMillis(), span))
+            .whenComplete((reply, failure) -> end(list, reply, failure));
       } catch (Refusal e) {
         if (keys.size() == 1) {
           fail(keys, e);
         } else { // One key that is out of range must not fail the others.
-          send(keys.subList(0, keys.size() / 2));
-          send(keys.subList(keys.size() / 2, keys.size()));
+          list.cut((keys.size() + 1) / 2).forEach(this::send);
         }
       }
     }
 
-    private void end(List<WantedKey> keys, byte[] reply, @Nullable Throwable failure) {
-      if (failure == null) {
-        read(keys, reply);
-      } else if (failure instanceof CompletionException) {
-        end(keys, reply, failure.getCause());
-      } else if (failure instanceof Refusal refusal) {
+    private void end(KeyList list, byte[] reply, @Nullable Throwable failure) {
+      if (failure != null) {
+        endWith(
+            list.keys(),
+            failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
+        return;
+      }
+      try {
+        boolean keptWhole = bound.splitter() == null && bound.printer() == null;
+        reader.run(keptWhole ? 0 : reply.length, () -> read(list, reply));
+      } catch (Refusal e) {
+        endWith(list.keys(), e);
+      }
+    }
+
+    private void endWith(List<WantedKey> keys, Throwable failure) {
+      if (failure instanceof Refusal refusal) {
         fail(keys, refusal);
       } else if (!(failure instanceof UnaryCall.NoSuchKey)) {
         open.noteLoss(String.valueOf(failure.getMessage()));
       } else if (bound.splitter() == null) {
-        give(keys.get(0), Value.NOT_FOUND);
+        keys.get(0).item().answer(Value.NOT_FOUND);
       } else {
         fail(
             keys,
@@ -144,30 +162,23 @@ final class GrpcSource implements OpenSource {
       open.ended();
     }
 
-    private void read(List<WantedKey> keys, byte[] reply) {
+    private void read(KeyList list, byte[] reply) {
       ProtoSplitter splitter = bound.splitter();
-      if (splitter == null) {
-        give(keys.get(0), Value.wrap(reply));
-        return;
-      }
       try {
-        ReplySigns signs = new ReplySigns();
-        List<WantedKey> doubted =
-            matcher.match(keys, splitter.split(reply, signs), signs, this::give);
-        if (!doubted.isEmpty()) {
-          send(doubted);
+        if (splitter == null) {
+          give(list.keys().get(0), Value.wrap(reply), /* renewable= */ true);
+        } else {
+          ReplySigns signs = new ReplySigns();
+          matcher.match(list, splitter.split(reply, signs), signs, this::give).forEach(this::send);
         }
       } catch (Refusal e) {
-        fail(keys, e);
+        fail(list.keys(), e);
       }
+      open.ended();
     }
 
-    private void give(WantedKey key, Value message) {
-      try {
-        key.item().answer(bound.format(message));
-      } catch (Refusal e) {
-        key.item().fail(e);
-      }
+    private void give(WantedKey key, Value message, boolean renewable) {
+      reader.give(bound, key.item(), message, renewable);
     }
 
     private static void fail(List<WantedKey> keys, Refusal refusal) {

@@ -2,14 +2,15 @@ package io.tailblame.sources.grpc;
 
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.Descriptors.MethodDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.util.JsonFormat;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -66,10 +67,8 @@ final class ProtoFiles {
   }
 
   /** Returns every message type, for printing an {@code Any}. */
-  JsonFormat.TypeRegistry types() {
-    return JsonFormat.TypeRegistry.newBuilder()
-        .add(all().flatMap(file -> file.getMessageTypes().stream()).toList())
-        .build();
+  List<Descriptor> types() {
+    return all().flatMap(file -> file.getMessageTypes().stream()).toList();
   }
 
   private Stream<FileDescriptor> all() {

@@ -4,19 +4,23 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tailblame.data.Value;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ItemMatcher.ReplyItem;
 import io.tailblame.sources.templates.ReplySigns;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts the reply to a batch into its items. Safe to share among threads. */
 final class ProtoSplitter {
+  private static final int MAX_DEPTH = 8;
+
   private final FieldPath items;
   private final List<FieldPath> keyFields;
 
@@ -51,10 +55,10 @@ final class ProtoSplitter {
   /** Returns the items, and notes in {@code signs} what the fields around them say. */
   List<ReplyItem> split(byte[] reply, ReplySigns signs) throws Refusal {
     try {
-      UnknownFieldSet message = UnknownFieldSet.parseFrom(reply);
+      UnknownFieldSet message = allOf(UnsafeByteOperations.unsafeWrap(reply));
       for (FieldDescriptor parent : items.parents()) {
         readNeighbours(message, parent, signs);
-        message = UnknownFieldSet.parseFrom(FieldPath.message(message, parent));
+        message = allOf(FieldPath.message(message, parent));
       }
       readNeighbours(message, items.last(), signs);
       List<ReplyItem> all = new ArrayList<>();
@@ -62,14 +66,14 @@ final class ProtoSplitter {
         all.add(read(item));
       }
       return all;
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       throw misfit();
     }
   }
 
   /** A reply in another schema would look like one with no items, so that is refused. */
   private static void readNeighbours(UnknownFieldSet message, FieldDescriptor own, ReplySigns signs)
-      throws Refusal, InvalidProtocolBufferException {
+      throws Refusal, IOException {
     Descriptor type = own.getContainingType();
     boolean hasOwn = !message.getField(own.getNumber()).getLengthDelimitedList().isEmpty();
     for (int number : message.asMap().keySet()) {
@@ -79,32 +83,49 @@ final class ProtoSplitter {
     }
     for (FieldDescriptor field : type.getFields()) {
       if (!field.equals(own)) {
-        note(message, field, signs);
-        if (!field.isRepeated()
-            && field.getType() == FieldDescriptor.Type.MESSAGE
-            && message.hasField(field.getNumber())) {
-          UnknownFieldSet inner = UnknownFieldSet.parseFrom(FieldPath.message(message, field));
-          field.getMessageType().getFields().forEach(each -> note(inner, each, signs));
-        }
+        note(message, field, signs, 0);
       }
     }
   }
 
-  private static void note(UnknownFieldSet message, FieldDescriptor field, ReplySigns signs) {
+  private static void note(
+      UnknownFieldSet message, FieldDescriptor field, ReplySigns signs, int depth)
+      throws IOException, Refusal {
     UnknownFieldSet.Field sent = message.getField(field.getNumber());
-    if (isFilled(sent)) {
-      signs.noteFilled(field.getName(), field.isRepeated() ? null : textOf(sent, field));
-    } else if (field.getType() == FieldDescriptor.Type.BOOL) {
-      signs.noteFalse(field.getName());
+    boolean isSent = message.hasField(field.getNumber());
+    if (field.isRepeated() || depth == MAX_DEPTH) {
+      if (isFilled(sent)) {
+        signs.noteOpaque(field.getName());
+      }
+    } else if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+      if (isSent || !field.hasPresence() || field.getType() == FieldDescriptor.Type.BOOL) {
+        signs.noteScalar(field.getName(), textOf(sent, field));
+      }
+    } else if (isSent) {
+      Descriptor type = field.getMessageType();
+      UnknownFieldSet inner = allOf(FieldPath.message(message, field));
+      signs.enter(field.getName());
+      for (FieldDescriptor each : type.getFields()) {
+        note(inner, each, signs, depth + 1);
+      }
+      if (inner.asMap().keySet().stream()
+          .anyMatch(number -> type.findFieldByNumber(number) == null)) {
+        signs.noteOpaque("");
+      }
+      signs.leave();
     }
   }
 
-  /** A number is marked, since a status of 1 means success to some services, but not in gRPC. */
-  private static @Nullable String textOf(UnknownFieldSet.Field sent, FieldDescriptor field) {
+  /** An enum is known by its name, but for its zero, which is also what an unset field has. */
+  private static String textOf(UnknownFieldSet.Field sent, FieldDescriptor field) {
+    long varint = FieldPath.lastOf(sent.getVarintList(), 0L);
     return switch (field.getJavaType()) {
-      case STRING -> ByteString.copyFrom(sent.getLengthDelimitedList()).toStringUtf8();
-      case INT, LONG, ENUM -> "number " + sent.getVarintList();
-      default -> null;
+      case BOOLEAN -> String.valueOf(varint != 0);
+      case ENUM -> {
+        EnumValueDescriptor named = field.getEnumType().findValueByNumber((int) varint);
+        yield named == null || varint == 0 ? Long.toString(varint) : named.getName();
+      }
+      default -> FieldPath.textOf(sent, field);
     };
   }
 
@@ -113,13 +134,16 @@ final class ProtoSplitter {
         || !field.getLengthDelimitedList().stream().allMatch(ByteString::isEmpty);
   }
 
-  private ReplyItem read(ByteString item) throws InvalidProtocolBufferException {
-    UnknownFieldSet fields = UnknownFieldSet.parseFrom(item);
+  private static UnknownFieldSet allOf(ByteString message) throws IOException, Refusal {
+    return FieldPath.fieldsOf(message, number -> true);
+  }
+
+  private ReplyItem read(ByteString item) throws IOException, Refusal {
     List<String> id = new ArrayList<>();
     for (FieldPath keyField : keyFields) {
-      id.add(keyField.keyIn(fields));
+      id.add(keyField.keyIn(item));
     }
-    ByteString value = mapValue == null ? item : FieldPath.message(fields, mapValue);
+    ByteString value = mapValue == null ? item : FieldPath.message(allOf(item), mapValue);
     return new ReplyItem(id, Value.wrap(value.toByteArray()));
   }
 

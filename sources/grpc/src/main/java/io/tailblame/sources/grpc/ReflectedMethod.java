@@ -6,26 +6,44 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.sources.support.Refusal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A method whose descriptors come from its server. Any thread may call it.
  *
  * <p>It asks every second until it has them, and then every minute, so that it follows a new
- * release. The last descriptors that fitted stay in use.
+ * release. It asks sooner while replies have fields that it does not know. The last descriptors
+ * that fitted stay in use.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Each answer schedules the next request.
-final class ReflectedMethod implements Supplier<CompletableFuture<BoundMethod>> {
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a request that upkeep makes.
+final class ReflectedMethod implements Binding {
+  private static final int USUAL_SECONDS = 60;
+
   private final GrpcChannel channel;
   private final MethodShape shape;
+
+  /** The types that were found in an {@code Any}, and the first request that looked for each. */
+  private final Map<String, CompletableFuture<?>> extraTypes = new ConcurrentHashMap<>();
+
   private volatile CompletableFuture<BoundMethod> latest = new CompletableFuture<>();
+  private volatile boolean sawUnknownField;
+  private CompletableFuture<?> lastRequest = completedFuture(true);
+  private int waitedSeconds;
+
+  /** How long to wait after an unknown field. It doubles, since asking may never help. */
+  private int patienceSeconds = 1;
 
   ReflectedMethod(GrpcChannel channel, MethodShape shape) {
     this.channel = channel;
     this.shape = shape;
-    channel.upkeep().execute(this::ask);
+    askNext();
+    channel.upkeep().scheduleWithFixedDelay(this::tick, 1, 1, SECONDS);
   }
 
   @Override
@@ -33,22 +51,67 @@ final class ReflectedMethod implements Supplier<CompletableFuture<BoundMethod>> 
     return latest;
   }
 
-  private void ask() {
-    ServerReflection.describe(channel, shape.service())
-        .thenApplyAsync(files -> new BoundMethod(shape, files), channel.upkeep())
-        .whenComplete(this::take);
+  @Override
+  public boolean mayChange() {
+    return true;
+  }
+
+  @Override
+  public void noteUnknownField() {
+    sawUnknownField = true;
+  }
+
+  @Override
+  public synchronized CompletableFuture<BoundMethod> withTypes(Set<String> names) {
+    if (extraTypes.size() < MAX_EXTRA_TYPES && !extraTypes.keySet().containsAll(names)) {
+      CompletableFuture<Boolean> sought = new CompletableFuture<>();
+      names.forEach(name -> extraTypes.putIfAbsent(name, sought));
+      askNext();
+      lastRequest.thenRun(() -> sought.complete(true));
+    }
+    return CompletableFuture.allOf(
+            names.stream()
+                .map(extraTypes::get)
+                .filter(Objects::nonNull)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(done -> latest);
+  }
+
+  private synchronized void tick() {
+    int dueSeconds =
+        latest.isCompletedExceptionally() ? 1 : sawUnknownField ? patienceSeconds : USUAL_SECONDS;
+    if (lastRequest.isDone() && ++waitedSeconds >= dueSeconds) {
+      patienceSeconds = sawUnknownField ? Math.min(USUAL_SECONDS, 2 * patienceSeconds) : 1;
+      sawUnknownField = false;
+      waitedSeconds = 0;
+      askNext();
+    }
+  }
+
+  /** Asks once the request before has ended. */
+  private synchronized void askNext() {
+    lastRequest =
+        lastRequest
+            .thenComposeAsync(
+                done ->
+                    ServerReflection.describe(
+                        channel, shape.service(), List.copyOf(extraTypes.keySet())),
+                channel.upkeep())
+            .thenApplyAsync(files -> new BoundMethod(shape, files), channel.upkeep())
+            .whenComplete(this::take)
+            .handle((bound, failure) -> true);
   }
 
   private void take(BoundMethod bound, @Nullable Throwable failure) {
+    CompletableFuture<BoundMethod> awaited = latest;
     if (failure == null) {
-      latest.complete(bound);
       latest = completedFuture(bound);
-    } else if (!latest.isDone() || latest.isCompletedExceptionally()) {
+      awaited.complete(bound);
+    } else if (!awaited.isDone() || awaited.isCompletedExceptionally()) {
       Refusal refusal = explain(requireNonNullElse(failure.getCause(), failure));
-      latest.completeExceptionally(refusal);
       latest = failedFuture(refusal);
+      awaited.completeExceptionally(refusal);
     }
-    channel.upkeep().schedule(this::ask, latest.isCompletedExceptionally() ? 1 : 60, SECONDS);
   }
 
   private static Refusal explain(Throwable cause) {

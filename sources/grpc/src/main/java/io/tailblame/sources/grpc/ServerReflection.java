@@ -12,6 +12,7 @@ import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServerReflectionResponse;
 import io.tailblame.sources.support.Refusal;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,15 +33,28 @@ final class ServerReflection {
   }
 
   /** Tries both versions of the protocol, whose messages are the same. */
-  static CompletableFuture<ProtoFiles> describe(GrpcChannel channel, String service) {
-    var request = ServerReflectionRequest.newBuilder().setFileContainingSymbol(service).build();
+  static CompletableFuture<ProtoFiles> describe(
+      GrpcChannel channel, String service, List<String> extraTypes) {
     return new ServerReflection(channel, "v1")
-        .ask(request, service)
+        .askForAll(service, extraTypes)
         .exceptionallyCompose(
             failure ->
                 String.valueOf(failure.getMessage()).endsWith(Status.Code.UNIMPLEMENTED.name())
-                    ? new ServerReflection(channel, "v1alpha").ask(request, service)
+                    ? new ServerReflection(channel, "v1alpha").askForAll(service, extraTypes)
                     : failedFuture(failure));
+  }
+
+  /** Goes on without any of the extra types that the server does not give. */
+  private CompletableFuture<ProtoFiles> askForAll(String service, List<String> extraTypes) {
+    CompletableFuture<ProtoFiles> all = askForSymbol(service);
+    for (String type : extraTypes) {
+      all = all.thenCompose(before -> askForSymbol(type).exceptionally(failure -> before));
+    }
+    return all;
+  }
+
+  private CompletableFuture<ProtoFiles> askForSymbol(String name) {
+    return ask(ServerReflectionRequest.newBuilder().setFileContainingSymbol(name).build(), name);
   }
 
   private CompletableFuture<ProtoFiles> ask(ServerReflectionRequest request, String name) {

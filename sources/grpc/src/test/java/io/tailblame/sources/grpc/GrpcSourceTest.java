@@ -4,25 +4,40 @@ import static io.tailblame.sources.grpc.PriceServer.message;
 import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.Status;
 import io.tailblame.data.Value;
 import io.tailblame.fuzz.Fuzzer;
 import io.tailblame.source.Fault;
+import io.tailblame.sources.http.ClientCredentials;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ReplySigns;
 import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.SelfSigned;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests and replies, for single keys and for batches. */
 class GrpcSourceTest {
@@ -57,14 +72,14 @@ class GrpcSourceTest {
             fetch(
                 calling("Get", "{'sku': '{sku}', 'locale': '{locale}'}").key("{sku}:{locale}"),
                 "007,\":de"))
-        .containsExactly("{'since':'2020-01-01T00:00:00Z'}");
+        .containsExactly("expiring: {'since':'2020-01-01T00:00:00Z'}");
     assertThat(server.requests).containsExactly("{'sku':'007,\\'','locale':'de'}");
     assertThat(server.deadlineMillis).isBetween(1L, 20_000L);
   }
 
   @Test
-  void aBatchIsOneCallAndEachItemKeepsItsBytes() {
-    server.replyWith(
+  void aBatchTakesOneMoreCallForItsAbsentKeysAndEachItemKeepsItsBytes() {
+    server.replyToSeveralWith(
         message("Page", "{'inner': {'prices': [{'sku': 'c'}, {'sku': 'a', 'id': 3}]}}"));
 
     assertThat(fetch(batched().items("inner.prices").format(ValueFormat.PROTOBUF), "a", "b", "c"))
@@ -72,22 +87,27 @@ class GrpcSourceTest {
             new String(message("Price", "{'sku': 'a', 'id': 3}"), UTF_8),
             NOT_FOUND,
             new String(message("Price", "{'sku': 'c'}"), UTF_8));
-    assertThat(server.requests).containsExactly("{'skus':['a','b','c']}");
+    assertThat(server.requests).containsExactly("{'skus':['a','b','c']}", "{'skus':['b']}");
   }
 
   @Test
   void integerKeysMatchAFieldOrAMapAndOneThatDoesNotFitFailsAlone() {
-    server.replyWith(
-        message("Page", "{'prices': [{'id': -7}, {}], 'byId': {'-7': {'id': -7}, '0': {}}}"));
+    byte[] page =
+        message("Page", "{'prices': [{'id': -7}, {}], 'byId': {'-7': {'id': -7}, '0': {}}}");
+    server.handler =
+        (ask, replies) ->
+            PriceServer.send(
+                replies, PriceServer.field(ask, "ids").equals(List.of(8)) ? new byte[0] : page);
     String request = "{'ids': [{key...}]}";
 
     for (GrpcBackend backend :
         List.of(
             calling("BatchGet", request).items("prices").keyField("id"),
             calling("BatchGet", request).items("by_id"))) {
-      assertThat(fetch(backend, "-7", "0", "8")).containsExactly("{'id':'-7'}", "{}", NOT_FOUND);
+      assertThat(fetch(backend, "-7", "0", "8"))
+          .containsExactly("expiring: {'id':'-7'}", "expiring: {}", NOT_FOUND);
       List<String> outcomes = fetch(backend, "-7", "007", "4294967289");
-      assertThat(outcomes.get(0)).isEqualTo("{'id':'-7'}");
+      assertThat(outcomes.get(0)).isEqualTo("expiring: {'id':'-7'}");
       assertThat(outcomes.get(1)).contains("no leading zero");
       assertThat(outcomes.get(2)).contains("out of range");
     }
@@ -103,7 +123,8 @@ class GrpcSourceTest {
               message("Page", "{'prices': [{'sku': '" + first + "'}], 'nextPageToken': 'x'}"));
         };
 
-    assertThat(fetch(batched(), "a", "b")).containsExactly("{'sku':'a'}", "{'sku':'b'}");
+    assertThat(fetch(batched(), "a", "b"))
+        .containsExactly("expiring: {'sku':'a'}", "expiring: {'sku':'b'}");
   }
 
   @Test
@@ -191,5 +212,148 @@ class GrpcSourceTest {
                 assertThat(splitter.split(input, new ReplySigns()))
                     .extracting(item -> new String(item.value().bytes(), ISO_8859_1))
                     .allMatch(new String(input, ISO_8859_1)::contains));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'ids': ['hunter2']", "'skus': 'hunter2'", "'locale': {'a': 'hunter2'}"})
+  void aValueThatDoesNotFitItsFieldIsNotQuoted(String member) {
+    GrpcBackend backend = calling("Get", "{'sku': '{key}', " + member + "}");
+
+    assertThat(fetch(backend, "a").get(0))
+        .contains("does not fit its type")
+        .doesNotContain("hunter2");
+    assertThatThrownBy(backend.descriptorSet(PriceServer.DESCRIPTOR_SET)::openSource)
+        .hasNoCause()
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'status': 'ERROR'                  | failed
+          'status': 'DEGRADED'               | failed
+          'code': 1                          | failed
+          'header': {'code': 14}             | failed
+          'header': {'header': {'code': 14}} | failed
+          'mood': 'sad'                      | expiring
+          'code': 200                        | (not found)
+          'status': 'OK'                     | (not found)
+          """)
+  void anAbsenceFailsOrIsNotRenewedUnlessItsEnvelopeIsUnderstood(String envelope, String outcome) {
+    server.handler =
+        (ask, replies) -> {
+          String items =
+              ((List<?>) PriceServer.field(ask, "skus")).contains("a") ? "{'sku': 'a'}" : "";
+          PriceServer.send(
+              replies, message("Page", "{'prices': [" + items + "], " + envelope + "}"));
+        };
+    try (OpenSource source = batched().openSource()) {
+      assertThat(Outcomes.of("a", "b").from(source).get(1)).startsWith(outcome);
+      assertThat(Outcomes.of("b").from(source).get(0)).startsWith(outcome);
+    }
+  }
+
+  @Test
+  void jsonIsRenewedOnlyIfItsDescriptorsAreInTheDataset() {
+    assertThat(fetch(single(), "a")).containsExactly("expiring: {}");
+    assertThat(fetch(single().descriptorSet(PriceServer.DESCRIPTOR_SET), "a"))
+        .containsExactly("{}");
+    assertThat(fetch(single().format(ValueFormat.PROTOBUF), "a")).containsExactly("");
+  }
+
+  @Test
+  void everySettingButTheNumberOfCallsChangesTheDataset(@TempDir Path folder) throws Exception {
+    Path pem = folder.resolve("live.pem");
+    Path key = folder.resolve("live.key");
+    new SelfSigned("DNS:live").writePem(pem, key);
+    Supplier<GrpcBackend> plain = () -> GrpcBackend.at("grpcs://prices").descriptorSet(new byte[0]);
+    Map<String, GrpcBackend> changed = new LinkedHashMap<>();
+    changed.put("at", GrpcBackend.at("grpcs://stock").descriptorSet(new byte[0]));
+    changed.put("method", plain.get().method("shop.Prices/Get"));
+    changed.put("request", plain.get().request("{}"));
+    changed.put("descriptorSet", plain.get().descriptorSet(PriceServer.DESCRIPTOR_SET));
+    changed.put("key", plain.get().key("{a}:{b}"));
+    changed.put("items", plain.get().items("rows"));
+    changed.put("keyField", plain.get().keyField("id"));
+    changed.put("maxKeys", plain.get().maxKeys(5));
+    changed.put("format", plain.get().format(ValueFormat.JSON));
+    changed.put("header", plain.get().header("X", "1"));
+    changed.put("rotatingHeader", plain.get().rotatingHeader("Authorization", "shop", () -> "t"));
+    changed.put(
+        "oauth", plain.get().oauth(ClientCredentials.of("https://login/", "shop", () -> "s")));
+    changed.put("tls", plain.get().tls(ClientTls.of(null, pem, key)));
+
+    changed.forEach(
+        (name, backend) ->
+            assertThat(backend.dataset()).as(name).isNotEqualTo(plain.get().dataset()));
+    assertThat(GrpcBackend.class.getMethods())
+        .filteredOn(
+            it -> it.getReturnType() == GrpcBackend.class && !changed.containsKey(it.getName()))
+        .extracting(Method::getName)
+        .containsExactly("maxCalls");
+  }
+
+  @Test
+  void aLargeReplyIsPrintedOffTheEventLoopOrRefusedBeforeItIsParsed() {
+    byte[] one = message("Page", "{'prices': [{'id': 1}]}");
+    server.handler =
+        (ask, replies) -> {
+          int count = Integer.parseInt((String) PriceServer.field(ask, "sku"));
+          PriceServer.send(replies, new String(one, ISO_8859_1).repeat(count).getBytes(ISO_8859_1));
+        };
+    try (OpenSource source = calling("BatchGet", "{'sku': '{key}'}").openSource()) {
+      Outcomes.of("1").from(source);
+      Outcomes batch = Outcomes.of("1", "50000", "3000000");
+      List<String> outcomes = batch.from(source);
+
+      assertThat(outcomes.get(1)).hasSizeGreaterThan(500_000);
+      assertThat(outcomes.get(2).substring(0, 28)).isEqualTo("failed: the heap has no room");
+      assertThat(batch.answerers().subList(1, 3)).doesNotContain(batch.answerers().get(0));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"grpc.reflection.v1.ServiceResponse|,'name':'a'}", "books.Book|}"})
+  void anAnyIsPrintedAsFarAsReflectionKnowsItsType(String type, String rest) {
+    Any any =
+        Any.newBuilder()
+            .setTypeUrl("t/" + type)
+            .setValue(ByteString.copyFrom(message("Price", "{'sku': 'a'}")))
+            .build();
+    var extra = UnknownFieldSet.Field.newBuilder().addLengthDelimited(any.toByteString()).build();
+    server.replyWith(UnknownFieldSet.newBuilder().addField(11, extra).build().toByteArray());
+
+    assertThat(fetch(calling("BatchGet", "{'sku': '{key}'}"), "a"))
+        .containsExactly("expiring: {'extra':{'@type':'t/" + type + "'" + rest + "}");
+  }
+
+  @Test
+  void aBatchOfManyLocalesKeepsToMaxCalls() {
+    AtomicInteger open = new AtomicInteger();
+    AtomicInteger most = new AtomicInteger();
+    server.handler =
+        (ask, replies) -> {
+          most.accumulateAndGet(open.incrementAndGet(), Math::max);
+          LockSupport.parkNanos(MILLISECONDS.toNanos(20));
+          open.decrementAndGet();
+          PriceServer.send(replies, new byte[0]);
+        };
+    GrpcBackend backend =
+        calling("BatchGet", "{'skus': ['{sku...}'], 'locale': '{locale}'}")
+            .key("{sku}:{locale}")
+            .items("prices")
+            .keyField("sku")
+            .maxCalls(4);
+
+    assertThat(
+            fetch(backend, IntStream.range(0, 40).mapToObj(i -> "a:" + i).toArray(String[]::new)))
+        .containsOnly(NOT_FOUND);
+    assertThat(most).hasValueLessThanOrEqualTo(4);
   }
 }

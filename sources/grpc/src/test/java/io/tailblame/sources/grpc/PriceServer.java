@@ -3,6 +3,7 @@ package io.tailblame.sources.grpc;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.AnyProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -40,7 +41,7 @@ final class PriceServer implements AutoCloseable {
       describe(
           """
           name: "prices.proto" package: "shop" syntax: "proto3"
-          dependency: "google/protobuf/timestamp.proto"
+          dependency: "google/protobuf/timestamp.proto" dependency: "google/protobuf/any.proto"
           message_type { name: "Ask"
             field { name: "sku" number: 1 type: TYPE_STRING }
             field { name: "skus" number: 2 type: TYPE_STRING label: LABEL_REPEATED }
@@ -56,6 +57,13 @@ final class PriceServer implements AutoCloseable {
             field { name: "next_page_token" number: 3 type: TYPE_STRING }
             field { name: "errors" number: 4 type: TYPE_STRING label: LABEL_REPEATED }
             field { name: "inner" number: 5 type_name: "Page" }
+            field { name: "status" number: 6 type_name: "Outcome" }
+            field { name: "header" number: 7 type_name: "Page" }
+            field { name: "code" number: 8 type: TYPE_INT32 }
+            field { name: "mood" number: 10 type: TYPE_STRING }
+            field { name: "extra" number: 11 type_name: ".google.protobuf.Any" }
+            enum_type { name: "Outcome" value { name: "OK" number: 0 }
+              value { name: "ERROR" number: 1 } value { name: "DEGRADED" number: 2 } }
             nested_type { name: "ByIdEntry" options { map_entry: true }
               field { name: "key" number: 1 type: TYPE_INT32 }
               field { name: "value" number: 2 type_name: "Price" } } }
@@ -68,6 +76,7 @@ final class PriceServer implements AutoCloseable {
   static final byte[] DESCRIPTOR_SET =
       FileDescriptorSet.newBuilder()
           .addFile(FILE.toProto())
+          .addFile(AnyProto.getDescriptor().toProto())
           .addFile(TimestampProto.getDescriptor().toProto())
           .build()
           .toByteArray();
@@ -130,6 +139,15 @@ final class PriceServer implements AutoCloseable {
     handler = (ask, replies) -> send(replies, message);
   }
 
+  /** Gives no items to a call for one key, which is one that is asked for again. */
+  void replyToSeveralWith(byte[] message) {
+    handler =
+        (ask, replies) -> {
+          int count = ((List<?>) field(ask, "skus")).size() + ((List<?>) field(ask, "ids")).size();
+          send(replies, count > 1 ? message : new byte[0]);
+        };
+  }
+
   static void send(StreamObserver<byte[]> replies, byte[] message) {
     replies.onNext(message);
     replies.onCompleted();
@@ -154,7 +172,7 @@ final class PriceServer implements AutoCloseable {
     try {
       return FileDescriptor.buildFrom(
           TextFormat.parse(text, FileDescriptorProto.class),
-          new FileDescriptor[] {TimestampProto.getDescriptor()});
+          new FileDescriptor[] {TimestampProto.getDescriptor(), AnyProto.getDescriptor()});
     } catch (IOException | DescriptorValidationException e) {
       throw new IllegalArgumentException(e);
     }

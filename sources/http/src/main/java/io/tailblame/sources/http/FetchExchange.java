@@ -172,8 +172,13 @@ abstract class FetchExchange extends Exchange {
 
   /** Gives a value from a response that has passed {@link #requireFresh}. */
   final void answer(Item item, Value value) {
-    fetch.batch.answer(
-        item.index(), value, position == null ? Dating.CURRENT : date(item, position));
+    answer(item, value, /* renewable= */ true);
+  }
+
+  /** Does the same for a value that a feed may keep alive only if it is {@code renewable}. */
+  final void answer(Item item, Value value, boolean renewable) {
+    Dating dating = position == null ? Dating.CURRENT : date(item, position);
+    fetch.batch.answer(item.index(), value, renewable ? dating : dating.validFor(0));
   }
 
   /** A value with no position of its own is dated by {@link HttpSource#asOfNanos}. */

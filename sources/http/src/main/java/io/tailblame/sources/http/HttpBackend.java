@@ -272,12 +272,17 @@ public final class HttpBackend {
 
   /** Returns every setting that decides the values. */
   public String dataset() {
-    return Arrays.asList(request(), batchUrl, feedUrl, headers.credential()).toString();
+    // These are set to cure wrong values, which must not outlive the cure.
+    String cures =
+        (maxKeys == null ? "" : " max_keys=" + maxKeys)
+            + (buster == CacheBuster.AUTO ? "" : " cache_buster=" + buster)
+            + (etags ? " etags" : "");
+    return Arrays.asList(request(), batchUrl, feedUrl, headers.credential(tls)) + cures;
   }
 
   /** Returns the settings on which a server and the relay that it reads must agree. */
   public String feedDataset() {
-    return Arrays.asList(request(), feedUrl, headers.credential()).toString();
+    return Arrays.asList(request(), feedUrl, headers.credential(tls)).toString();
   }
 
   /** Its text must not change between releases, or their servers would not pool in an upgrade. */
@@ -288,12 +293,12 @@ public final class HttpBackend {
 
   /** Checks that the settings fit together. */
   HttpSettings settings() {
-    Map<String, TextTemplate> keyed = new HashMap<>();
+    Map<String, HeaderTemplate> keyed = new HashMap<>();
     NavigableMap<String, Supplier<String>> common = headers.suppliers();
     for (String name : List.copyOf(common.keySet())) {
       String value = headers.constant(name);
       if (value != null && holdsPartOfKey(value)) {
-        keyed.put(name, TextTemplate.of(value));
+        keyed.put(name, new HeaderTemplate(value));
         common.remove(name);
       }
     }

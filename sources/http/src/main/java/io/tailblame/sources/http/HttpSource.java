@@ -11,6 +11,7 @@ import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ItemMatcher;
+import io.tailblame.sources.templates.ItemMatcher.KeyList;
 import io.tailblame.sources.templates.WantedKey;
 import io.tailblame.time.Clock;
 import java.net.URI;
@@ -50,7 +51,8 @@ final class HttpSource implements OpenSource {
     this.replies =
         splitter == null
             ? null
-            : new JsonBatchExchange.Replies(splitter, new ItemMatcher(requests.places()));
+            : new JsonBatchExchange.Replies(
+                splitter, new ItemMatcher(requests.places()), new Spellings(requests.places()));
 
     Pool pool = newPool(example);
     URI batches = requireNonNullElse(settings.batchUrl(), example);
@@ -83,7 +85,8 @@ final class HttpSource implements OpenSource {
     URI batches = settings.batchUrl();
     if (replies != null) {
       for (List<WantedKey> group : requests.group(keys, settings.maxKeys())) {
-        fetch.send(new JsonBatchExchange(fetch, url, group, url.usualNonce(), replies));
+        KeyList list = new KeyList(group, /* wereLeftOut= */ false);
+        fetch.send(new JsonBatchExchange(fetch, url, list, url.usualNonce(), replies));
       }
     } else if (batches != null && keys.size() > 1) {
       String target = Origin.target(batches);
@@ -124,16 +127,23 @@ final class HttpSource implements OpenSource {
   @Override
   public ChangeFeed follow(ChangeFeed configured) {
     ChangeFeed feed = configured.of(settings.feedDataset());
-    return log.follow(since -> ChangeFeed.askThen(feed, since, this::noteEpoch));
+    return log.follow(since -> ChangeFeed.askThen(feed, since, this::note));
+  }
+
+  private Changes note(Changes changes) {
+    noteEpoch(changes.to().epoch());
+    if (replies != null) {
+      replies.spellings().noteAll(changes.keys());
+    }
+    return changes;
   }
 
   /** A new epoch may be a new process, while the connections that are open lead to the old one. */
-  private Changes noteEpoch(Changes changes) {
-    Long before = feedEpoch.getAndSet(changes.to().epoch());
-    if (before != null && before != changes.to().epoch()) {
+  private void noteEpoch(long epoch) {
+    Long before = feedEpoch.getAndSet(epoch);
+    if (before != null && before != epoch) {
       client.retireConnections();
     }
-    return changes;
   }
 
   /** Two epochs are never one history. But a balancer may show each server only one of them. */

@@ -9,6 +9,7 @@ import io.tailblame.data.Value;
 import io.tailblame.sources.http.FetchUrl.Nonce;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ItemMatcher;
+import io.tailblame.sources.templates.ItemMatcher.KeyList;
 import io.tailblame.sources.templates.ItemMatcher.ReplyItem;
 import io.tailblame.sources.templates.ReplySigns;
 import io.tailblame.sources.templates.WantedKey;
@@ -23,21 +24,25 @@ final class JsonBatchExchange extends FetchExchange {
   private static final Pattern NEXT_PAGE = Pattern.compile("(?i)rel=\"?next");
 
   /** How a source cuts up its replies. */
-  record Replies(JsonSplitter splitter, ItemMatcher matcher) {}
+  record Replies(JsonSplitter splitter, ItemMatcher matcher, Spellings spellings) {}
 
+  private final KeyList asked;
   private final Replies replies;
   private final ReplySigns signs = new ReplySigns();
   private boolean needsNonce;
 
-  JsonBatchExchange(
-      HttpFetch fetch, FetchUrl url, List<WantedKey> keys, Nonce nonce, Replies replies) {
-    super(fetch, url, keys, fetch.source.requests.fill(keys), nonce);
+  /** Whether the feed is known to spell the parts that these keys share as we do. */
+  private boolean speltAlike;
+
+  JsonBatchExchange(HttpFetch fetch, FetchUrl url, KeyList asked, Nonce nonce, Replies replies) {
+    super(fetch, url, asked.keys(), fetch.source.requests.fill(asked.keys()), nonce);
+    this.asked = asked;
     this.replies = replies;
   }
 
   @Override
   FetchExchange again(Nonce next) {
-    return new JsonBatchExchange(fetch, url, keys, next, replies);
+    return new JsonBatchExchange(fetch, url, asked, next, replies);
   }
 
   @Override
@@ -59,8 +64,10 @@ final class JsonBatchExchange extends FetchExchange {
     }
     Codings.NONE.require(response);
     if (response.headers().getAll("link").stream().anyMatch(NEXT_PAGE.asPredicate())) {
-      signs.noteFilled("next", null);
+      signs.noteOpaque("next");
     }
+    response.headers().getAll(Protocol.KEY_HEADER).forEach(replies.spellings()::noteEscaped);
+    speltAlike = !fetch.hasFeed() || replies.spellings().confirm(keys.get(0));
     makeRoom(HttpUtil.getContentLength(response, -1L));
   }
 
@@ -91,17 +98,16 @@ final class JsonBatchExchange extends FetchExchange {
     } else if (nonce == Nonce.ON_TRIAL) {
       throw nonceNotTaken("finds nothing");
     }
-    List<WantedKey> doubted = replies.matcher().match(keys, items, signs, this::give);
-    if (!doubted.isEmpty()) {
-      fetch.send(new JsonBatchExchange(fetch, url, doubted, url.usualNonce(), replies));
+    for (KeyList next : replies.matcher().match(asked, items, signs, this::give)) {
+      fetch.send(new JsonBatchExchange(fetch, url, next, url.usualNonce(), replies));
     }
   }
 
-  private void give(WantedKey key, Value value) {
+  private void give(WantedKey key, Value value, boolean renewable) {
     if (!value.found() && source.requests.holdsSeparator(key)) {
       key.item().fail("the key holds the list's separator, so the service may have cut it up");
     } else {
-      answer(key.item(), value);
+      answer(key.item(), value, renewable && speltAlike);
     }
   }
 }

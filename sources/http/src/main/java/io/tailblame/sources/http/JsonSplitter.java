@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tailblame.data.Value;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.ItemMatcher;
 import io.tailblame.sources.templates.ItemMatcher.ReplyItem;
 import io.tailblame.sources.templates.ReplySigns;
 import java.io.IOException;
@@ -113,8 +114,8 @@ final class JsonSplitter {
         for (int index = 0; in.nextToken() != JsonToken.END_ARRAY; index++) {
           if (rest.matchesElement(index)) {
             descend(rest.tail());
-          } else {
-            in.skipChildren();
+          } else if (saysAnything()) {
+            signs.noteOpaque("");
           }
         }
       } else {
@@ -139,20 +140,20 @@ final class JsonSplitter {
 
     /** Notes a member and those within it, and returns whether it says anything. */
     private boolean readNeighbour(String name) throws IOException {
-      String text = in.currentToken().isScalarValue() ? in.getText() : null;
-      boolean says = false;
-      if (in.hasToken(JsonToken.VALUE_FALSE)) {
-        signs.noteFalse(name);
-      } else if (in.hasToken(JsonToken.START_OBJECT)) {
+      if (in.hasToken(JsonToken.START_OBJECT)) {
+        signs.enter(name);
         for (String inner; (inner = in.nextFieldName()) != null; ) {
           in.nextToken();
-          says |= readNeighbour(inner);
+          readNeighbour(inner);
         }
-      } else {
-        says = saysAnything();
+        return signs.leave();
       }
+      if (in.currentToken().isScalarValue()) {
+        return !in.hasToken(JsonToken.VALUE_NULL) && signs.noteScalar(name, in.getText());
+      }
+      boolean says = saysAnything();
       if (says) {
-        signs.noteFilled(name, text);
+        signs.noteOpaque(name);
       }
       return says;
     }
@@ -183,6 +184,9 @@ final class JsonSplitter {
                     + " is or, if the members' names are the keys, remove key_field");
       }
       for (; !in.currentToken().isStructEnd(); in.nextToken()) {
+        if (pieces.size() == ItemMatcher.MAX_ITEMS) {
+          throw ItemMatcher.tooManyItems();
+        }
         if (!inArray) {
           readMember();
         } else if (!in.hasToken(JsonToken.VALUE_NULL)) {

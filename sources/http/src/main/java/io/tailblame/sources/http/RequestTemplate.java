@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.BodyTemplate;
-import io.tailblame.sources.templates.HeaderValue;
 import io.tailblame.sources.templates.KeyFormat;
 import io.tailblame.sources.templates.KeyPlaces;
 import io.tailblame.sources.templates.Placeholder;
@@ -30,7 +29,7 @@ final class RequestTemplate {
   private final KeyPlaces places;
   private final UrlTemplate url;
   private final @Nullable BodyTemplate body;
-  private final Map<String, TextTemplate> headers;
+  private final Map<String, HeaderTemplate> headers;
   private final String separator;
   private final String decodedSeparator;
   private final List<Placeholder> listedInUrl;
@@ -39,7 +38,7 @@ final class RequestTemplate {
       KeyFormat format,
       UrlTemplate url,
       @Nullable BodyTemplate body,
-      Map<String, TextTemplate> headers,
+      Map<String, HeaderTemplate> headers,
       String separator) {
     this.url = url;
     this.body = body;
@@ -74,15 +73,8 @@ final class RequestTemplate {
     if (body != null) {
       body.check(key);
     }
-    for (TextTemplate header : headers.values()) {
-      for (Placeholder place : header.places()) {
-        String part = key.part(place.name());
-        if (!HeaderValue.isPrintable(part) || !part.strip().equals(part)) {
-          throw new Refusal(
-              place
-                  + " goes in a header, so it must be printable ASCII with no space at either end");
-        }
-      }
+    for (HeaderTemplate header : headers.values()) {
+      header.check(key);
     }
     for (Placeholder place : listedInUrl) {
       if (key.part(place.name()).isEmpty()) {
@@ -143,7 +135,7 @@ final class RequestTemplate {
   /** Returns the request for one key, or for one of {@link #group}'s groups. */
   Outgoing fill(List<WantedKey> keys) {
     Map<String, String> filled = new HashMap<>();
-    headers.forEach((name, value) -> filled.put(name, value.fill(keys, part -> part, "")));
+    headers.forEach((name, value) -> filled.put(name, value.fill(keys)));
     return new Outgoing(
         url.target(keys, separator),
         filled,

@@ -9,13 +9,17 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import java.net.URLDecoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -50,7 +54,12 @@ class JsonBatchTest {
 
   /** Takes JSON with single quotes. */
   private HttpBackend replying(String reply) {
-    return listing(request -> json(reply));
+    return listing(once(json(reply)));
+  }
+
+  /** Gives this reply to the first request, and no items to the keys that are asked for again. */
+  private UnaryOperator<String> once(String reply) {
+    return request -> asked.size() == 1 ? reply : "{}";
   }
 
   private static String json(String withSingleQuotes) {
@@ -80,7 +89,7 @@ class JsonBatchTest {
   }
 
   @Test
-  void aBatchIsOneRequestAndEachItemKeepsItsExactBytes() {
+  void aBatchTakesOneMoreRequestForItsAbsentKeysAndEachItemKeepsItsExactBytes() {
     String first = "{'price': 1.10, 'parts': [{'id': 3}], 'maker': {'id': 2},\n 'id': 1}";
     String large = "{'id':12345678901234567890123,'name':'é\\u00e9😀'}";
     HttpBackend backend =
@@ -95,7 +104,7 @@ class JsonBatchTest {
 
     assertThat(fetch(backend, "1", "2", "12345678901234567890123"))
         .containsExactly(json(first), NOT_FOUND, json(large));
-    assertThat(asked).containsExactly("ids=1,2,12345678901234567890123");
+    assertThat(asked).containsExactly("ids=1,2,12345678901234567890123", "ids=2");
   }
 
   @ParameterizedTest
@@ -110,7 +119,7 @@ class JsonBatchTest {
 
   @Test
   void keysStayTextInAJsonBody() {
-    String url = serve(request -> "{\"a\\\",\\\"b\":1,\"007\":2,\"{key}\":3}");
+    String url = serve(once("{\"a\\\",\\\"b\":1,\"007\":2,\"{key}\":3}"));
     HttpBackend backend =
         HttpBackend.posting(url, json("{'query': '{items{key}}', 'ids': ['{key...}'], 'n': 1.0}"));
 
@@ -118,18 +127,19 @@ class JsonBatchTest {
         .containsExactly("1", "2", "3", NOT_FOUND);
     assertThat(asked)
         .containsExactly(
-            json("{'query':'{items{key}}','ids':['a\\',\\'b','007','{key}','\\\\\\n'],'n':1.0}"));
+            json("{'query':'{items{key}}','ids':['a\\',\\'b','007','{key}','\\\\\\n'],'n':1.0}"),
+            json("{'query':'{items{key}}','ids':['\\\\\\n'],'n':1.0}"));
     assertThat(service.requests.get(0).getRequestHeaders().getFirst("Content-Type"))
         .isEqualTo("application/json");
   }
 
   @Test
   void onlyAPlainWholeNumberIsSentWithNoQuotes() {
-    HttpBackend backend = HttpBackend.posting(serve(request -> "{\"7\":1}"), "[{key...}]");
+    HttpBackend backend = HttpBackend.posting(serve(once("{\"7\":1}")), "[{key...}]");
 
     List<String> outcomes = fetch(backend, "7", "-8", "007", "1,2", "1e3", "");
 
-    assertThat(asked).containsExactly("[7,-8]");
+    assertThat(asked).containsExactly("[7,-8]", "[-8]");
     assertThat(outcomes).startsWith("1", NOT_FOUND);
     assertThat(outcomes.subList(2, 6)).allMatch(each -> each.contains("must be a whole number"));
   }
@@ -259,20 +269,139 @@ class JsonBatchTest {
             .items("rows");
     try (OpenSource source = backend.openSource()) {
       assertThat(Outcomes.of("a").from(source)).containsExactly("1");
-      assertThat(Outcomes.of("b").from(source)).containsExactly(NOT_FOUND);
+      assertThat(Outcomes.of("b").from(source)).containsExactly("expiring: " + NOT_FOUND);
     }
   }
 
   @Test
-  void onceALongerReplyHasBeenSeenAnAbsentKeyCostsNoSecondRequest() {
+  void noWayOfCuttingRepliesShortMakesAKeyNotFound() {
+    Random random = new Random(1);
+    AtomicReference<UnaryOperator<Stream<String>>> reads = new AtomicReference<>();
     HttpBackend backend =
-        listing(query -> itemsFor(idsIn(query).filter(id -> !id.equals("1")))).keyField("id");
-    try (OpenSource source = backend.openSource()) {
-      assertThat(Outcomes.of(numbered(20)).from(source)).startsWith(NOT_FOUND);
-      assertThat(asked).hasSize(2);
-      assertThat(Outcomes.of(numbered(19)).from(source)).startsWith(NOT_FOUND);
-      assertThat(asked).hasSize(3);
+        listing(query -> itemsFor(reads.get().apply(idsIn(query)))).keyField("id");
+    for (int round = 0; round < 12; round++) {
+      int limit = 1 + random.nextInt(8);
+      int percent = 10 + random.nextInt(90);
+      List<String> existing =
+          Stream.of(numbered(20)).filter(id -> random.nextInt(100) < percent).toList();
+      reads.set(
+          round % 2 == 0
+              ? ids -> ids.limit(limit).filter(existing::contains)
+              : ids -> ids.sorted().filter(existing::contains).limit(limit));
+
+      assertThat(fetch(backend, numbered(20)))
+          .extracting(outcome -> outcome.replace("expiring: ", ""))
+          .isEqualTo(
+              Stream.of(numbered(20))
+                  .map(id -> existing.contains(id) ? item(id) : NOT_FOUND)
+                  .toList());
     }
+  }
+
+  @Test
+  void aLimitThatIsLoweredMakesNoKeyNotFound() {
+    HttpBackend backend =
+        listing(query -> itemsFor(idsIn(query).limit(asked.size() == 1 ? 20 : 12))).keyField("id");
+    try (OpenSource source = backend.openSource()) {
+      Outcomes.of(numbered(20)).from(source);
+
+      assertThat(Outcomes.of(numbered(20)).from(source))
+          .noneMatch(each -> each.endsWith(NOT_FOUND));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'code':200,'unit':{'code':'EUR'} | 'code':500,'unit':{'code':'EUR'} | failed
+          'success':1                      | 'success':0                      | failed
+          'success':'true'                 | 'success':'false'                | failed
+          'success':'Y'                    | 'success':'N'                    | failed
+          'status':1                       | 'status':0                       | failed
+          'code':0                         | 'code':1                         | failed
+          'code':503                       | 'code':503                       | failed
+          'code':1                         | 'code':1                         | expiring
+          'mood':'fine'                    | 'mood':'sad'                     | expiring
+          'healthy':true                   | 'healthy':false                  | expiring
+          'code':200,'total':1             | 'code':200,'total':0             | (not found)
+          """)
+  void anAbsenceFailsOrIsNotRenewedUnlessItsEnvelopeIsUnderstood(
+      String before, String now, String outcome) {
+    Map<String, String> replies =
+        Map.of(
+            "ids=a",
+            before + ",'rows':{'a':1}",
+            "ids=b",
+            now + ",'rows':{}",
+            "ids=c",
+            now + ",'rows':{'c':null}");
+    try (OpenSource source =
+        listing(query -> json("{" + replies.get(query) + "}")).items("rows").openSource()) {
+      assertThat(Outcomes.of("a").from(source)).containsExactly("1");
+
+      assertThat(Outcomes.of("b").from(source).get(0)).startsWith(outcome);
+      assertThat(Outcomes.of("c").from(source).get(0)).startsWith(outcome);
+    }
+  }
+
+  @Test
+  void aReplyOfCountlessItemsIsRefused() {
+    HttpBackend backend = listing(query -> itemsFor(Stream.of(numbered(60_000)))).keyField("id");
+
+    assertThat(fetch(backend, "1").get(0)).startsWith("failed: the reply has over 50000 items");
+  }
+
+  @Test
+  void aSharedPartIsRenewedOnlyInASpellingThatTheServiceHasUsed() {
+    ChangeEndpoint changes = new ChangeEndpoint();
+    String url =
+        service.on(
+            "/prices",
+            exchange -> {
+              changes.headersFor("a:de-DE").forEach(exchange.getResponseHeaders()::set);
+              reply(exchange, 200, json("{'a':1}"));
+            });
+    HttpBackend backend =
+        HttpBackend.at(url + "?ids={sku...}&locale={locale}")
+            .key("{sku}:{locale}")
+            .feedUrl(service.feedOn("/changes", () -> changes));
+    try (OpenSource source = backend.openSource();
+        OpenFeed feed = backend.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(source.follow(feed));
+      changes.committed("b:fr-FR");
+      reader.catchUp();
+
+      assertThat(Outcomes.of("a:de-DE", "a:de-de", "a:fr-FR", "a:fr-fr").from(source))
+          .containsExactly("1", "expiring: 1", "1", "expiring: 1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          tier=public; who={key}         | a@b.c:de-DE | de; tier=staff
+          {"tier":"public","at":"{key}"} | a:de_DE     | de","tier":"staff
+          tier=public&at={key}           | de          | de&tier
+          at%3D{key}                     | de          | de%3Btier
+          /public/{key}                  | a.b         | ../staff
+          /public/{key}/prices           | a.b         | ..
+          public:{key}                   | a/b         | a:staff
+          {key}                          | a;q=0.5, b  | é
+          """)
+  void noKeyChangesTheShapeOfAHeader(String template, String harmless, String reshaping) {
+    String url = service.on("/v", x -> reply(x, 200, x.getRequestHeaders().getFirst("X-Context")));
+
+    List<String> outcomes =
+        fetch(HttpBackend.at(url + "?k={key}").header("X-Context", template), harmless, reshaping);
+
+    assertThat(outcomes.get(0)).isEqualTo(template.replace("{key}", harmless));
+    assertThat(outcomes.get(1)).startsWith("failed: {key} goes in a header");
   }
 
   @ParameterizedTest

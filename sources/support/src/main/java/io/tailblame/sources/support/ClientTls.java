@@ -27,14 +27,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientTls {
   /** Uses the JVM's trust store and key store. */
-  public static final ClientTls JVM = new ClientTls(null);
+  public static final ClientTls JVM = new ClientTls(null, "");
 
   /** The same stores as the JVM's own context has, which cannot be given a {@link HostCheck}. */
   private static @Nullable SSLContext ofJvmStores;
 
   private final @Nullable Supplier<SSLContext> ofFiles;
 
-  private ClientTls(@Nullable Supplier<SSLContext> ofFiles) {
+  private final String account;
+
+  private ClientTls(@Nullable Supplier<SSLContext> ofFiles, String account) {
+    this.account = account;
     this.ofFiles = ofFiles;
   }
 
@@ -65,8 +68,8 @@ public final class ClientTls {
                     trusted == null ? null : PemFiles.trustStore(trusted, pems.get(0)),
                     certificate == null || key == null
                         ? null
-                        : PemFiles.identity(
-                            certificate, pems.get(last - 1), key, pems.get(last)))));
+                        : PemFiles.identity(certificate, pems.get(last - 1), key, pems.get(last)))),
+        Objects.toString(certificate, ""));
   }
 
   /** Reads a {@code tls} section of the fleet file, as {@link #of} does. It may be absent. */
@@ -75,10 +78,21 @@ public final class ClientTls {
     Path certificate = section.find("certificate").map(Setting::file).orElse(null);
     Path key = section.find("key").map(Setting::file).orElse(null);
     try {
-      return of(trusted, certificate, key);
+      // Each process may have the fleet file in a directory of its own.
+      String asWritten = section.find("certificate").map(Setting::text).orElse("").strip();
+      ClientTls tls = of(trusted, certificate, key);
+      return certificate == null ? tls : new ClientTls(tls.ofFiles, asWritten);
     } catch (IllegalArgumentException e) {
       throw section.error(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Returns the path of the certificate that it shows, or an empty string. A certificate may select
+   * a tenant, and the path stands for that tenant while the file is renewed.
+   */
+  public String account() {
+    return account;
   }
 
   /** Returns the client's end of a new connection. */

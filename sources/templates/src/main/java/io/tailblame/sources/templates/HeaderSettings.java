@@ -1,9 +1,9 @@
 package io.tailblame.sources.templates;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.plugin.Setting;
+import io.tailblame.sources.support.ClientTls;
 import java.net.URLEncoder;
 import java.util.Locale;
 import java.util.Map;
@@ -92,11 +92,13 @@ public final class HeaderSettings {
   }
 
   /**
-   * A credential can select a tenant, so its digest is in the dataset too, unless a {@code
-   * Tailblame-Dataset} header names the data instead.
+   * A token or a client certificate can select a tenant, so its digest is in the dataset too,
+   * unless a {@code Tailblame-Dataset} header names the data instead.
    */
-  public UUID credential() {
-    String credential = written.containsKey(DATASET) ? "" : written.getOrDefault(AUTHORIZATION, "");
-    return UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
+  public UUID credential(ClientTls tls) {
+    String certificate = tls.account().isEmpty() ? "" : "\n" + tls.account();
+    String credential =
+        written.containsKey(DATASET) ? "" : written.getOrDefault(AUTHORIZATION, "") + certificate;
+    return UUID.nameUUIDFromBytes(credential.getBytes(UTF_8));
   }
 }

@@ -1,20 +1,12 @@
 package io.tailblame.sources.templates;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.tailblame.data.Value;
 import io.tailblame.sources.support.Refusal;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 
 /**
  * Gives each key of a request its item of the reply. A source has one, and any thread may call it.
@@ -22,17 +14,17 @@ import java.util.regex.Pattern;
  * <p>A key with no item is "not found" only if nothing else explains its absence:
  *
  * <ul>
- *   <li>It fails if the reply reports an error, or has an item that nobody asked for, which may be
- *       this key in another spelling.
- *   <li>It is asked for again, without the keys that were found, if the service may have stopped at
- *       a page's end, or taken it for another key of the request, as {@code 007} for {@code 7}.
+ *   <li>It fails if the reply may report an error, or has an item that nobody asked for, which may
+ *       be this key in another spelling.
+ *   <li>It is asked for again if the reply had other items, since any reply may have been cut
+ *       short. So it is if the request was longer than the service is known to read.
  * </ul>
+ *
+ * <p>Even so, a feed may renew that "not found" only if nothing in it was guessed.
  */
 public final class ItemMatcher {
-  /** No service is expected to cut its replies shorter than this without saying so. */
-  private static final int LEAST_SILENT_PAGE = 10;
-
-  private static final Pattern IGNORABLE = Pattern.compile("(?<!\\d)0+|[^\\p{L}\\p{N}]");
+  /** A reply may have this many items. Millions of small ones would fill the heap. */
+  public static final int MAX_ITEMS = 50_000;
 
   /**
    * One item of a reply.
@@ -46,94 +38,119 @@ public final class ItemMatcher {
     }
   }
 
-  private final KeyPlaces places;
-  private final AtomicInteger mostItems = new AtomicInteger();
+  /**
+   * The keys of one request.
+   *
+   * @param wereLeftOut whether an earlier reply had no item for them
+   */
+  public record KeyList(List<WantedKey> keys, boolean wereLeftOut) {
+    /** Returns the same keys, in lists of at most this size. */
+    public List<KeyList> cut(int size) {
+      List<KeyList> lists = new ArrayList<>();
+      for (int from = 0; from < keys.size(); from += size) {
+        lists.add(new KeyList(keys.subList(from, Math.min(keys.size(), from + size)), wereLeftOut));
+      }
+      return lists;
+    }
+  }
 
-  /** The service's own word for success: the status that last came with items. */
-  private volatile String goodStatus = "";
+  /** Where values go. */
+  @FunctionalInterface
+  public interface Answers {
+    /** Takes a key's value, which a feed may keep alive only if it is {@code renewable}. */
+    void give(WantedKey key, Value value, boolean renewable);
+  }
+
+  private final KeyPlaces places;
+  private final ReplyHabits habits = new ReplyHabits();
 
   public ItemMatcher(KeyPlaces places) {
     this.places = places;
   }
 
+  public static Refusal tooManyItems() {
+    return new Refusal(
+        "the reply has over " + MAX_ITEMS + " items; check that the request selects by its keys");
+  }
+
   /**
    * Answers the keys that a reply settles.
    *
-   * @return the keys to ask for again. They are fewer than before, so the requests come to an end.
+   * @return the requests to send next. Each is shorter than this one, so they come to an end.
    * @throws Refusal for every key that is left unanswered
    */
-  public List<WantedKey> match(
-      List<WantedKey> keys,
-      List<ReplyItem> items,
-      ReplySigns signs,
-      BiConsumer<WantedKey, Value> answers)
-      throws Refusal {
+  public List<KeyList> match(
+      KeyList asked, List<ReplyItem> items, ReplySigns signs, Answers answers) throws Refusal {
     Map<List<String>, List<ReplyItem>> byId = new HashMap<>();
     for (ReplyItem item : items) {
       byId.computeIfAbsent(item.id(), id -> new ArrayList<>(1)).add(item);
     }
+    learn(asked, byId, signs);
     List<WantedKey> absent = new ArrayList<>();
-    for (WantedKey key : keys) {
+    List<WantedKey> nulls = new ArrayList<>();
+    for (WantedKey key : asked.keys()) {
       List<ReplyItem> own = byId.remove(places.idOf(key));
-      if (own == null || (signs.hasErrors() && !own.get(0).value().found())) {
+      if (own == null) {
         absent.add(key);
-      } else if (own.size() == 1 || own.stream().allMatch(own.get(0)::sameAs)) {
-        answers.accept(key, own.get(0).value());
-      } else {
+      } else if (own.size() > 1 && !own.stream().allMatch(own.get(0)::sameAs)) {
         key.item().fail("the reply has different items for this key; key_field must be unique");
+      } else if (own.get(0).value().found()) {
+        answers.give(key, own.get(0).value(), /* renewable= */ true);
+      } else {
+        nulls.add(key);
       }
     }
-    boolean mayBeFull = mayBeFullPage(items.size(), signs);
-    boolean foundAny = absent.size() < keys.size();
-    if (!signs.hasErrors() && items.stream().anyMatch(item -> item.value().found())) {
-      goodStatus = signs.unknownStatus();
+    if (!absent.isEmpty() || !nulls.isEmpty()) {
+      requireSuccess(signs);
     }
+    nulls.forEach(key -> answers.give(key, Value.NOT_FOUND, signs.isUnderstood()));
     if (absent.isEmpty()) {
-      return absent;
-    }
-    if (signs.hasErrors()) {
-      throw new Refusal("the reply reports an error, and has no item for this key");
+      return List.of();
     }
     if (!byId.isEmpty()) {
       throw new Refusal(
           "the reply has no item for this key, but has one that was not asked for; spell keys as"
               + " the service does, and check the request, items and key_field");
     }
-    if (!signs.unknownStatus().isEmpty() && !signs.unknownStatus().equals(goodStatus)) {
-      throw new Refusal("the reply has no items, and a status or code that may be an error's");
-    }
-    if (signs.hasMore() && !foundAny) {
+    if (items.isEmpty() && signs.hasMore()) {
       throw new Refusal("the reply has no items, but says that there are more");
     }
-    return foundAny && (mayBeFull || signs.hasMore()) ? absent : lookalikes(absent, items, answers);
+    int keysRead = habits.keysRead();
+    if (!items.isEmpty() || absent.size() > keysRead) {
+      return new KeyList(absent, /* wereLeftOut= */ true).cut(keysRead);
+    }
+    boolean renewable = signs.isUnderstood() && absent.size() <= habits.keysAnswered();
+    absent.forEach(key -> answers.give(key, Value.NOT_FOUND, renewable));
+    return List.of();
   }
 
-  /** Notes a reply's length. One that is shorter than an earlier reply was not cut off. */
-  private boolean mayBeFullPage(int count, ReplySigns signs) {
-    return count >= mostItems.accumulateAndGet(count, Math::max)
-        && (count >= LEAST_SILENT_PAGE || signs.isPaged());
-  }
-
-  /** Returns the absent keys that look like some item's. The others are not found. */
-  private List<WantedKey> lookalikes(
-      List<WantedKey> absent, List<ReplyItem> items, BiConsumer<WantedKey, Value> answers) {
-    Set<List<String>> found = items.stream().map(item -> blurred(item.id())).collect(toSet());
-    List<WantedKey> doubted = new ArrayList<>();
-    for (WantedKey key : absent) {
-      if (found.contains(blurred(places.idOf(key)))) {
-        doubted.add(key);
-      } else {
-        answers.accept(key, Value.NOT_FOUND);
+  private void learn(KeyList asked, Map<List<String>, List<ReplyItem>> byId, ReplySigns signs) {
+    int answered = 0;
+    int found = 0;
+    int lastPlace = 0;
+    for (int i = 0; i < asked.keys().size(); i++) {
+      List<ReplyItem> own = byId.get(places.idOf(asked.keys().get(i)));
+      if (own != null) {
+        answered++;
+        found += own.get(0).value().found() ? 1 : 0;
+        lastPlace = i + 1;
       }
     }
-    return doubted;
+    if (answered > 0) {
+      habits.noteItems(answered, lastPlace, asked.wereLeftOut());
+    }
+    if (found == asked.keys().size() && !signs.hasErrors()) {
+      habits.noteFull(signs);
+    }
   }
 
-  /** Drops what a service may ignore in an id: case, accents, punctuation and leading zeroes. */
-  private static List<String> blurred(List<String> id) {
-    return id.stream()
-        .map(part -> Normalizer.normalize(part, Normalizer.Form.NFKD).toUpperCase(Locale.ROOT))
-        .map(part -> IGNORABLE.matcher(part).replaceAll(""))
-        .toList();
+  private void requireSuccess(ReplySigns signs) throws Refusal {
+    if (signs.hasErrors()) {
+      throw new Refusal("the reply reports an error, and has no item for this key");
+    }
+    if (!habits.succeeded(signs)) {
+      throw new Refusal(
+          "the reply has no item for this key, and a status or code that may be an error's");
+    }
   }
 }

@@ -96,6 +96,16 @@ public final class KeyPlaces {
     return parts;
   }
 
+  /** Returns whether a request has parts that its keys share, which no item shows. */
+  public boolean sharesParts() {
+    return !shared.isEmpty();
+  }
+
+  /** Returns those parts of a key. */
+  public List<String> sharedPartsOf(String key) throws Refusal {
+    return shared.stream().map(format.split(key)::get).toList();
+  }
+
   /** Sorts keys into groups that can each share a request. */
   public Collection<List<WantedKey>> alike(List<WantedKey> keys) {
     Map<List<String>, List<WantedKey>> groups = new LinkedHashMap<>();
