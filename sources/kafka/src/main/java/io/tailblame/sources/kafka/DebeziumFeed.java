@@ -32,6 +32,7 @@ public final class DebeziumFeed {
   private final String user;
   private final SortedMap<String, KeyPattern> watched = new TreeMap<>();
   private @Nullable Supplier<String> password;
+  private @Nullable String publication;
 
   private DebeziumFeed(KafkaCluster cluster, String prefix, String url, String user) {
     this.cluster = cluster;
@@ -62,6 +63,15 @@ public final class DebeziumFeed {
   /** Sets a password that is asked for at each login, such as {@link Secret#inFile}. */
   public DebeziumFeed password(Supplier<String> password) {
     this.password = password;
+    return this;
+  }
+
+  /**
+   * Names the connector's publication. Without this, each publication that has the table of probes
+   * must have the watched tables too.
+   */
+  public DebeziumFeed publication(String name) {
+    publication = name;
     return this;
   }
 
@@ -112,6 +122,7 @@ public final class DebeziumFeed {
       throw new IllegalStateException("watch a table");
     }
     SortedMap<String, KeyPattern> tables = new TreeMap<>(watched);
-    return new DebeziumPipeline(prefix, tables, new ProbeTable(url, user, password, tables));
+    return new DebeziumPipeline(
+        prefix, tables, new ProbeTable(url, user, password, tables, publication));
   }
 }

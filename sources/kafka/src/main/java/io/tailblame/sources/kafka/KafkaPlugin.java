@@ -65,6 +65,7 @@ public final class KafkaPlugin implements FeedPlugin {
       throw feed.get("watch").error("give each table and its key, such as {products: id}");
     }
     tables.forEach((table, key) -> key.parse(text -> changes.watch(table, text)));
+    feed.find("publication").ifPresent(name -> changes.publication(name.text()));
     return changes;
   }
 

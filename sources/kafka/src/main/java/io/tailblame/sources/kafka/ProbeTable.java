@@ -2,6 +2,8 @@ package io.tailblame.sources.kafka;
 
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.PostgresCatalog;
+import io.tailblame.sources.support.sql.PostgresSetup;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -23,61 +25,75 @@ import org.jspecify.annotations.Nullable;
 final class ProbeTable {
   static final String NAME = "tailblame.debezium_probe";
 
-  private static final String MAKE =
+  private static final String COLUMNS =
+      "id int PRIMARY KEY, beat bigint NOT NULL, reader text NOT NULL, nanos bigint NOT NULL";
+
+  private static final String FILL =
       """
-      BEGIN;
-      CREATE SCHEMA IF NOT EXISTS tailblame;
-      CREATE TABLE IF NOT EXISTS %1$s (
-        id int PRIMARY KEY, beat bigint NOT NULL, reader text NOT NULL, nanos bigint NOT NULL);
       INSERT INTO %1$s VALUES (1, 0, '', 0) ON CONFLICT DO NOTHING;
       GRANT USAGE ON SCHEMA tailblame TO %2$s;
       GRANT SELECT, UPDATE ON %1$s TO %2$s;
-      COMMIT;
       """;
 
-  /** Is one statement that waits for no standby, so no reader holds the row for long. */
+  /** The server gives up on a statement before the socket does, so no session is left behind. */
+  private static final int STATEMENT_SECONDS = 4;
+
   private static final String WRITE =
       """
       UPDATE tailblame.debezium_probe SET beat = beat + 1, reader = ?, nanos = ? WHERE id = 1
-      RETURNING txid_current(), set_config('synchronous_commit', 'local', true)
+      RETURNING txid_current()
       """;
 
-  /**
-   * A crash resets the statistics. TRUNCATE, ALTER and new partitions rewrite the catalog's rows.
-   */
+  /** A crash resets the statistics. A publication's tables and schemas each depend on it. */
   private static final String VIEW =
       """
-      WITH RECURSIVE parts(id) AS (
-        SELECT unnest(ARRAY(SELECT relid FROM pg_partition_tree(to_regclass(name))) || to_regclass(name))::oid
-        FROM unnest(?::text[]) name),
-      shown(id) AS (TABLE parts UNION SELECT ev_class FROM shown, pg_depend, pg_rewrite
-        WHERE refclassid = 'pg_class'::regclass AND refobjid = id AND classid = 'pg_rewrite'::regclass AND oid = objid),
-      types(id) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = ANY(ARRAY(TABLE parts))
-        UNION SELECT greatest(typelem, typbasetype) FROM types, pg_type WHERE oid = id)
+      WITH RECURSIVE asked(id) AS (SELECT to_regclass(name)::oid FROM unnest(?::text[]) name),
+      above(id) AS (TABLE asked UNION SELECT inhparent FROM pg_inherits JOIN above ON inhrelid = id)
       SELECT txid_snapshot_xmax(seen), ARRAY(SELECT txid_snapshot_xip(seen)), md5(concat_ws('/',
         extract(epoch FROM pg_postmaster_start_time()),
         (SELECT extract(epoch FROM stats_reset) FROM pg_stat_bgwriter),
         ARRAY(SELECT concat(oid, ':', xmin) FROM pg_publication ORDER BY oid),
-        ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = ANY(ARRAY(TABLE shown)) ORDER BY oid),
-        ARRAY(SELECT xmin FROM pg_policy WHERE polrelid = ANY(ARRAY(TABLE shown)) ORDER BY oid),
-        ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = ANY(ARRAY(TABLE types)) ORDER BY oid),
-        ARRAY(
-          SELECT concat_ws(':', part.oid, part.relfilenode, part.xmin,
-            ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = part.oid ORDER BY attnum),
-            ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = part.oid ORDER BY oid))
-          FROM pg_class part WHERE part.oid = ANY(ARRAY(TABLE parts)) ORDER BY part.oid)))
+        ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = ANY(ARRAY(TABLE above)) ORDER BY oid),
+        ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_publication'::regclass
+          AND classid <> 'pg_publication_rel'::regclass ORDER BY objid),
+        %s))
       FROM txid_current_snapshot() seen
-      """;
+      """
+          .formatted(PostgresCatalog.version("ARRAY(TABLE asked)"));
 
-  /** Gives the reasons why a table's events may not name every key that changes. */
+  /**
+   * Gives the reasons why a table's events may not name every key that changes. It reads only the
+   * catalog's tables, since {@code pg_partition_tree} and {@code pg_publication_tables} lock the
+   * user's. Any publication that carries the probes may be the connector's, unless that is named.
+   */
   private static final String CHECK =
       """
-      WITH asked(tab, columns) AS (SELECT to_regclass(?), ?::text[]),
+      WITH RECURSIVE asked(tab, columns, publication, probe) AS (
+        SELECT to_regclass(?)::oid, ?::text[], ?::text, to_regclass('tailblame.debezium_probe')::oid),
+      parts(id) AS (SELECT tab FROM asked UNION SELECT inhrelid FROM pg_inherits JOIN parts ON inhparent = id),
+      above(id) AS (SELECT tab FROM asked UNION SELECT inhparent FROM above, pg_inherits, pg_class
+        WHERE inhrelid = id AND oid = id AND relispartition),
       keys AS (
-        SELECT part.oid, relkind, relreplident, attnum, attname, atttypid
+        SELECT part.oid, relkind, relreplident, attnum, attname, atttypid, attgenerated
         FROM asked, pg_class part JOIN pg_attribute ON attrelid = part.oid
-        WHERE part.oid = ANY(ARRAY(SELECT relid FROM pg_partition_tree(tab)) || tab) AND attname = ANY(columns))
+        WHERE part.oid = ANY(ARRAY(TABLE parts)) AND attname = ANY(columns)),
+      listed(pub, id, filtered) AS (
+        SELECT p.oid, c.oid, to_jsonb(r) ->> 'prqual' IS NOT NULL
+        FROM asked JOIN pg_class c ON c.oid = ANY(ARRAY(TABLE above) || probe) CROSS JOIN pg_publication p
+        LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = c.oid
+        WHERE puballtables OR prrelid IS NOT NULL OR EXISTS (
+          SELECT FROM pg_depend own JOIN pg_depend space USING (classid, objid)
+          WHERE own.refclassid = 'pg_publication'::regclass AND own.refobjid = p.oid
+            AND space.refclassid = 'pg_namespace'::regclass AND space.refobjid = relnamespace)),
+      carriers(name, whole) AS (
+        SELECT pubname, pubinsert AND pubdelete AND (
+          SELECT bool_and(NOT filtered AND CASE WHEN pubviaroot THEN id = tab ELSE relkind <> 'p' END)
+          FROM listed, pg_class c WHERE pub = p.oid AND id <> probe AND c.oid = tab)
+        FROM asked, pg_publication p WHERE pubupdate AND pubname = coalesce(publication, pubname)
+          AND (p.oid, probe) IN (SELECT pub, id FROM listed))
       SELECT 'does not exist' FROM asked WHERE tab IS NULL
+      UNION ALL SELECT 'has tables that inherit from it, whose events go to other topics'
+        FROM asked, pg_inherits, pg_class WHERE inhparent = tab AND oid = tab AND relkind <> 'p'
       UNION ALL SELECT 'has no column ' || name FROM asked, unnest(columns) name
         WHERE name NOT IN (SELECT attname FROM keys)
       UNION ALL SELECT format('has a key in %I, which Debezium may spell otherwise than lookups do. Use a column of type integer, text or uuid', attname)
@@ -86,35 +102,38 @@ final class ProbeTable {
         FROM keys WHERE relreplident <> 'f' AND NOT EXISTS (
           SELECT FROM pg_index WHERE indrelid = keys.oid AND attnum = ANY(indkey[0 : indnkeyatts - 1])
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
-      UNION ALL SELECT 'has tables that inherit from it, whose events go to other topics'
-        FROM asked, pg_inherits, pg_class WHERE inhparent = tab AND oid = tab AND relkind <> 'p'
+      UNION ALL SELECT format('has a key in the virtual column %I, which is not logged', attname)
+        FROM keys WHERE attgenerated = 'v'
+      UNION ALL SELECT format('has rows in %s, which is unlogged or foreign, so its writes give no events', oid::regclass)
+        FROM pg_class WHERE oid = ANY(ARRAY(TABLE parts)) AND (relpersistence <> 'p' OR relkind = 'f')
       UNION ALL SELECT 'is not published whole, in one publication with tailblame.debezium_probe. Have the connector capture both'
-        FROM asked WHERE NOT EXISTS (
-          SELECT FROM pg_publication JOIN pg_publication_tables own USING (pubname) JOIN pg_publication_tables probe USING (pubname)
-          WHERE pubinsert AND pubupdate AND pubdelete AND to_jsonb(own) ->> 'rowfilter' IS NULL
-            AND (own.schemaname, own.tablename) = (
-              SELECT nspname, relname FROM pg_class JOIN pg_namespace space ON space.oid = relnamespace WHERE pg_class.oid = tab)
-            AND (probe.schemaname, probe.tablename) = ('tailblame', 'debezium_probe'))
+        WHERE NOT EXISTS (TABLE carriers)
+      UNION ALL SELECT format('is not published whole in %I. Have the connector capture it, or if the connector uses another publication, name that as the feed''s publication', name)
+        FROM carriers WHERE whole IS NOT TRUE
       """;
 
   private final String url;
   private final String user;
   private final Password password;
   private final SortedMap<String, KeyPattern> watched;
+  private final @Nullable String publication;
 
   ProbeTable(
       String url,
       String user,
       @Nullable Supplier<String> password,
-      SortedMap<String, KeyPattern> watched) {
+      SortedMap<String, KeyPattern> watched,
+      @Nullable String publication) {
     this.url = url;
     this.user = user;
     this.password = new Password(url.replaceFirst("\\?.*", ""), password);
     this.watched = watched;
+    this.publication = publication;
   }
 
   static String sql(String user) {
-    return MAKE.formatted(NAME, '"' + user.replace("\"", "\"\"") + '"');
+    return PostgresSetup.loggedTable(
+        NAME, COLUMNS, FILL.formatted(NAME, PostgresSetup.quoted(user)));
   }
 
   Connection connect() throws SQLException {
@@ -146,11 +165,10 @@ final class ProbeTable {
 
   /** Writes a probe, and returns its transaction. */
   int write(Connection connection, String reader, long nanos) throws SQLException, Refusal {
-    try (PreparedStatement write = connection.prepareStatement(WRITE)) {
-      write.setQueryTimeout(3);
+    try (PreparedStatement write = prepare(connection, WRITE)) {
       write.setString(1, reader);
       write.setLong(2, nanos);
-      ResultSet row = write.executeQuery();
+      ResultSet row = rows(write);
       if (row.next()) {
         return (int) row.getLong(1);
       }
@@ -163,13 +181,13 @@ final class ProbeTable {
   }
 
   DatabaseView view(Connection connection, int probeXid) throws SQLException {
-    try (PreparedStatement view = connection.prepareStatement(VIEW)) {
+    try (PreparedStatement view = prepare(connection, VIEW)) {
       Object[] tables =
           Stream.concat(watched.keySet().stream(), Stream.of(NAME))
               .map(ProbeTable::quoted)
               .toArray();
       view.setArray(1, connection.createArrayOf("text", tables));
-      ResultSet row = view.executeQuery();
+      ResultSet row = rows(view);
       row.next();
       Set<Integer> running =
           Stream.of((Long[]) row.getArray(2).getArray())
@@ -181,17 +199,32 @@ final class ProbeTable {
 
   /** Refuses a watched table whose events may not name every key that changes. */
   void check(Connection connection) throws SQLException, Refusal {
-    try (PreparedStatement check = connection.prepareStatement(CHECK)) {
+    try (PreparedStatement check = prepare(connection, CHECK)) {
       for (var table : watched.entrySet()) {
         Object[] columns = table.getValue().fields().stream().map(field -> field.get(0)).toArray();
         check.setString(1, quoted(table.getKey()));
         check.setArray(2, connection.createArrayOf("text", columns));
-        ResultSet reasons = check.executeQuery();
+        check.setString(3, publication);
+        ResultSet reasons = rows(check);
         if (reasons.next()) {
           throw new Refusal("the table " + table.getKey() + " " + reasons.getString(1));
         }
       }
     }
+  }
+
+  private static PreparedStatement prepare(Connection connection, String query)
+      throws SQLException {
+    return connection.prepareStatement(PostgresCatalog.transaction(STATEMENT_SECONDS, query));
+  }
+
+  /** Runs a transaction, and returns the rows of its one query. */
+  private static ResultSet rows(PreparedStatement transaction) throws SQLException {
+    boolean isQuery = transaction.execute();
+    while (!isQuery && transaction.getUpdateCount() != -1) {
+      isQuery = transaction.getMoreResults();
+    }
+    return transaction.getResultSet();
   }
 
   private static String quoted(String table) {

@@ -1,11 +1,14 @@
 package io.tailblame.sources.kafka;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
+import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,7 @@ class ProbeTableTest {
   void makeATableThatCanBeFollowed() {
     DATABASE.sql(
         """
-        DROP SCHEMA IF EXISTS tailblame, public CASCADE; DROP PUBLICATION IF EXISTS p; DROP USER IF EXISTS cache;
+        DROP SCHEMA IF EXISTS tailblame, public CASCADE; DROP PUBLICATION IF EXISTS p, q; DROP USER IF EXISTS cache;
         CREATE SCHEMA public; CREATE USER cache; GRANT USAGE ON SCHEMA public TO cache;
         CREATE TYPE mood AS ENUM ('old');
         CREATE TABLE "Items" (id int PRIMARY KEY, sku text, day date, moods mood[]) PARTITION BY RANGE (id);
@@ -37,7 +40,11 @@ class ProbeTableTest {
   }
 
   private static String history(String key) throws Exception {
-    ProbeTable table = watching(key).pipeline().probeTable();
+    return history(watching(key));
+  }
+
+  private static String history(DebeziumFeed feed) throws Exception {
+    ProbeTable table = feed.pipeline().probeTable();
     try (Connection connection = table.connect()) {
       int xid = table.write(connection, "", 0);
       table.check(connection);
@@ -59,6 +66,9 @@ class ProbeTableTest {
           id   | ALTER PUBLICATION p SET (publish = 'insert, update') | is not published whole
           id   | ALTER PUBLICATION p SET (publish_via_partition_root = false) | is not published whole
           id   | DROP TABLE "Items"; CREATE TABLE "Items" (id int PRIMARY KEY); CREATE TABLE heir () INHERITS ("Items") | inherit
+          id   | CREATE UNLOGGED TABLE bulk PARTITION OF "Items" DEFAULT | bulk, which is unlogged
+          id   | CREATE PUBLICATION q FOR ALL TABLES WITH (publish_via_partition_root); ALTER PUBLICATION p DROP TABLE "Items" | is not published whole in p
+          id   | ALTER PUBLICATION p SET TABLE "Items" WHERE (id > 1), tailblame.debezium_probe | is not published whole
           id   | DROP SCHEMA tailblame CASCADE | tailblame sql
           id   | DELETE FROM tailblame.debezium_probe | tailblame sql
           """)
@@ -95,5 +105,58 @@ class ProbeTableTest {
 
     DATABASE.restart();
     assertThat(history("id")).isNotEqualTo(before);
+  }
+
+  @Test
+  void aSchemaThatLeavesThePublicationAndComesBackStartsAnotherHistory() throws Exception {
+    DATABASE.sql("ALTER PUBLICATION p SET TABLES IN SCHEMA public, tailblame");
+    String before = history("id");
+    DATABASE.sql("ALTER PUBLICATION p DROP TABLES IN SCHEMA public");
+    assertThatThrownBy(() -> history("id")).hasMessageContaining("is not published whole");
+    DATABASE.sql("ALTER PUBLICATION p ADD TABLES IN SCHEMA public");
+
+    assertThat(history("id")).isNotEqualTo(before);
+  }
+
+  @Test
+  void anotherConnectorsPublicationIsIgnoredOnceOursIsNamed() throws Exception {
+    DATABASE.sql("CREATE PUBLICATION q FOR TABLE tailblame.debezium_probe");
+
+    assertThatThrownBy(() -> history("id")).hasMessageContaining("the feed's publication");
+    assertThat(history(watching("id").publication("p"))).isNotEmpty();
+  }
+
+  @Test
+  void aProbeWaitsForNoLockOnTheUsersTables() throws Exception {
+    DATABASE.sql("CREATE PUBLICATION q FOR ALL TABLES WITH (publish_via_partition_root)");
+    String before = history("id");
+    try (Connection migration = DATABASE.connect()) {
+      Jdbc.execute(migration, "BEGIN; LOCK \"Items\"");
+
+      assertThat(history("id")).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aProbeThatMeetsALockOnItsOwnTableLeavesNoSessionWaiting() throws Exception {
+    try (Connection upkeep = DATABASE.connect()) {
+      Jdbc.execute(upkeep, "BEGIN; LOCK tailblame.debezium_probe");
+
+      assertThatThrownBy(() -> history("id")).isInstanceOf(SQLException.class);
+      eventually()
+          .until(
+              () -> DATABASE.sql("SELECT count(*) FROM pg_locks WHERE NOT granted"), "0"::equals);
+    }
+  }
+
+  @Test
+  void theScriptEndsNoTransactionAndLeavesTheOwnerAbleToDump() {
+    DATABASE.sql(
+        "DROP SCHEMA tailblame CASCADE; CREATE USER backup; GRANT USAGE ON SCHEMA public TO backup;"
+            + "GRANT SELECT ON ALL TABLES IN SCHEMA public TO backup");
+    DATABASE.sql("BEGIN; DROP TABLE low;" + watching("id").sql() + "ROLLBACK");
+    DATABASE.sql(watching("id").sql());
+
+    assertThat(DATABASE.dump("backup")).contains("COPY public.low");
   }
 }

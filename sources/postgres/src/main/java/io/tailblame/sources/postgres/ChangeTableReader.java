@@ -11,6 +11,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.ServerRun;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.support.sql.KeyTemplate;
+import io.tailblame.sources.support.sql.PostgresCatalog;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -45,18 +46,13 @@ final class ChangeTableReader implements Follower.Session {
   /** A key is held as the driver's bytes, as text and as a {@link Key}. */
   private static final String WEIGHT = "sum(128 + 4 * octet_length(key))";
 
-  /**
-   * A transaction goes in one piece, so a paused reader holds nothing. The table changes too fast
-   * for its statistics, so the planner is held to the index.
-   */
+  /** The table changes too fast for its statistics, so the planner is held to the index. */
   private static final String TRANSACTION =
-      """
-      BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL statement_timeout = '10s';
-      SET LOCAL tcp_user_timeout = '10s'; SET LOCAL synchronous_commit = local;
-      SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL jit = off;
-      SET LOCAL max_parallel_workers_per_gather = 0;
-      %s; COMMIT
-      """;
+      PostgresCatalog.transaction(
+          10,
+          """
+      SET LOCAL tcp_user_timeout = '10s'; SET LOCAL max_parallel_workers_per_gather = 0;
+      SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; %s""");
 
   private static final String READ =
       """
@@ -94,11 +90,13 @@ final class ChangeTableReader implements Follower.Session {
   private final Database database;
   private final Primary primary;
   private final ChangeSchema schema;
+  private final Session session;
   private final Allowance allowance;
   private final ChangeLog log;
   private final Memory memory;
   private @Nullable Connection connection;
   private Primary.@Nullable Sighting reached;
+  private Settings settings = Settings.NONE;
   private String catalog = "";
   private String history = "";
 
@@ -132,10 +130,16 @@ final class ChangeTableReader implements Follower.Session {
   }
 
   ChangeTableReader(
-      Database database, ChangeSchema schema, Allowance allowance, ChangeLog log, Memory memory) {
+      Database database,
+      ChangeSchema schema,
+      Session session,
+      Allowance allowance,
+      ChangeLog log,
+      Memory memory) {
     this.database = database;
     this.primary = new Primary(database);
     this.schema = schema;
+    this.session = session;
     this.allowance = allowance;
     this.log = log;
     this.memory = memory;
@@ -149,7 +153,10 @@ final class ChangeTableReader implements Follower.Session {
       long beganNanos = Clock.SYSTEM.nanos();
       connection = database.connect();
       reached = primary.identify(connection, beganNanos);
+      String defaults = Jdbc.ask(connection, "SELECT " + Session.ROLE_DEFAULTS);
+      settings = session.naming(connection);
       catalog = checkCatalog(connection);
+      requireDefaults(connection, defaults);
       history = Primary.history(connection);
       memory.settleInto(history);
       Snapshot keptSince = keptSince(connection);
@@ -165,9 +172,18 @@ final class ChangeTableReader implements Follower.Session {
     }
   }
 
+  /** Any later change of the defaults shows in the catalog's version. */
+  private static void requireDefaults(Connection open, String defaults)
+      throws SQLException, Refusal {
+    String sql = "SELECT %s, %s".formatted(Session.ROLE_DEFAULTS, Settings.HAS_REMOVED_DEFAULT);
+    if (!Jdbc.rows(open, sql).get(0).equals(List.of(defaults, "f"))) {
+      throw new Refusal("the user's default settings have changed since this session began");
+    }
+  }
+
   private String checkCatalog(Connection open) throws SQLException, Refusal {
     try {
-      return schema.check(open);
+      return schema.check(open, settings);
     } catch (Refusal e) {
       memory.wasRefused = true;
       throw e;
@@ -185,7 +201,7 @@ final class ChangeTableReader implements Follower.Session {
   private ResultSet headRow(Results results) throws SQLException, Refusal {
     ResultSet row = results.next();
     if (!row.next()) {
-      throw new Refusal(schema.table() + "_head is empty; " + ChangeSchema.FIX);
+      throw new Refusal(schema.table() + "_head is empty; if it stays so, " + ChangeSchema.FIX);
     }
     return row;
   }

@@ -104,6 +104,12 @@ final class Database {
     }
   }
 
+  /** Returns a URL's {@code currentSchema}, if it has one. */
+  static @Nullable String searchPath(String url) {
+    String path = PGProperty.CURRENT_SCHEMA.getOrNull(requireNonNull(Driver.parseURL(url, null)));
+    return path == null || path.isEmpty() ? null : path;
+  }
+
   /** Returns the same database at each of the URL's hosts alone, whether primary or standby. */
   List<Database> hosts() {
     return hosts.all().stream().map(host -> new Database(this, host)).toList();

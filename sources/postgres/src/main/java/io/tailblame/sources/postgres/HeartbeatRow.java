@@ -6,6 +6,8 @@ import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Heartbeat;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.PostgresCatalog;
+import io.tailblame.sources.support.sql.PostgresSetup;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,39 +17,38 @@ import java.util.Set;
 /** Writes a process's {@link Heartbeat} to a PostgreSQL primary. For one thread. */
 record HeartbeatRow(Connection connection, Primary primary, Primary.Sighting reached)
     implements Heartbeat.Writer {
-  private static final String SCRIPT =
+  private static final String COLUMNS =
+      "id bigint PRIMARY KEY, nanos bigint NOT NULL, written_at timestamptz NOT NULL DEFAULT now()";
+
+  private static final String GRANTS =
       """
-      CREATE SCHEMA IF NOT EXISTS tailblame;
-      CREATE TABLE IF NOT EXISTS tailblame._heartbeat (
-        id bigint PRIMARY KEY,
-        nanos bigint NOT NULL,
-        written_at timestamptz NOT NULL DEFAULT now()
-      );
       GRANT USAGE ON SCHEMA tailblame TO %1$s;
       GRANT SELECT, INSERT, UPDATE, DELETE ON tailblame._heartbeat TO %1$s;
       """;
 
-  private static final String BEGIN =
-      "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL synchronous_commit = local;";
+  private static final int LIMIT_SECONDS = 2;
 
   private static final String SWEEP =
-      BEGIN
-          + "DELETE FROM tailblame._heartbeat WHERE written_at < now() - interval '1 day'; COMMIT";
+      PostgresCatalog.transaction(
+          LIMIT_SECONDS,
+          "DELETE FROM tailblame._heartbeat WHERE written_at < now() - interval '1 day'");
 
   /**
    * A replica has no slots, so its fetches go by the primary's to tell whether they are followed.
    */
   private static final String WRITE =
-      BEGIN
-          + """
+      PostgresCatalog.transaction(
+          LIMIT_SECONDS,
+          """
           INSERT INTO tailblame._heartbeat VALUES (?, ?)
           ON CONFLICT (id) DO UPDATE SET nanos = excluded.nanos, written_at = DEFAULT;
-          SELECT coalesce(%s, ''); COMMIT
+          SELECT coalesce(%s, '')
           """
-              .formatted(FetchConnection.ACTIVE_SLOTS);
+              .formatted(FetchConnection.ACTIVE_SLOTS));
 
   static String script(Set<String> roles) {
-    return SCRIPT.formatted(roles.stream().sorted().map(SqlText::quoted).collect(joining(", ")));
+    String grantees = roles.stream().sorted().map(PostgresSetup::quoted).collect(joining(", "));
+    return PostgresSetup.loggedTable("tailblame._heartbeat", COLUMNS, GRANTS.formatted(grantees));
   }
 
   /** Returns the query for the time that a replica shows. */

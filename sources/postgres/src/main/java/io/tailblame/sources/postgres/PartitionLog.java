@@ -20,15 +20,12 @@ final class PartitionLog {
   private static final String SQL =
       """
 
-      DO $setup$ BEGIN
-        IF NOT EXISTS (SELECT FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
-            WHERE tgname = '%s' AND (relkind = 'p' OR relhassubclass))
-          OR EXISTS (%s) THEN
-          RETURN;
-        END IF;
+      IF EXISTS (SELECT FROM pg_class WHERE oid = ANY(%s) AND (relkind = 'p' OR relhassubclass))
+        AND NOT EXISTS (%s)
+      THEN BEGIN
         DROP SCHEMA IF EXISTS tailblame_partitions CASCADE;
         CREATE SCHEMA tailblame_partitions;
-        CREATE TABLE tailblame_partitions.log (parent oid NOT NULL);
+        CREATE UNLOGGED TABLE tailblame_partitions.log (parent oid NOT NULL);
         GRANT USAGE ON SCHEMA tailblame_partitions TO PUBLIC;
         GRANT SELECT ON tailblame_partitions.log TO PUBLIC;
         CREATE FUNCTION tailblame_partitions.note() RETURNS event_trigger
@@ -43,7 +40,7 @@ final class PartitionLog {
         ALTER EVENT TRIGGER tailblame_partitions ENABLE ALWAYS;
       EXCEPTION WHEN insufficient_privilege THEN
         RAISE '%s; run this SQL as a superuser';
-      END $setup$;
+      END; END IF;
       """;
 
   private static final String TRIGGER =
@@ -54,9 +51,9 @@ final class PartitionLog {
 
   private PartitionLog() {}
 
-  /** Returns what makes the record, if any table that has this trigger needs it. */
-  static String sql(String rowTrigger) {
-    return SQL.formatted(rowTrigger, TRIGGER, NEEDS_SUPERUSER);
+  /** Returns what makes the record, if any table in this array of OIDs needs it. */
+  static String sql(String tables) {
+    return SQL.formatted(tables, TRIGGER, NEEDS_SUPERUSER);
   }
 
   /** Returns text that changes whenever one of these tables, by OID, gains a partition. */

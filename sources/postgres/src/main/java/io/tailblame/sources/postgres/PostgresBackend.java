@@ -141,7 +141,8 @@ public final class PostgresBackend implements SqlBackend {
       throw new IllegalArgumentException(
           "name the backend's table, or give its query a separate feed");
     }
-    return new PostgresChangeTable(url, name, login(), password).watch(table.table(), table.key());
+    return new PostgresChangeTable(url, name, login(), role, password)
+        .watch(table.table(), table.key());
   }
 
   @Override
@@ -251,11 +252,10 @@ public final class PostgresBackend implements SqlBackend {
   }
 
   private Session session() {
-    String searchPath = urlOption(PGProperty.CURRENT_SCHEMA, "");
     return new Session(
         timeZone,
         role,
-        searchPath.isEmpty() ? null : searchPath,
+        Database.searchPath(url),
         CatalogSum.of(requiredQuery(), keyColumns.keySet()));
   }
 

@@ -36,18 +36,27 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresChangeTable implements ChangeTable {
   private static final String TAKE_TURN =
       """
-      BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '10s';
+      BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '45s';
       SELECT pg_advisory_xact_lock(hashtext('tailblame'))
       """;
 
+  /** Outlasts the server's own waits, so that its reason is heard. */
+  private static final int INSTALL_MILLIS = 60_000;
+
   private final String url;
   private final String name;
+  private final @Nullable String role;
   private final SortedMap<String, KeyTemplate> watched = new TreeMap<>();
   private @Nullable String user;
   private @Nullable Supplier<String> password;
 
   PostgresChangeTable(
-      String url, String name, @Nullable String user, @Nullable Supplier<String> password) {
+      String url,
+      String name,
+      @Nullable String user,
+      @Nullable String role,
+      @Nullable Supplier<String> password) {
+    this.role = role;
     this.user = user;
     this.password = password;
     this.url = url;
@@ -57,7 +66,7 @@ public final class PostgresChangeTable implements ChangeTable {
   /** Takes the primary's JDBC URL, and the change table's name in the schema {@code tailblame}. */
   public static PostgresChangeTable at(String url, String table) {
     Database.checkUrl(url);
-    return new PostgresChangeTable(url, table, null, null);
+    return new PostgresChangeTable(url, table, null, null, null);
   }
 
   @Override
@@ -91,20 +100,23 @@ public final class PostgresChangeTable implements ChangeTable {
     if (user == null) {
       throw new IllegalStateException("set the user who will read the changes");
     }
-    return schema().sql(user);
+    return ChangeScript.of(schema(), user);
   }
 
   @Override
   public void install() throws SQLException {
     String script = sql();
     try (Connection connection = new Database(url, user, password).connect()) {
+      Settings settings = session().naming(connection);
+      connection.setNetworkTimeout(Runnable::run, INSTALL_MILLIS);
       Jdbc.execute(connection, TAKE_TURN);
       try {
-        var unused = schema().check(connection);
-        Jdbc.execute(connection, "COMMIT");
+        var unused = schema().check(connection, settings);
       } catch (Refusal lacking) {
-        Jdbc.execute(connection, script);
+        Jdbc.execute(connection, "SET LOCAL role TO DEFAULT;" + script + "COMMIT");
+        return;
       }
+      Jdbc.execute(connection, "COMMIT");
     }
   }
 
@@ -129,10 +141,15 @@ public final class PostgresChangeTable implements ChangeTable {
     Database database = new Database(url, user, password);
     ChangeSchema schema = schema();
     var memory = new ChangeTableReader.Memory(settling);
-    return log -> new ChangeTableReader(database, schema, allowance, log, memory);
+    Session session = session();
+    return log -> new ChangeTableReader(database, schema, session, allowance, log, memory);
   }
 
   private ChangeSchema schema() {
     return new ChangeSchema(name, new TreeMap<>(watched));
+  }
+
+  private Session session() {
+    return new Session("UTC", role, Database.searchPath(url), CatalogSum.NONE);
   }
 }

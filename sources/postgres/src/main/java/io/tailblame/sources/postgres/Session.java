@@ -64,6 +64,13 @@ record Session(
     return "concat_ws(' ', " + STATE + ", " + catalogSum + ")";
   }
 
+  /** Returns what resolves names as a new session would, whatever a pooler's other clients set. */
+  Settings naming(Connection connection) throws SQLException {
+    return Settings.NONE
+        .with("search_path", null)
+        .then(Settings.read(this, connection, !Database.isDirect(connection)));
+  }
+
   /** Pins the state of a feed's connection for good, so that must not be a pooler's. */
   void pin(Connection connection) throws SQLException {
     Settings.read(this, connection, false)

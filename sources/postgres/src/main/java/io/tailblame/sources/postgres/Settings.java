@@ -119,8 +119,12 @@ final class Settings {
   }
 
   Settings with(String name, @Nullable String value) {
+    return then(new Settings(List.of(new Assignment(name, value))));
+  }
+
+  Settings then(Settings later) {
     List<Assignment> longer = new ArrayList<>(assignments);
-    longer.add(new Assignment(name, value));
+    longer.addAll(later.assignments);
     return new Settings(longer);
   }
 

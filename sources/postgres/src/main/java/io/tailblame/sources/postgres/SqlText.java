@@ -2,8 +2,8 @@ package io.tailblame.sources.postgres;
 
 import static java.util.stream.Collectors.joining;
 
-import io.tailblame.sources.support.sql.KeyTemplate;
 import io.tailblame.sources.support.sql.TableColumns;
+import java.util.Collection;
 
 /** Writes names, text and queries as PostgreSQL spells them. */
 final class SqlText {
@@ -20,10 +20,8 @@ final class SqlText {
     return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 
-  /** Returns an expression for a row's key, which is null if any of its columns is. */
-  static String key(KeyTemplate key, String row) {
-    return String.join(
-        " || ", key.pieces(SqlText::literal, column -> row + "." + column + "::text"));
+  static String array(Collection<String> texts) {
+    return texts.stream().map(SqlText::literal).collect(joining(", ", "ARRAY[", "]::text[]"));
   }
 
   /** Returns the query that reads a table. */

@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
@@ -13,6 +14,7 @@ import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.ScratchPgBouncer;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -269,6 +271,63 @@ class ChangeTableTest extends EachVersion {
 
       assertThat(reader.round().keys())
           .containsExactly(Key.of("2024-02-01|2024-02-01 10:00:00+00|1 day|\\x61|1.25"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "true",
+        "true::flag",
+        "'a'::char(3)",
+        "'a '::varchar",
+        "'10.0.0.1'::inet",
+        "'10.0.0.1'::cidr",
+        "1.50",
+        "ARRAY[1, 2]"
+      })
+  void aKeyIsSpeltAsItsCastToText(String value) throws Exception {
+    db.sql("CREATE DOMAIN flag AS bool; CREATE TABLE typed AS SELECT " + value + " AS id");
+    db.sql(changes.watch("typed", "id").sql());
+    try (SteppedReader reader = new SteppedReader(changes)) {
+      String cast = db.sql("DELETE FROM typed RETURNING id::text");
+
+      assertThat(reader.round().keys()).containsExactly(Key.of(cast));
+    }
+  }
+
+  @Test
+  void aVirtualKeyIsRefusedByTheScriptAndTheFeed() {
+    assumeTrue(version() >= 18);
+    db.sql("ALTER TABLE p RENAME id TO n; ALTER TABLE p ADD id int GENERATED ALWAYS AS (n + 1)");
+
+    assertThatThrownBy(() -> db.sql(changes.sql())).hasMessageContaining("make it STORED");
+    assertThatThrownBy(() -> new SteppedReader(changes)).hasMessageContaining("make it STORED");
+  }
+
+  @Test
+  void aNewDefaultSearchPathLeadsTheFeedToTheTableThatNewSessionsRead() {
+    db.sql("CREATE SCHEMA green AUTHORIZATION follower CREATE TABLE p (id int)");
+    try (OpenFeed feed = changes.openFeed()) {
+      FeedReader.caughtUp(feed);
+      db.sql("ALTER ROLE follower SET search_path = green");
+
+      FeedReader.awaitRefusal(feed, "is missing");
+    } finally {
+      db.sql("DROP SCHEMA green CASCADE");
+    }
+  }
+
+  @Test
+  void whatAPoolersOtherClientSetsResetsNothing() throws Exception {
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        SteppedReader reader =
+            new SteppedReader(Shop.changeTableAt(pooler.url()).user("postgres"));
+        Connection app = new Database(pooler.url(), "postgres", null).connect()) {
+      Jdbc.execute(app, "SET search_path = nowhere; SET ROLE pg_monitor");
+      db.sql("DELETE FROM p WHERE id = 1");
+
+      assertThat(reader.round().keys()).containsExactly(Key.of("1"));
     }
   }
 

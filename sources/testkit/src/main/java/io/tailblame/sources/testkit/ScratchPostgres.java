@@ -31,7 +31,11 @@ public final class ScratchPostgres extends Child {
 
   /** Runs one of the {@link #installations}. */
   public ScratchPostgres(Path initdb) {
-    this.initdb = initdb;
+    try {
+      this.initdb = initdb.toRealPath(); // The other programs are beside the file, not its link.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (ROOT) {
       run(List.of("chown", NOBODY, "."));
     }
@@ -88,6 +92,16 @@ public final class ScratchPostgres extends Child {
     sql("ALTER SYSTEM SET ssl = on");
     restart();
     return certificate;
+  }
+
+  /** Returns what pg_dump writes for this user. */
+  public String dump(String user) {
+    run(command("pg_dump -h 127.0.0.1 -f dump.sql -p " + port() + " -U " + user + " postgres"));
+    try {
+      return Files.readString(directory().resolve("dump.sql"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Stops it as an operator would. {@link #restart} starts it again. */

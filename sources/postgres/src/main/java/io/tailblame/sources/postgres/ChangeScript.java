@@ -1,0 +1,166 @@
+package io.tailblame.sources.postgres;
+
+import io.tailblame.sources.support.sql.PostgresSetup;
+import java.util.List;
+
+/** The SQL that makes a change table, or brings an earlier one up to date. */
+final class ChangeScript {
+  /**
+   * Each row gets the id of its transaction, by which a snapshot tells whether it sees the row. The
+   * tables are unlogged, which keeps them out of publications. That loses their rows only in a
+   * crash or a failover, which starts an epoch anyway.
+   */
+  private static final String TABLES =
+      """
+      -- A writer that no trigger covers needs USAGE on the schema and INSERT (key) on this table.
+      IF to_regclass('tailblame.%1$s') IS NULL THEN
+        CREATE UNLOGGED TABLE tailblame.%1$s (
+          key text NOT NULL,
+          xid xid8 NOT NULL DEFAULT pg_current_xact_id()
+        ) WITH (vacuum_truncate = off);
+        CREATE INDEX %1$s_xid ON tailblame.%1$s (xid);
+        ALTER TABLE tailblame.%1$s REPLICA IDENTITY FULL;
+      END IF;
+      CREATE UNLOGGED TABLE IF NOT EXISTS tailblame.%1$s_head (
+        sole boolean PRIMARY KEY DEFAULT true CHECK (sole),
+        run timestamptz NOT NULL DEFAULT pg_postmaster_start_time(),
+        mark pg_snapshot NOT NULL DEFAULT pg_current_snapshot(),
+        marked_at timestamptz NOT NULL DEFAULT now(),
+        kept_since pg_snapshot NOT NULL DEFAULT pg_current_snapshot(),
+        deleted_below xid8 NOT NULL DEFAULT '0',
+        stamps int[] NOT NULL DEFAULT '{0}',
+        stamped_at timestamptz NOT NULL DEFAULT 'epoch'
+      );
+
+      -- Readers call this. It keeps the last 30 to 60 s of changes, and deletes some older ones.
+      CREATE OR REPLACE FUNCTION tailblame.%1$s_prune() RETURNS void
+      LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+      DECLARE
+        head tailblame.%1$s_head;
+        floor xid8;
+      BEGIN
+        SELECT * INTO head FROM tailblame.%1$s_head FOR UPDATE SKIP LOCKED;
+        IF NOT FOUND THEN
+          IF EXISTS (TABLE tailblame.%1$s_head) THEN RETURN; END IF;
+          INSERT INTO tailblame.%1$s_head DEFAULT VALUES ON CONFLICT DO NOTHING RETURNING * INTO head;
+          IF NOT FOUND THEN RETURN; END IF;
+        END IF;
+        PERFORM set_config('tailblame.pruning', 'on', true);
+        IF abs(extract(epoch FROM now() - head.stamped_at)) > 1 THEN
+          UPDATE tailblame.%1$s_head
+          SET stamps = (trunc(random() * %4$d)::int || stamps)[1:%5$d], stamped_at = now();
+        END IF;
+        floor := pg_snapshot_xmax(head.kept_since);
+        IF head.run <> pg_postmaster_start_time() THEN
+          UPDATE tailblame.%1$s_head SET run = DEFAULT,
+            mark = DEFAULT, marked_at = DEFAULT, kept_since = DEFAULT, deleted_below = DEFAULT;
+        ELSIF head.deleted_below < floor THEN
+          WITH gone AS (
+            DELETE FROM tailblame.%1$s WHERE ctid = ANY(ARRAY(
+              SELECT ctid FROM tailblame.%1$s WHERE xid >= head.deleted_below AND xid < floor
+                AND pg_visible_in_snapshot(xid, head.kept_since)
+              ORDER BY xid LIMIT 20000))
+            RETURNING xid)
+          UPDATE tailblame.%1$s_head
+          SET deleted_below = coalesce((SELECT xid FROM gone ORDER BY xid OFFSET 19999), floor);
+        ELSIF abs(extract(epoch FROM now() - head.marked_at)) > %2$d THEN
+          -- Deleting goes back for the transactions that it passed while they were running.
+          UPDATE tailblame.%1$s_head SET kept_since = mark, mark = DEFAULT, marked_at = DEFAULT,
+            deleted_below = least(deleted_below, (
+              SELECT pg_snapshot_xip(kept_since) EXCEPT SELECT pg_snapshot_xip(mark) ORDER BY 1 LIMIT 1));
+        END IF;
+      END $$;
+      REVOKE ALL ON FUNCTION tailblame.%1$s_prune FROM PUBLIC;
+
+      -- Rows that anyone else deletes may not have been read, so every key counts as changed.
+      CREATE OR REPLACE FUNCTION tailblame.%1$s_lost() RETURNS trigger
+      LANGUAGE plpgsql AS $$
+      BEGIN
+        INSERT INTO tailblame.%1$s (key) VALUES ('{}*');
+        RETURN NULL;
+      END $$;
+      CREATE OR REPLACE TRIGGER lost AFTER DELETE OR UPDATE ON tailblame.%1$s
+      WHEN (current_setting('tailblame.pruning', true) IS DISTINCT FROM 'on')
+      EXECUTE FUNCTION tailblame.%1$s_lost();
+
+      GRANT USAGE ON SCHEMA tailblame TO %3$s;
+      GRANT SELECT ON tailblame.%1$s, tailblame.%1$s_head TO %3$s;
+      GRANT EXECUTE ON FUNCTION tailblame.%1$s_prune TO %3$s;
+      """;
+
+  private static final String UNWATCHED =
+      "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '%s' AND tgparentid = 0 AND tgrelid <> ALL(%s)";
+
+  /**
+   * The functions run as their owner. Whoever owns the tables or their schema could have them run
+   * other code, so they get no more rights than that role has.
+   */
+  private static final String TIDY =
+      """
+
+      FOR item IN %3$s LOOP
+        EXECUTE format('DROP TRIGGER tailblame_%1$s ON %%s', item.tgrelid);
+      END LOOP;
+
+      DECLARE
+        tables regclass[] := ARRAY['tailblame.%1$s', 'tailblame.%1$s_head'];
+        keeper regrole := (SELECT CASE WHEN pg_has_role(relowner, nspowner, 'USAGE') THEN nspowner ELSE relowner END
+          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = tables[1]);
+      BEGIN
+        FOR item IN SELECT id::regclass FROM unnest(%2$s) id
+          WHERE NOT has_table_privilege(keeper, id, 'TRIGGER')
+        LOOP
+          RAISE 'the change table belongs to %%, so first run GRANT TRIGGER ON %% TO %%', keeper, item.id, keeper;
+        END LOOP;
+        FOR item IN SELECT oid::regclass FROM pg_class WHERE oid = ANY(tables) AND relowner <> keeper LOOP
+          EXECUTE format('ALTER TABLE %%s OWNER TO %%s', item.oid, keeper);
+        END LOOP;
+        FOR item IN SELECT oid::regprocedure, proowner,
+            prorettype = 'trigger'::regtype AND oid NOT IN (SELECT tgfoid FROM pg_trigger) AS unused
+          FROM pg_proc WHERE pronamespace = 'tailblame'::regnamespace AND proname ~ '^%1$s_(prune|lost|[0-9a-f]{16})$'
+        LOOP
+          IF item.unused THEN
+            EXECUTE format('DROP FUNCTION %%s', item.oid);
+          ELSIF item.proowner <> keeper THEN
+            EXECUTE format('ALTER FUNCTION %%s OWNER TO %%s', item.oid, keeper);
+          END IF;
+        END LOOP;
+
+        -- Tables that are logged leave a publication FOR ALL TABLES.
+        FOR item IN SELECT oid::regclass FROM pg_class
+          WHERE oid = ANY(tables || to_regclass('tailblame_partitions.log')) AND relpersistence = 'p'
+            AND pg_has_role(relowner, 'USAGE') AND oid NOT IN (SELECT prrelid FROM pg_publication_rel)
+            AND %4$s
+        LOOP
+          EXECUTE format('TRUNCATE %%1$s; ALTER TABLE %%1$s SET UNLOGGED', item.oid);
+        END LOOP;
+      END;
+      """;
+
+  private ChangeScript() {}
+
+  /** Returns a script that makes it all for this reader. Running it again does no harm. */
+  static String of(ChangeSchema schema, String reader) {
+    String name = schema.name();
+    String unwatched = UNWATCHED.formatted(schema.trigger(), schema.watchedIds());
+    StringBuilder steps =
+        new StringBuilder(
+            TABLES.formatted(
+                name,
+                ChangeSchema.MARK_SECONDS,
+                PostgresSetup.quoted(reader),
+                1 << Stamps.BITS,
+                Stamps.KEPT));
+    schema.watched().forEach((table, key) -> steps.append(RowTrigger.sql(schema, table, key)));
+    if (!schema.watched().isEmpty()) {
+      steps.append(PartitionLog.sql(schema.watchedIds()));
+    }
+    steps.append(TIDY.formatted(name, schema.watchedIds(), unwatched, PostgresSetup.PUBLISHES_ALL));
+    return PostgresSetup.script(
+        schema.faults(),
+        "SELECT unnest(%s)\nUNION ALL %s\nUNION ALL SELECT to_regclass('%s')"
+            .formatted(schema.watchedIds(), unwatched, schema.table()),
+        steps.toString(),
+        List.of(schema.table(), schema.table() + "_head"));
+  }
+}

@@ -1,0 +1,112 @@
+package io.tailblame.sources.postgres;
+
+import io.tailblame.data.Key;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.KeyTemplate;
+
+/** The trigger that logs a watched table's keys. It runs in users' writes, and must fail none. */
+final class RowTrigger {
+  /** Whoever adds a partition needs EXECUTE. Without USAGE on the schema, that allows no more. */
+  private static final String SQL =
+      """
+
+      CREATE OR REPLACE FUNCTION tailblame.%2$s() RETURNS trigger
+      LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+      SET DateStyle = ISO SET TimeZone = UTC SET IntervalStyle = postgres SET bytea_output = hex
+      SET extra_float_digits = 1 AS $$%3$s$$;
+      GRANT EXECUTE ON FUNCTION tailblame.%2$s TO PUBLIC;
+      CREATE OR REPLACE TRIGGER %4$s AFTER INSERT OR UPDATE OR DELETE ON %1$s
+      FOR EACH ROW EXECUTE FUNCTION tailblame.%2$s();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER %4$s;
+      """;
+
+  /** A writer's session keeps its plan when a column changes its type, and that plan then fails. */
+  private static final String BODY =
+      """
+
+      DECLARE
+        old_key text;
+        new_key text;
+      BEGIN
+        -- A subscriber may have a copy of this trigger, and no reader to delete its rows.
+        IF current_setting('session_replication_role') = 'replica' THEN
+          IF current_setting('%1$s_unread', true) = pg_current_xact_id()::text THEN
+            RETURN NULL;
+          ELSIF NOT EXISTS (SELECT FROM %1$s_head
+              WHERE run = pg_postmaster_start_time() AND stamped_at > now() - interval '1 minute') THEN
+            IF hashtext(set_config('%1$s_unread', pg_current_xact_id()::text, true)) %% 64 = 0
+                AND current_setting('transaction_isolation') = 'read committed' THEN
+              DELETE FROM %1$s WHERE ctid = ANY(ARRAY(
+                SELECT ctid FROM %1$s LIMIT 20000 FOR UPDATE SKIP LOCKED));
+            END IF;
+            INSERT INTO %1$s (key) VALUES ('{}*');
+            RETURN NULL;
+          END IF;
+        END IF;
+        BEGIN
+          old_key := %2$s;
+          new_key := %3$s;
+        EXCEPTION WHEN datatype_mismatch OR undefined_column THEN
+          BEGIN
+            EXECUTE $keys$ SELECT %4$s,
+              %5$s $keys$ INTO old_key, new_key USING OLD, NEW;
+          EXCEPTION WHEN undefined_column THEN
+            new_key := '{}*';
+          END;
+        END;
+        INSERT INTO %1$s (key)
+        SELECT k FROM (VALUES (old_key), (nullif(new_key, old_key))) keys(k) WHERE k IS NOT NULL;
+        RETURN NULL;
+      END""";
+
+  /**
+   * Gives what PostgreSQL's own casts to text give, which for three types is not what is printed. A
+   * cast of the column itself could be a function of the table's owner, and would run with our
+   * function's rights. The coalesce sees through a domain.
+   */
+  private static final String TEXT =
+      """
+      CASE CASE WHEN num_nulls(%1$s) = 0 THEN pg_typeof(coalesce(%1$s, NULL))::oid ELSE 0 END
+              WHEN 0 THEN NULL WHEN 'bool'::regtype THEN concat(%1$s)::bool::text
+              WHEN 'inet'::regtype THEN concat(%1$s)::inet::text
+              WHEN 'bpchar'::regtype THEN rtrim(concat(%1$s)) ELSE concat(%1$s) END""";
+
+  private RowTrigger() {}
+
+  static String sql(ChangeSchema schema, String table, KeyTemplate key) {
+    String function = "%s_%016x".formatted(schema.name(), Key.of(spell(key, "row")).hash());
+    return SQL.formatted(table, function, body(schema, key), schema.trigger());
+  }
+
+  /** Refuses a table's trigger unless its function has the right body. */
+  static void check(ChangeSchema schema, String table, KeyTemplate key, String body)
+      throws Refusal {
+    if (!squeezed(body).equals(squeezed(body(schema, key)))) {
+      String fault =
+          body.contains("WHEN datatype_mismatch THEN")
+              ? "is from tailblame 0.7.0 or earlier, and can fail your writes, backups and migrations"
+              : "is missing, disabled or outdated";
+      throw new Refusal("the trigger on " + table + " " + fault + "; " + ChangeSchema.FIX);
+    }
+  }
+
+  private static String body(ChangeSchema schema, KeyTemplate key) {
+    return BODY.formatted(
+        schema.table(),
+        spell(key, "OLD"),
+        spell(key, "NEW"),
+        spell(key, "($1)"),
+        spell(key, "($2)"));
+  }
+
+  /** Returns an expression for a row's key, which is null if any of its columns is. */
+  private static String spell(KeyTemplate key, String row) {
+    return String.join(
+        " || ", key.pieces(SqlText::literal, column -> TEXT.formatted(row + "." + column)));
+  }
+
+  /** A migration's file may be indented, or saved with other line ends or without comments. */
+  private static String squeezed(String body) {
+    return body.replaceAll("(?m)^\\s*--.*", "").strip().replaceAll("\\s*\\R\\s*", "\n");
+  }
+}

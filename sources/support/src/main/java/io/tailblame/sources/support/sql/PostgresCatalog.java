@@ -1,0 +1,81 @@
+package io.tailblame.sources.support.sql;
+
+/** What the feeds that poll PostgreSQL ask of its catalog. None of it locks a user's table. */
+public final class PostgresCatalog {
+  /**
+   * It follows PostgreSQL's own record of dependencies, and so needs no list of kinds of DDL. Roles
+   * decide values only under row security, and some sites make new ones all day.
+   */
+  private static final String VERSION =
+      """
+      (WITH RECURSIVE shown(id) AS (SELECT unnest(%s)
+        UNION SELECT next FROM shown, LATERAL (SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+          UNION ALL SELECT (SELECT oid FROM pg_class WHERE relkind = 'v' AND relpersistence <> 't'
+              AND oid = (SELECT ev_class FROM pg_rewrite WHERE oid = objid))
+            FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = id
+              AND classid = 'pg_rewrite'::regclass OFFSET 0) above(next)),
+      used(catalog, id) AS (SELECT 'pg_class'::regclass::oid, id FROM shown
+        UNION SELECT below.* FROM used, LATERAL (
+          SELECT refclassid, refobjid FROM pg_depend WHERE classid = catalog AND objid = id
+          UNION ALL SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = id
+          UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polrelid = id
+          UNION ALL SELECT 'pg_class'::regclass::oid, typrelid FROM pg_type
+            WHERE oid = id AND typrelid <> 0 OFFSET 0) below),
+      found(ids) AS MATERIALIZED (SELECT ARRAY(SELECT id FROM used WHERE id IS NOT NULL)),
+      here AS (SELECT oid, xmin AS made FROM pg_database WHERE datname = current_database())
+      SELECT encode(sha256(string_agg(part, ',' ORDER BY part COLLATE "C")::bytea), 'hex') FROM found, LATERAL (
+        SELECT (tableoid, oid, xmin)::text FROM pg_class WHERE oid = ANY(ids)
+        UNION ALL SELECT (tableoid, attrelid, xmin)::text FROM pg_attribute WHERE attrelid = ANY(ids) AND attnum > 0
+        UNION ALL SELECT (tableoid, inhrelid, xmin)::text FROM pg_inherits WHERE inhrelid = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_rewrite WHERE oid = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_policy WHERE oid = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_type WHERE oid = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_enum WHERE enumtypid = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_proc WHERE oid = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_collation WHERE oid = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_ts_dict WHERE oid = ANY(ids)
+        UNION ALL SELECT (tableoid, mapcfg, xmin)::text FROM pg_ts_config_map WHERE mapcfg = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_cast WHERE castsource = ANY(ids)
+        UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_namespace
+          WHERE oid = ANY(ids) AND nspname <> 'tailblame'
+        UNION ALL SELECT here::text FROM here
+        UNION ALL SELECT (tableoid, setrole, xmin)::text FROM pg_db_role_setting
+          WHERE setdatabase IN (0, (SELECT oid FROM here))
+            AND EXISTS (SELECT FROM unnest(setconfig) setting WHERE setting !~ '^(log_[a-z_]+|[a-z_]+_(timeout|mem))=')
+        UNION ALL SELECT * FROM (SELECT (roleid, member, xmin)::text FROM pg_auth_members
+            UNION ALL SELECT (oid, rolsuper, rolinherit, rolbypassrls)::text FROM pg_roles
+              WHERE rolsuper OR rolbypassrls OR NOT rolinherit) roles
+          WHERE EXISTS (SELECT FROM pg_class WHERE oid = ANY(ids) AND relrowsecurity)) parts(part))""";
+
+  /**
+   * A session that waits for a lock does not notice that its client has gone, so the server must
+   * end the wait. It does so before a user's statement could be aborted for a deadlock with ours.
+   */
+  private static final String TRANSACTION =
+      """
+      BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL role TO DEFAULT;
+      SET LOCAL lock_timeout = '500ms'; SET LOCAL statement_timeout = '%ds';
+      SET LOCAL synchronous_commit = local; SET LOCAL jit = off;
+      %s; COMMIT
+      """;
+
+  private PostgresCatalog() {}
+
+  /**
+   * Returns an expression that changes with any DDL that could change what is read from some
+   * tables, their partitions or their views.
+   *
+   * @param tables an expression for an array of their OIDs
+   */
+  public static String version(String tables) {
+    return VERSION.formatted(tables);
+  }
+
+  /**
+   * Returns a transaction that is sent in one piece, so that a paused client holds nothing. It
+   * waits for no standby.
+   */
+  public static String transaction(int limitSeconds, String statements) {
+    return TRANSACTION.formatted(limitSeconds, statements);
+  }
+}

@@ -1,0 +1,124 @@
+package io.tailblame.sources.support.sql;
+
+import java.util.List;
+
+/**
+ * Writes the scripts that add tables of ours to a PostgreSQL database that is in use.
+ *
+ * <p>A script is one statement, so it is atomic by itself, and ends no transaction that it is run
+ * in. It waits for its locks for under half of {@code deadlock_timeout}, and then lets them all go
+ * and tries again. So a writer waits only briefly, and is not aborted to end a deadlock.
+ */
+public final class PostgresSetup {
+  /** A condition: each new logged table is sent to subscribers, which stop if they lack it. */
+  public static final String PUBLISHES_ALL =
+      "EXISTS (SELECT FROM pg_publication WHERE puballtables)";
+
+  private static final String SCRIPT =
+      """
+      DO $setup$
+      DECLARE
+        callers_timeout text := current_setting('lock_timeout');
+        deadlock_ms int := 1000 * extract(epoch FROM current_setting('deadlock_timeout')::interval);
+        give_up_at timestamptz := clock_timestamp() + interval '30 s';
+        wait_ms int := 25;
+        locks regclass[];
+        busy regclass;
+        item record;
+      BEGIN
+        LOOP
+          BEGIN
+            wait_ms := least(2 * wait_ms, deadlock_ms / 2, 500);
+            PERFORM set_config('lock_timeout', (deadlock_ms * 3 / 2)::text, true);
+            PERFORM pg_advisory_xact_lock(hashtext('tailblame'));
+            FOR item IN
+      %1$s      LOOP
+              RAISE '%%', item.fault;
+            END LOOP;
+
+            -- The table that was busy last time goes first, which finds the writers' own order.
+            locks := ARRAY(SELECT id FROM (
+      %2$s        ) wanted(id) WHERE id IS NOT NULL ORDER BY id = busy DESC, array_position(locks, id::regclass));
+            FOREACH busy IN ARRAY locks LOOP -- This makes autovacuum yield, and holds up no writer.
+              EXECUTE format('LOCK %%s IN SHARE UPDATE EXCLUSIVE MODE', busy);
+            END LOOP;
+            PERFORM set_config('lock_timeout', (1 + wait_ms / greatest(cardinality(locks), 1))::text, true);
+            FOREACH busy IN ARRAY locks LOOP
+              EXECUTE format('LOCK %%s IN SHARE ROW EXCLUSIVE MODE', busy);
+            END LOOP;
+
+            IF to_regnamespace('tailblame') IS NULL THEN
+              CREATE SCHEMA tailblame;
+            END IF;
+      %3$s
+            -- Whoever could dump the database still can: its owner, and each role that reads every table.
+            FOR item IN
+              WITH theirs AS (SELECT * FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p')
+                AND relpersistence <> 't' AND NOT starts_with(relnamespace::regnamespace::text, 'tailblame'))
+              SELECT rolname FROM pg_roles r WHERE rolname = 'pg_database_owner' OR NOT rolsuper
+                AND r.oid IN (SELECT relowner FROM theirs UNION SELECT (aclexplode(relacl)).grantee FROM theirs)
+                AND NOT EXISTS (SELECT FROM theirs t WHERE NOT has_table_privilege(r.oid, t.oid, 'SELECT')
+                  OR relrowsecurity AND NOT rolbypassrls AND NOT pg_has_role(r.oid, relowner, 'USAGE'))
+            LOOP
+              EXECUTE format('GRANT USAGE ON SCHEMA tailblame TO %%I', item.rolname);
+              EXECUTE format('GRANT SELECT ON %4$s TO %%I', item.rolname);
+            END LOOP;
+            EXIT;
+          EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            IF clock_timestamp() > give_up_at THEN
+              RAISE lock_not_available USING MESSAGE = 'a backup or a long transaction held a table for 30 s,'
+                || ' so nothing was changed. Run this SQL again once it has ended';
+            END IF;
+            PERFORM pg_sleep(wait_ms / 500.0);
+          END;
+        END LOOP;
+        PERFORM set_config('lock_timeout', callers_timeout, true);
+      END $setup$;
+      """;
+
+  /** A publisher cannot see its subscribers' tables. Debezium and our own slots need none. */
+  private static final String UNREADY_SUBSCRIBERS =
+      """
+      SELECT 'a publication FOR ALL TABLES would send %1$s to the reader of the slot ' || slot_name
+        || $$, and a subscriber stops at a table that it lacks. On each subscriber, run:
+        CREATE SCHEMA IF NOT EXISTS tailblame; %2$s
+        Then run this SQL again, after SET tailblame.subscribers_ready = on$$ AS fault
+      FROM pg_replication_slots LEFT JOIN pg_stat_replication ON pid = active_pid
+      WHERE %3$s AND to_regclass('%1$s') IS NULL
+        AND database = current_database() AND plugin = 'pgoutput' AND NOT temporary
+        AND slot_name !~ '^(debezium|tailblame)' AND coalesce(application_name, '') !~ '^Debezium'
+        AND current_setting('tailblame.subscribers_ready', true) IS DISTINCT FROM 'on'
+      """;
+
+  private PostgresSetup() {}
+
+  /**
+   * Returns a script.
+   *
+   * @param faults a query for reasons to change nothing, in a column named "fault"
+   * @param locked a query for the OIDs of the tables whose writers must wait
+   * @param steps PL/pgSQL statements, which may loop with the record {@code item}
+   * @param tables the tables that the steps make
+   */
+  public static String script(String faults, String locked, String steps, List<String> tables) {
+    return SCRIPT
+        .formatted(faults.indent(8), locked.indent(8), steps.indent(6), String.join(", ", tables))
+        .replaceAll("(?m)^ +$", "");
+  }
+
+  /** Returns a script that makes a table whose writes must be logged, and then takes more steps. */
+  public static String loggedTable(String table, String columns, String steps) {
+    String create = "CREATE TABLE IF NOT EXISTS %s (%s);".formatted(table, columns);
+    return script(
+        UNREADY_SUBSCRIBERS.formatted(table, create, PUBLISHES_ALL),
+        "SELECT NULL::oid",
+        create + "\n" + steps,
+        List.of(table));
+  }
+
+  /** Quotes a name, with no dollar sign that could end the script. */
+  public static String quoted(String name) {
+    String quoted = '"' + name.replace("\"", "\"\"") + '"';
+    return name.contains("$") ? "U&" + quoted.replace("\\", "\\\\").replace("$", "\\0024") : quoted;
+  }
+}
