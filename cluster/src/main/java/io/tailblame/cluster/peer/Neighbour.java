@@ -62,6 +62,22 @@ final class Neighbour {
   }
 
   /**
+   * Returns the link for a ping. A silent peer is sent nothing else, so a ping that went unanswered
+   * must turn to the other link as a request would.
+   */
+  @Nullable PeerLink forPingOf(Neighbour self, long nowNanos) {
+    PeerLink link = forRequestsOf(self);
+    if (link != null && link.heardNanos < link.pingedNanos) {
+      tryOtherLink(self, nowNanos);
+      link = forRequestsOf(self);
+    }
+    if (link != null) {
+      link.pingedNanos = nowNanos;
+    }
+    return link;
+  }
+
+  /**
    * Notes that a direct request has gone unanswered. One link can be cut alone, so the next
    * requests take the other. They return to the shared link as soon as anything comes on it.
    */

@@ -17,6 +17,9 @@ final class PeerLink {
   /** When a frame last came on it. */
   volatile long heardNanos;
 
+  /** When a ping last went on it. */
+  long pingedNanos = Long.MIN_VALUE;
+
   /** Where its dialler said that it can be dialled in turn. Only the link's loop uses it. */
   @Nullable Address advertised;
 

@@ -170,8 +170,14 @@ final class Router implements PeerNetwork {
           ? forward(self, peer, length)
           : soon(via, Records.TO, peer.id, length);
     }
-    PeerLink direct = answer ? peer.forAnswers() : peer.forRequestsOf(self);
+    PeerLink direct = answer ? peer.forAnswers() : linkForRequest(peer, frame.kind());
     return direct == null ? null : soon(direct, Records.DIRECT, 0, length);
+  }
+
+  private @Nullable PeerLink linkForRequest(Neighbour peer, MessageKind kind) {
+    return kind == MessageKind.PING
+        ? peer.forPingOf(self, clock.nanos())
+        : peer.forRequestsOf(self);
   }
 
   private @Nullable Neighbour hubFor(Neighbour peer) {

@@ -67,15 +67,19 @@ class SharedLinkTest {
       Await.until(
           "its peer fetches for it",
           () -> {
-            Key key = Key.of("k" + nextKey++);
-            Round round = engine.openPage().round();
-            Miss miss = round.lookup(backend, key, new HeapSink());
-            CompletableFuture<Void> answered = new CompletableFuture<>();
-            round.send(() -> answered.complete(null));
-            answered.join();
-            assertThat(miss.valueOrThrow().bytes()).isEqualTo(valueOf(key));
+            readNewKey();
             return home.fetches.get() >= wanted;
           });
+    }
+
+    void readNewKey() {
+      Key key = Key.of("k" + nextKey++);
+      Round round = engine.openPage().round();
+      Miss miss = round.lookup(backend, key, new HeapSink());
+      CompletableFuture<Void> answered = new CompletableFuture<>();
+      round.send(() -> answered.complete(null));
+      answered.join();
+      assertThat(miss.valueOrThrow().bytes()).isEqualTo(valueOf(key));
     }
 
     @Override
@@ -123,6 +127,20 @@ class SharedLinkTest {
     higher.dialledThrough.cut = true;
 
     higher.readThrough(lower, 10);
+  }
+
+  @Test
+  void oneSlowAnswerOnTheOtherLinkDoesNotLeaveAPeerOnTheCutLink() {
+    higher.dialledThrough.cut = true;
+    lower.readThrough(higher, 3);
+
+    lower.dialledThrough.flowing = new CompletableFuture<>();
+    for (int i = 0; i < 30; i++) {
+      lower.readNewKey();
+    }
+    lower.dialledThrough.flowing.complete(null);
+
+    lower.readThrough(higher, 10);
   }
 
   @Test

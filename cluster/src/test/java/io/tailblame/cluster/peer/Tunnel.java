@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,6 +18,9 @@ final class Tunnel implements AutoCloseable {
   final LongAdder bytes = new LongAdder();
   final LongAdder closed = new LongAdder();
   volatile boolean cut;
+
+  /** Bytes wait in the tunnel until this completes. */
+  volatile CompletableFuture<Void> flowing = CompletableFuture.completedFuture(null);
 
   Tunnel() throws IOException {
     this(freeAddress());
@@ -57,6 +61,7 @@ final class Tunnel implements AutoCloseable {
       byte[] bytes = new byte[64 << 10];
       for (int read; (read = from.getInputStream().read(bytes)) >= 0; ) {
         this.bytes.add(read);
+        flowing.join();
         to.getOutputStream().write(bytes, 0, cut ? 0 : read);
       }
     } catch (IOException ignored) {
