@@ -14,6 +14,8 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
@@ -32,13 +34,14 @@ class SheddingTest {
     return cache.backend("hung", Codec.utf8()).buildAsync(keys -> new CompletableFuture<>());
   }
 
-  private static void fallBehind(BackendCache<String> hung) throws InterruptedException {
+  private static void fallBehind(BackendCache<String> hung, int lateMisses)
+      throws InterruptedException {
     for (int key = 0; key < 300; key++) {
       var unused = hung.getAsync("early " + key);
     }
     for (int tries = 0; tries < 4; tries++) {
       MILLISECONDS.sleep(60);
-      for (int key = 0; key < 150; key++) {
+      for (int key = 0; key < lateMisses; key++) {
         var unused = hung.getAsync("later " + tries + " " + key);
       }
     }
@@ -50,7 +53,7 @@ class SheddingTest {
         cache.backend("quick", Codec.utf8()).build(key -> "value of " + key);
     try (Page admitted = cache.openPage()) {
       admitted.get(quick, "first").join();
-      fallBehind(hungWithTheTimerHeldUp());
+      fallBehind(hungWithTheTimerHeldUp(), 150);
 
       try (Page refused = cache.openPage()) {
         assertThat(refused.get(quick, "first").join()).contains("value of first");
@@ -74,10 +77,11 @@ class SheddingTest {
     }
   }
 
-  @Test
-  void aCacheThatHasFallenBehindFailsNewMissesAtOnce() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 150})
+  void aCacheThatHasFallenBehindFailsNewMissesAtOnce(int lateMisses) throws InterruptedException {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
-    fallBehind(hung);
+    fallBehind(hung, lateMisses);
 
     CompletableFuture<?> future = hung.getAsync("shed");
     assertThat(future).isCompletedExceptionally();
@@ -88,21 +92,6 @@ class SheddingTest {
         .isInstanceOfSatisfying(
             LookupException.class,
             shed -> assertThat(shed.kind()).isEqualTo(LookupException.Kind.OVERLOADED));
-  }
-
-  @Test
-  @ExpectedToFail("the gate counts only recent pages, so a trickle waits out its deadlines")
-  void aCacheWhoseTimerIsStuckFailsEvenATrickleOfMissesAtOnce() throws InterruptedException {
-    BackendCache<String> hung = hungWithTheTimerHeldUp();
-    for (int key = 0; key < 300; key++) {
-      var unused = hung.getAsync("early " + key);
-    }
-    for (int tries = 0; tries < 4; tries++) {
-      MILLISECONDS.sleep(60);
-      var unused = hung.getAsync("later " + tries);
-    }
-
-    assertThat(hung.getAsync("shed")).isCompletedExceptionally();
   }
 
   @Test

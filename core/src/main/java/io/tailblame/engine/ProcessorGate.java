@@ -25,8 +25,9 @@ import java.util.function.Supplier;
  * <p>A slow page is better than a failed one, so the gate is lenient until an overload has lasted:
  * it shuts only if the loop is later than the target and several times the limit are waiting. A
  * sidecar's pages queue at a shut gate, so its first refusal shows that. An app's pages cannot, so
- * there the gate is strict only while over a fifth of the pages are being refused. See
- * journal/processor-gate.md.
+ * there the gate is strict only while over a fifth of the pages are being refused. Either gate is
+ * lenient again once the server has kept up for a moment, or the refusals that its strictness
+ * causes would keep it strict. See journal/processor-gate.md.
  */
 public final class ProcessorGate {
   /** The longest that a page may have queued, while the gate is lenient. */
@@ -37,8 +38,11 @@ public final class ProcessorGate {
   private static final int FEWEST_PAGES = 16;
   private static final int LENIENCY = 4;
 
-  /** How long the gate stays strict after a refusal. An idle loop's lateness is kept as long. */
+  /** The longest that a refusal makes the gate strict. An idle loop's lateness is kept as long. */
   private static final long MEMORY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** An overload has ended after this long with no backlog, no refusal and no late probe. */
+  private static final long CALM_NANOS = MILLISECONDS.toNanos(50);
 
   /** No probe counts as later than this, so one pause cannot pass for an overload. */
   private static final long LATEST_NANOS = MILLISECONDS.toNanos(50);
@@ -47,7 +51,7 @@ public final class ProcessorGate {
 
   /**
    * A page counts for one or two such spans. After that it is waiting for a slow backend, and must
-   * not keep other pages out.
+   * not keep other pages out. Only the loop ends a span, since its stalls hold pages up too.
    */
   private static final long COHORT_NANOS = MILLISECONDS.toNanos(100);
 
@@ -55,6 +59,7 @@ public final class ProcessorGate {
 
   private final Supplier<Scheduler> loop;
   private volatile long strictUntilNanos = Long.MIN_VALUE;
+  private volatile long behindNanos;
 
   /** Each refusal of an app's page adds LENIENCY, and each admission takes one. */
   private final AtomicInteger excess = new AtomicInteger();
@@ -65,6 +70,7 @@ public final class ProcessorGate {
   private volatile AtomicInteger newerCohort = new AtomicInteger();
   private volatile AtomicInteger olderCohort = new AtomicInteger();
   private long cohortBeganNanos;
+  private long sampledNanos;
 
   /** Takes what gives the timers of the loop to watch. */
   public ProcessorGate(Supplier<Scheduler> loop) {
@@ -92,6 +98,7 @@ public final class ProcessorGate {
       }
       return true;
     }
+    fellBehind(nowNanos);
     if (excess.updateAndGet(was -> Math.min(was + LENIENCY, USUAL_PAGES)) == USUAL_PAGES) {
       refused(nowNanos);
     }
@@ -100,10 +107,16 @@ public final class ProcessorGate {
 
   /** Notes that a page has been refused in an overload that has lasted. */
   public void refused(long nowNanos) {
+    fellBehind(nowNanos);
     strictUntilNanos = nowNanos + MEMORY_NANOS;
   }
 
-  /** Returns whether a page has been so refused lately. */
+  /** Notes that a page could not be started at once. */
+  public void fellBehind(long nowNanos) {
+    behindNanos = nowNanos;
+  }
+
+  /** Returns whether the server is in an overload that has lasted. */
   public boolean isStrict(long nowNanos) {
     return nowNanos < strictUntilNanos;
   }
@@ -125,29 +138,48 @@ public final class ProcessorGate {
     if (probeDueNanos != lastDueNanos) {
       return;
     }
-    if (nowNanos - cohortBeganNanos > MEMORY_NANOS) {
+    if (nowNanos - sampledNanos > MEMORY_NANOS) {
       lateNanos = 0;
     }
     if (lastDueNanos != NO_PROBE) {
-      endProbe(lastDueNanos, nowNanos);
+      sample(lastDueNanos, nowNanos);
     }
+    sendProbe();
+  }
+
+  private void sendProbe() {
     Scheduler timers = loop.get();
     long dueNanos = timers.nanos() + TARGET_NANOS;
     probeDueNanos = dueNanos;
-    timers.schedule(TARGET_NANOS, () -> endProbe(dueNanos, timers.nanos()));
+    timers.schedule(TARGET_NANOS, () -> probeRan(dueNanos, timers.nanos()));
   }
 
-  private synchronized void endProbe(long dueNanos, long nowNanos) {
-    if (probeDueNanos != dueNanos) {
-      return;
-    }
-    probeDueNanos = NO_PROBE;
-    long sampleNanos = Math.min(nowNanos - dueNanos, LATEST_NANOS);
-    lateNanos += (sampleNanos - lateNanos) / SMOOTHING;
+  private synchronized void probeRan(long dueNanos, long nowNanos) {
     if (nowNanos - cohortBeganNanos > COHORT_NANOS) {
       cohortBeganNanos = nowNanos;
       olderCohort = newerCohort;
       newerCohort = new AtomicInteger();
+    }
+    if (probeDueNanos != dueNanos) {
+      return;
+    }
+    sample(dueNanos, nowNanos);
+    probeDueNanos = NO_PROBE;
+    if (isStrict(nowNanos)) {
+      if (nowNanos - behindNanos < CALM_NANOS) {
+        sendProbe();
+      } else {
+        strictUntilNanos = Long.MIN_VALUE;
+      }
+    }
+  }
+
+  private synchronized void sample(long dueNanos, long nowNanos) {
+    long sampleNanos = Math.min(nowNanos - dueNanos, LATEST_NANOS);
+    lateNanos += (sampleNanos - lateNanos) / SMOOTHING;
+    sampledNanos = nowNanos;
+    if (sampleNanos > TARGET_NANOS) {
+      fellBehind(nowNanos);
     }
   }
 }

@@ -95,6 +95,21 @@ class ProcessorGateTest {
   }
 
   @Test
+  void oneLateBurstDoesNotMakeAnAppRefuseTheBurstsAfterIt() {
+    for (int page = 0; page < 200; page++) {
+      assertThat(gate.admits(MILLISECONDS.toNanos(400), loop.nanos)).isFalse();
+    }
+
+    for (int burst = 0; burst < 10; burst++) {
+      loop.runUntil(loop.nanos + MILLISECONDS.toNanos(200));
+      for (long arrivedNanos = loop.nanos; loop.nanos < arrivedNanos + 200 * pageCostNanos; ) {
+        assertThat(gate.admits(loop.nanos - arrivedNanos, loop.nanos)).isTrue();
+        loop.runUntil(loop.nanos + pageCostNanos);
+      }
+    }
+  }
+
+  @Test
   void aFewRefusalsDoNotMakeTheGateRefuseMore() {
     for (int page = 0; page < 10_000; page++) {
       boolean old = page % 200 < 20;

@@ -123,6 +123,7 @@ final class AdmissionQueue {
       scheduled = !places.isEmpty();
       behindNanos = scheduled || refusing ? clock.nanos() : Long.MAX_VALUE;
       if (scheduled) {
+        gate.fellBehind(behindNanos);
         laterTurn.accept(turn, gate.isOpen(clock.nanos()) ? 0 : SLICE_NANOS / 2);
       }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.engine.ProcessorGate;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,49 @@ class AdmissionQueueTest {
 
   @Test
   void aBurstThatCanBeWorkedOffIsServedInFull() {
+    assertABurstIsServedInFull();
+  }
+
+  @Test
+  void aBurstThatCanBeWorkedOffIsServedInFullEvenAfterStalls() {
+    for (int stall = 0; stall < 2; stall++) {
+      arrive(nowNanos);
+      nowNanos += MILLISECONDS.toNanos(500);
+      drain();
+    }
+
+    assertABurstIsServedInFull();
+  }
+
+  @Test
+  void onePauseDoesNotMakeTheLoopRefuseTheBurstsAfterIt() {
+    nowNanos = idleLoop.nanos();
+    for (int i = 0; i < 140; i++) {
+      arrive(nowNanos);
+    }
+    nowNanos += MILLISECONDS.toNanos(400);
+    drain();
+    assertThat(count(Service.NONE)).isPositive();
+
+    for (int burst = 0; burst < 10; burst++) {
+      trickle(100);
+      assertABurstIsServedInFull();
+    }
+  }
+
+  /** Serves a page every 10 ms, while the loop's timers run on time. */
+  private void trickle(int millis) {
+    idleLoop.pause(Duration.ofNanos(nowNanos - idleLoop.nanos()));
+    for (int i = 0; i < millis; i += 10) {
+      arrive(nowNanos);
+      drain();
+      idleLoop.advance(Duration.ofMillis(10));
+      nowNanos = idleLoop.nanos();
+    }
+  }
+
+  private void assertABurstIsServedInFull() {
+    served.clear();
     for (int i = 0; i < 140; i++) {
       arrive(nowNanos);
     }
@@ -107,6 +151,43 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void aLoopThatIsRefusingAndHasStalledBeforeLeavesNoPageToSitThroughEvenOneStall() {
+    offer(3000, 1);
+    offerBetweenStalls(2);
+    served.clear();
+
+    offerBetweenStalls();
+
+    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail("a sidecar refuses a page whole, with its hits")
+  void shortStallsCostNoPageItsHits() {
+    offer(3000, 1);
+    served.clear();
+    for (int i = 0; i < 200; i++) {
+      arrive(nowNanos);
+    }
+    nowNanos += MILLISECONDS.toNanos(40);
+
+    drain();
+
+    assertThat(served).hasSize(200);
+    assertThat(count(Service.FULL)).isPositive();
+    assertThat(count(Service.NONE)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("a sidecar refuses a page whole, with its hits")
+  void atThreeTimesCapacityTheExcessGetsItsHits() {
+    offer(3000, 5);
+    assertThat(count(Service.FULL)).isGreaterThan(4400);
+    assertThat(count(Service.NONE)).isZero();
+  }
+
+  @Test
   @ExpectedToFail("nothing foretells a loop's first stall")
   void aLoopThatIsRefusingAlreadyLeavesNoPageToSitThroughEvenOneStall() {
     offer(3000, 1);
@@ -115,6 +196,7 @@ class AdmissionQueueTest {
     offerBetweenStalls();
 
     assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
   }
 
   private void assertOnlyTheFirstHundredSatThroughAStall() {
@@ -184,9 +266,13 @@ class AdmissionQueueTest {
     assertThat(count(Service.FULL)).isEqualTo(served.size());
   }
 
-  /** Gives the loop ten turns, with a hundred new pages before each and a stall after it. */
   private void offerBetweenStalls() {
-    for (int turn = 0; turn < 10; turn++) {
+    offerBetweenStalls(10);
+  }
+
+  /** Gives the loop some turns, with a hundred new pages before each and a stall after it. */
+  private void offerBetweenStalls(int turns) {
+    for (int turn = 0; turn < turns; turn++) {
       for (int i = 0; i < 100; i++) {
         arrive(nowNanos);
       }
