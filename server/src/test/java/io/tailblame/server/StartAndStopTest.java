@@ -119,7 +119,7 @@ class StartAndStopTest {
 
   @Test
   void warmingUpTheRedisClientLogsNoWarning() throws Exception {
-    useRedis();
+    useRedis("");
 
     launch("exec \"$@\" 2>&1", "--id=s");
 
@@ -127,23 +127,25 @@ class StartAndStopTest {
     assertThat(output()).doesNotContain("WARN", "ERROR");
   }
 
-  private void useRedis() throws Exception {
+  private void useRedis(String fields) throws Exception {
     Child redis = running.own(new Child());
     redis.start(List.of("redis-server", "--bind", "127.0.0.1", "--port", "" + redis.port()));
     Files.writeString(
         place.resolve("fleet.yaml"),
-        "{cache: 8MB, backends: [{name: a, type: redis, source: {url: 'redis://127.0.0.1:%d'}}]}"
-            .formatted(redis.port()));
+        "{cache: 8MB, backends: [{name: a, type: redis, %s source: {url: 'redis://127.0.0.1:%d'}}]}"
+            .formatted(fields, redis.port()));
   }
 
-  /** Other tests share the cores, so it gets longer than the usual limit to finish. */
+  /** It has no feed, whose timers get more methods compiled the longer that the pages take. */
   @Test
   void aServerThatHasFinishedWarmingUpHasLittleLeftToCompile() throws Exception {
-    assertThat(compiledAfterAWarmUpOf("45s").size()).isLessThan(100);
+    useRedis("feed: none, max_staleness: 1m,");
+    assertThat(compiledAfterAWarmUpOf("45s")).hasSizeLessThan(90);
   }
 
   @Test
   void aServerThatHasFinishedWarmingUpHasLittleLeftToOptimise() throws Exception {
+    useRedis("");
     assertThat(compiledAfterAWarmUpOf("45s").stream().filter(StartAndStopTest::isOptimised).count())
         .isLessThan(70);
   }
@@ -152,11 +154,11 @@ class StartAndStopTest {
   @ExpectedToFail(
       "a server that is short of cores reaches the warm-up's limit, and is ready anyway")
   void aServerWhoseWarmUpReachedItsLimitHasLittleLeftToCompile() throws Exception {
+    useRedis("");
     assertThat(compiledAfterAWarmUpOf("1s").size()).isLessThan(100);
   }
 
   private List<String> compiledAfterAWarmUpOf(String limit) throws Exception {
-    useRedis();
     Files.copy(Path.of("../jvm/server.options"), place.resolve("options"));
     launch(
         "JDK_JAVA_OPTIONS='@options -Xlog:nmethod+install:file=compiled'"
