@@ -2,6 +2,7 @@ package io.tailblame.lab.fleet;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tailblame.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -55,6 +56,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     this.keepFiles = kept != null;
     this.layout = setup.layout();
     this.environment = environment;
+    claimDirectory(setup.localNodes());
     FleetFiles files = new FleetFiles(setup, router);
     commands = new CommandLines(setup, files);
     files.write(Node.DRIVER, fleetFile());
@@ -69,6 +71,17 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     processes.keySet().forEach(this::start);
+  }
+
+  /** A fleet file is an earlier run's only if that run's folders are beside it. */
+  private void claimDirectory(List<Node> nodes) throws IOException {
+    List<Path> folders =
+        (nodes.isEmpty() ? List.of(Node.DRIVER) : nodes).stream().map(this::dataDirectory).toList();
+    if (Files.exists(fleetFile()) && folders.stream().noneMatch(Files::isDirectory)) {
+      throw new ConfigException(
+          "--directory: up would overwrite " + fleetFile() + "; name an empty directory");
+    }
+    Files.createDirectories(folders.get(0));
   }
 
   /** Returns a fleet file that has every process's true address, as {@code status} needs. */

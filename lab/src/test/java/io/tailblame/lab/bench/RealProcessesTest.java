@@ -224,6 +224,17 @@ class RealProcessesTest {
   }
 
   @Test
+  @Timeout(30)
+  void upLeavesAFleetFileThatItDidNotWrite() throws IOException {
+    Path own = Files.createDirectory(directory.resolve("own"));
+    Path fleetFile = Files.writeString(own.resolve("fleet.yaml"), "cache: 1GB");
+    String file = scenario("  - {at: 1s, for: 1s, pause_servers: 1}\n");
+
+    assertThat(refusal("up", file, "--directory=" + own)).contains("would overwrite " + fleetFile);
+    assertThat(fleetFile).hasContent("cache: 1GB");
+  }
+
+  @Test
   void aLostZoneIsCheckedAsARestartOfItsServers() throws IOException {
     String file = scenario("  - {at: 1s, for: 1s, lose_zone: 1}\nzones: 2\n");
 
