@@ -130,7 +130,7 @@ public final class Client implements AutoCloseable {
 
   private static int failure(String message) {
     if (message.startsWith("TIMEOUT ")) {
-      return message.contains("stalling") ? Answer.HURRIED : Answer.TIMEOUT;
+      return Answer.TIMEOUT;
     }
     return message.startsWith("OVERLOADED ") ? Answer.OVERLOADED : Answer.ERROR;
   }

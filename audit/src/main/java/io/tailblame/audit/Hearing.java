@@ -63,7 +63,7 @@ public final class Hearing {
             promise, old.violations(promise));
       }
     }
-    if (!verdict.broken().isEmpty()) {
+    if (!verdict.passed()) {
       keep();
       return 1;
     }

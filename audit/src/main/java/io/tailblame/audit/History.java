@@ -95,19 +95,16 @@ public final class History {
     static final int WRONG = -2;
     public static final int TIMEOUT = -3;
 
-    /** A timeout that says that it is early, since its server keeps stalling. */
-    static final int HURRIED = -4;
-
-    static final int OVERLOADED = -5;
+    static final int OVERLOADED = -4;
 
     /** Any other error. */
-    static final int ERROR = -6;
+    static final int ERROR = -5;
 
     /** The connection broke, or nothing came back. */
-    static final int LOST = -7;
+    static final int LOST = -6;
 
     /** The server answered the client's greeting with an error. */
-    static final int REFUSED = -8;
+    static final int REFUSED = -7;
 
     public boolean failed() {
       return version <= TIMEOUT;

@@ -72,7 +72,8 @@ public final class Leaks {
 
   /** Shows that those servers were really pooling, and that the taps can see a value. */
   public void checkPooled(List<String> servers) {
-    for (Backend backend : Backend.STEADY.stream().filter(pooled::contains).toList()) {
+    for (Backend backend :
+        pooled.stream().filter(it -> Backend.STEADY.contains(it) || it.isOnTrial()).toList()) {
       for (String server : servers.stream().filter(seenByServer::containsKey).toList()) {
         boolean seen = seenByServer.getOrDefault(server, Set.of()).contains(backend);
         verdict.check(Promise.POOLED, seen, () -> backend + " at " + server);

@@ -25,8 +25,6 @@ public final class PageJudge {
   /** A miss fails a tenth early, so that the error can arrive in time. */
   private static final double EARLIEST_TIMEOUT_MS = 0.9 * DEADLINE_MS;
 
-  private static final double EARLIEST_HURRIED_MS = 0.5 * DEADLINE_MS;
-
   /** A fetch or a reply that a surge queued is gone within a deadline. */
   private static final double DRAIN_MS = DEADLINE_MS;
 
@@ -92,12 +90,10 @@ public final class PageJudge {
         hit(page.server(), Set.of(Effect.SURGE), page.sent() - DRAIN_MS, page.arrived());
     for (Answer answer : page.answers()) {
       boolean failed = answer.failed();
-      boolean hurried = answer.version() == Answer.HURRIED;
-      boolean timedOut = hurried || answer.version() == Answer.TIMEOUT;
+      boolean timedOut = answer.version() == Answer.TIMEOUT;
       Supplier<String> evidence = () -> describe(answer, page);
       if (timedOut) {
-        double earliestMs = hurried ? EARLIEST_HURRIED_MS : EARLIEST_TIMEOUT_MS;
-        verdict.check(Promise.NOT_EARLY, tookMs >= earliestMs, evidence);
+        verdict.check(Promise.NOT_EARLY, tookMs >= EARLIEST_TIMEOUT_MS, evidence);
       }
       if (page.read() == Read.FINAL && failed) {
         verdict.check(Promise.NO_DATA_LOST, false, evidence);

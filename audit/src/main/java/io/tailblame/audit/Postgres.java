@@ -15,10 +15,19 @@ public final class Postgres extends SqlServer {
   public static final String ADMINISTRATOR = "audit";
 
   private static final String SETTINGS =
-      "-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_level=logical -c fsync=off -c wal_keep_size=1GB";
+      "-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_level=logical -c fsync=off";
 
   public Postgres(Path directory, int port, Verdict verdict) throws IOException {
-    super(directory, port, unprivileged("postgres -D data -p " + port + " " + SETTINGS), verdict);
+    this(directory, port, SETTINGS, verdict);
+  }
+
+  /** One that keeps enough of its log for a replica that has no slot to catch up. */
+  public static Postgres ofPair(Path directory, int port, Verdict verdict) throws IOException {
+    return new Postgres(directory, port, SETTINGS + " -c wal_keep_size=1GB", verdict);
+  }
+
+  private Postgres(Path directory, int port, String settings, Verdict verdict) throws IOException {
+    super(directory, port, unprivileged("postgres -D data -p " + port + " " + settings), verdict);
     Files.setPosixFilePermissions(
         directory.getParent(), PosixFilePermissions.fromString("rwx--x--x"));
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx-wx-wx"));

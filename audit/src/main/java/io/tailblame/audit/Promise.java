@@ -36,7 +36,7 @@ public enum Promise {
   PACED("a backend that queues until lookups fail is given a fetch budget"),
   DEADLINE("a page is answered by its deadline"),
   NO_SLACK("in a trial, the same with no allowance for a busy machine"),
-  NOT_EARLY("a timeout is at most a tenth early, or says so and is at most half"),
+  NOT_EARLY("a timeout is at most a tenth early"),
   CONTAINED("a lookup fails only if its backend or its server was hit"),
   POOLED("values of each pooled backend cross each server's peer link"),
   UNPOOLED("no value of an unpooled backend crosses a peer link"),

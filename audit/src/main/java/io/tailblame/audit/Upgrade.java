@@ -37,17 +37,25 @@ public final class Upgrade {
     fleet.servers.forEach(server -> oldSince.put(server, 0.0));
   }
 
-  /** It ends by upgrading once more. The first upgrade is spread over those seconds. */
+  /**
+   * It ends by upgrading once more. Each roll is spread over those seconds. Before each step,
+   * {@code miss} must make the servers miss, if the load does not.
+   */
   public static void run(
-      Fleet fleet, AuditOptions options, History history, SplittableRandom random, int seconds)
+      Fleet fleet,
+      AuditOptions options,
+      History history,
+      SplittableRandom random,
+      int seconds,
+      Task miss)
       throws Exception {
     var upgrade = new Upgrade(fleet, options, history, random);
-    upgrade.roll(Release.current(), seconds);
-    upgrade.roll(options.firstRelease(), 0);
-    upgrade.roll(Release.current(), 0);
+    for (Release to : List.of(Release.current(), options.firstRelease(), Release.current())) {
+      upgrade.roll(to, seconds, miss);
+    }
   }
 
-  private void roll(Release to, int seconds) throws Exception {
+  private void roll(Release to, int seconds, Task miss) throws Exception {
     List<Task> steps = new ArrayList<>();
     for (Server server : fleet.servers) {
       steps.add(() -> replace(server, to));
@@ -66,9 +74,8 @@ public final class Upgrade {
     while (!steps.isEmpty()) {
       fleet.leaks.forgetPooled();
       Threads.sleep(restMs);
-      if (seconds > 0) {
-        fleet.checkPooled(fleet.servers);
-      }
+      miss.run();
+      fleet.checkPooled(fleet.servers);
       steps.remove(striker.random.nextInt(steps.size())).run();
     }
   }

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class Verdict {
   }
 
   private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
+  private final Set<Promise> required = EnumSet.noneOf(Promise.class);
 
   public synchronized void check(Promise promise, boolean kept, Supplier<String> evidence) {
     Tally tally = tally(promise);
@@ -34,6 +36,19 @@ public final class Verdict {
       tally.examples.add(evidence.get());
     }
     tally.last = shown ? null : evidence;
+  }
+
+  /** Says that the run fails unless each of these has a case. */
+  public synchronized void require(Set<Promise> promises) {
+    required.addAll(promises);
+  }
+
+  synchronized List<Promise> unexercised() {
+    return required.stream().filter(promise -> tally(promise).cases == 0).toList();
+  }
+
+  synchronized boolean passed() {
+    return broken().isEmpty() && unexercised().isEmpty();
   }
 
   public synchronized List<Promise> broken() {
@@ -59,6 +74,7 @@ public final class Verdict {
         out.println("         " + tally.last.get());
       }
     }
+    unexercised().forEach(promise -> out.println("FAILED " + promise + " was never exercised"));
     out.println("unseen " + unseen);
   }
 

@@ -242,12 +242,13 @@ class JudgeTest {
   }
 
   @Test
-  void aTimeoutThatSaysItIsEarlyStillHasALimit() {
-    fault("catalog", Effect.BACKEND_DOWN, 0, 9000);
-    read(Read.PLAIN, 0, 250, KEY, Answer.HURRIED);
-    assertBroken();
-    read(Read.PLAIN, 0, 249, KEY, Answer.HURRIED);
-    assertBroken(Promise.NOT_EARLY);
+  void aRequiredPromiseWithNoCaseFailsTheRun() {
+    var run = new Verdict();
+    run.require(Set.of(Promise.ONE_FETCH));
+    assertThat(run.passed()).isFalse();
+
+    run.check(Promise.ONE_FETCH, true, () -> "");
+    assertThat(run.passed()).isTrue();
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class MixedRun {
       if (options.upgradeFrom == null) {
         Faults.run(fleet, history, seeds.split(), options.seconds, options.pauseRedis);
       } else {
-        Upgrade.run(fleet, options, history, seeds.split(), options.seconds);
+        Upgrade.run(fleet, options, history, seeds.split(), options.seconds, () -> {});
       }
       settle(fleet, load, history, "the faults");
     }

@@ -32,7 +32,6 @@ final class EventPipeline implements Piece {
     producer = Producers.to(brokers.insideAddresses());
     stage.sendWritesTo(
         (key, version) -> database.store(key, version, statement -> {}) && announce(key, version));
-    database.nameEveryKey = () -> producer.send(new ProducerRecord<>(TOPIC, "{}*", "")).get();
     brokers.afterRestore.add(this::reconnect);
   }
 

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -40,6 +41,16 @@ public final class FeedTrial {
   private static final int FEED_START_MS = 90_000;
   private static final int FEED_RETURN_MS = 20_000;
   private static final int WARMERS = 2;
+  private static final Set<Promise> REQUIRED =
+      Set.of(
+          Promise.RIGHT,
+          Promise.FRESH,
+          Promise.NO_DATA_LOST,
+          Promise.CAPACITY,
+          Promise.POLICY_ORDER,
+          Promise.ONE_FETCH,
+          Promise.FETCH_CAP,
+          Promise.DEADLINE);
 
   private final TrialKind kind;
   private final AuditOptions options;
@@ -63,9 +74,11 @@ public final class FeedTrial {
   public static int run(TrialKind kind, AuditOptions options) throws Exception {
     var hearing = new Hearing(kind.name(), options);
     var trial = new FeedTrial(kind, options, hearing);
+    hearing.verdict.require(REQUIRED);
     trial.start();
     trial.warm();
     trial.countHits();
+    new HeldFetches(trial.stage).judge();
     trial.strike();
     trial.settle();
     return hearing.close(trial.fleet, trial.load, trial.stage::stopAll);
@@ -133,7 +146,13 @@ public final class FeedTrial {
       return;
     }
     if (options.upgradeFrom != null) {
-      Upgrade.run(fleet, options, stage.history, seeds.split(), 0);
+      Upgrade.run(
+          fleet,
+          options,
+          stage.history,
+          seeds.split(),
+          0,
+          () -> stage.read(Read.PLAIN, stage.unreadKeys(100), fleet.servers));
       return;
     }
     List<Task> faults = gather(Piece::faults);

@@ -24,7 +24,6 @@ final class OutboxPipeline implements Piece {
     brokers.createTopic("probes", 1);
     database.primary.must("CREATE TABLE outbox (id bigserial PRIMARY KEY, item text)");
     stage.sendWritesTo((key, version) -> database.store(key, version, name(key.name())));
-    database.nameEveryKey = () -> database.commit(name("{}*"));
     int port = FreePorts.next();
     String command =
         "io.tailblame.audit.app.OutboxPublisher %d %s %s"

@@ -140,47 +140,62 @@ final class RedisShards implements Piece {
         .formatted(members.get(0).circuit().address(), stage.backend.label);
   }
 
-  /** The node in the fleet file is spared, since a server that starts needs it. */
+  /** The node in the fleet file is struck only alone, since a server that starts needs it. */
   @Override
   public List<Task> faults() {
     List<Circuit> circuits = members.stream().map(Member::circuit).toList();
     return List.of(
         stage.ofSource(() -> stage.pause(members.get(1).child()).run()),
-        stage.ofSource(this::crash),
+        stage.ofSource(() -> crash(2)),
         stage.cut(TrialFleet.RELAYS, "the cluster", circuits),
         () -> stage.cut(TrialFleet.RELAYS, "a primary", List.of(members.get(1).circuit())).run(),
-        stage.ofSource(() -> failOver(1, Jedis::clusterFailover, () -> {})),
+        stage.ofSource(this::switchOver),
         stage.ofSource(this::replaceAPausedPrimary),
         () -> stage.striker.during("slots", "moved", Effect.NONE, this::moveSlots));
   }
 
-  private void crash() throws Exception {
-    stage.kill(members.get(2).child()).run();
+  @Override
+  public List<Task> loneFaults() {
+    return List.of(
+        stage.ofSource(stage.pause(members.get(0).child())), stage.ofSource(() -> crash(0)));
+  }
+
+  private void crash(int shard) throws Exception {
+    stage.kill(members.get(shard).child()).run();
     Threads.sleep(PageJudge.STALE_MS); // A primary that starts refuses commands for that long.
   }
 
   /** The old primary wakes with old values, and with requests that it has yet to answer. */
   private void replaceAPausedPrimary() throws Exception {
     Child old = members.get(2).child();
-    failOver(
-        2, jedis -> jedis.clusterFailover(ClusterFailoverOption.FORCE), () -> old.signal("STOP"));
-    stage.waitOutAnOutage();
-    old.signal("CONT");
-  }
-
-  private void failOver(int shard, Function<Jedis, String> command, Task first) throws Exception {
-    Member replica = members.get(SHARDS + shard);
-    replica.await(Jedis::info, "master_link_status:up");
+    awaitReplica(2);
     stage
         .writer()
         .rewind(
             written -> {
-              first.run();
-              replica.call(command);
-              replica.await(Jedis::info, "role:master");
-              Collections.swap(members, shard, SHARDS + shard);
+              old.signal("STOP");
+              promote(2, jedis -> jedis.clusterFailover(ClusterFailoverOption.FORCE));
               return read(written);
             });
+    stage.waitOutAnOutage();
+    old.signal("CONT");
+  }
+
+  /** This loses no write, so the writers carry on. */
+  private void switchOver() throws IOException {
+    awaitReplica(1);
+    promote(1, Jedis::clusterFailover);
+  }
+
+  private void awaitReplica(int shard) throws IOException {
+    members.get(SHARDS + shard).await(Jedis::info, "master_link_status:up");
+  }
+
+  private void promote(int shard, Function<Jedis, String> command) throws IOException {
+    Member replica = members.get(SHARDS + shard);
+    replica.call(command);
+    replica.await(Jedis::info, "role:master");
+    Collections.swap(members, shard, SHARDS + shard);
   }
 
   /** Leaves the hottest keys' slots half moved for a while. */
@@ -190,27 +205,17 @@ final class RedisShards implements Piece {
     Map<Integer, Member> moved = new HashMap<>();
     Key.range(stage.backend, 1, MOVED_KEYS).forEach(key -> moved.put(slot(key), primaryOf(key)));
     moved.values().removeIf(to::equals);
-    stage
-        .writer()
-        .rewind(
-            written -> {
-              moved.forEach(
-                  (slot, from) -> {
-                    to.call(
-                        jedis ->
-                            jedis.clusterSetSlotImporting(slot, from.call(Jedis::clusterMyId)));
-                    from.call(jedis -> jedis.clusterSetSlotMigrating(slot, toId));
-                    String[] keys =
-                        from.call(jedis -> jedis.clusterGetKeysInSlot(slot, 1000))
-                            .toArray(String[]::new);
-                    from.call(
-                        jedis ->
-                            jedis.migrate(
-                                "127.0.0.1", to.port(), 0, TIMEOUT_MS, new MigrateParams(), keys));
-                    shardOfSlot.set(slot, 0);
-                  });
-              return read(written);
-            });
+    moved.forEach(
+        (slot, from) -> {
+          to.call(jedis -> jedis.clusterSetSlotImporting(slot, from.call(Jedis::clusterMyId)));
+          from.call(jedis -> jedis.clusterSetSlotMigrating(slot, toId));
+          String[] keys =
+              from.call(jedis -> jedis.clusterGetKeysInSlot(slot, 1000)).toArray(String[]::new);
+          from.call(
+              jedis ->
+                  jedis.migrate("127.0.0.1", to.port(), 0, TIMEOUT_MS, new MigrateParams(), keys));
+          shardOfSlot.set(slot, 0);
+        });
     stage.waitOutAnOutage();
     moved.forEach(
         (slot, from) ->

@@ -34,20 +34,8 @@ final class ReplicaReads implements Piece {
         () -> database.whileReplicaLags(stage::waitOutAnOutage),
         () -> database.whileReplicaLags(silenceFeed),
         stage.crash(replica),
-        freezing(stage.pause(replica.child)),
-        freezing(
-            stage.cut(TrialFleet.names(stage.fleet.servers), "the replica", List.of(circuit))));
-  }
-
-  /**
-   * The manual lets the lookups fail that a replica has as it freezes, so only the start is
-   * excused.
-   */
-  private Task freezing(Task fault) {
-    return () -> {
-      stage.ofSource(() -> {}).run();
-      fault.run();
-    };
+        stage.pause(replica.child),
+        stage.cut(TrialFleet.names(stage.fleet.servers), "the replica", List.of(circuit)));
   }
 
   @Override

@@ -38,10 +38,7 @@ final class SqlPair implements Piece {
   /** Leads to whichever is the primary. */
   final Circuit circuit;
 
-  /** How an operator names every key, for a feed that cannot see the data go back. */
-  Task nameEveryKey = () -> {};
-
-  /** What else an operator must do after a restore or a failover. */
+  /** What an operator must do after a restore or a failover. */
   final List<Task> afterRewind = new ArrayList<>();
 
   private final Stage stage;
@@ -183,7 +180,6 @@ final class SqlPair implements Piece {
         .rewind(
             written -> {
               stage.striker.during(stage.backend.host(), what, Effect.BACKEND_DOWN, task);
-              nameEveryKey.run();
               return read(written);
             });
     Threads.runAll(afterRewind);

@@ -57,6 +57,7 @@ final class Stage {
   private final List<Task> stops = new ArrayList<>();
   private @Nullable Writer writer;
   private volatile String pausedAt = "";
+  private int firstUnread = Backend.WARM_KEYS + 1;
 
   Stage(Hearing hearing, TrialFleet fleet, Backend backend, SplittableRandom random) {
     root = hearing.root;
@@ -154,6 +155,12 @@ final class Stage {
     return List.of(
         misbehave("closed", close, listen),
         ofSource(cut(TrialFleet.names(fleet.servers), "the service", List.of(circuit))));
+  }
+
+  /** Returns keys that no server has been asked for. */
+  List<Key> unreadKeys(int count) {
+    firstUnread += count;
+    return Key.range(backend, firstUnread - count, count);
   }
 
   List<Key> reservedKeys() {

@@ -32,6 +32,9 @@ final class TrialFleet extends Fleet {
   /** The backend's fields, a line each. */
   final List<String> settings = new ArrayList<>(List.of("refresh: true"));
 
+  /** The ways to everything that stands behind the fleet. */
+  final List<Circuit> backendCircuits = new ArrayList<>();
+
   private final Backend backend;
   private final boolean zoned;
   private final Map<String, Circuit> peerCircuits = new HashMap<>();
@@ -52,7 +55,9 @@ final class TrialFleet extends Fleet {
   }
 
   Circuit circuitTo(int port) throws IOException {
-    return new Circuit(callers, port);
+    var circuit = new Circuit(callers, port);
+    backendCircuits.add(circuit);
+    return circuit;
   }
 
   /** A sidecar and an app. */
@@ -104,19 +109,18 @@ final class TrialFleet extends Fleet {
 
   @Override
   protected String advertise(String server, Link peers) throws IOException {
-    Circuit circuit = circuitTo(peers.port());
+    var circuit = new Circuit(callers, peers.port());
     peerCircuits.put(server, circuit);
     return circuit.address();
   }
 
   /**
-   * Heaps are small and compiling is quick, so that trials fit side by side. A release that has no
-   * zones ignores the zone.
+   * Heaps are small, so that trials fit side by side. A release that has no zones ignores the zone.
    */
   @Override
   protected Map<String, String> environment(Path directory) throws IOException {
     Map<String, String> environment = new HashMap<>();
-    environment.put("JAVA_TOOL_OPTIONS", hostsOption(directory) + " -XX:TieredStopAtLevel=1");
+    environment.put("JAVA_TOOL_OPTIONS", hostsOption(directory));
     environment.put(
         "TAILBLAME_JAVA_OPTS",
         "-Xmx512m " + System.getenv().getOrDefault("TAILBLAME_JAVA_OPTS", ""));

@@ -19,12 +19,16 @@ public enum TrialKind {
   MYSQL(Backend.ITEMS),
   MARIADB(Backend.ITEMS),
   POSTGRES(Backend.ITEMS),
+  MYSQL_PRIMARY(Backend.ITEMS),
+  MARIADB_PRIMARY(Backend.ITEMS),
+  POSTGRES_PRIMARY(Backend.ITEMS),
   LONGER_BOUND(Backend.LAX, Trait.ZONES),
   GROUPS(Backend.GROUPED, Trait.ZONES),
   GRPC(Backend.ITEMS),
   HTTP_BATCHES(Backend.ITEMS),
   NO_FEED(Backend.LAX, Trait.UNFED),
   REDIS_CLUSTER(Backend.ITEMS),
+  VALUES(Backend.ITEMS, Trait.UPGRADES, Trait.CARRIED),
   IMMUTABLE(Backend.IMMUTABLE),
   EVENT_FAILOVER(Backend.ITEMS, Trait.FAILOVER_ALONE);
 
@@ -65,11 +69,11 @@ public enum TrialKind {
         var service = new OwnFeedService(stage, has(Trait.CARRIED));
         yield List.of(service, new ZoneFaults(stage, service));
       }
-      case IMMUTABLE -> List.of(new OwnFeedService(stage, false));
+      case VALUES, IMMUTABLE -> List.of(new OwnFeedService(stage, has(Trait.CARRIED)));
       case REDIS_CLUSTER -> List.of(new RedisShards(stage));
-      case MYSQL -> around(new SqlPair(stage, Mysql::oracle), stage);
-      case MARIADB -> around(new SqlPair(stage, Mysql::maria), stage);
-      default -> around(new SqlPair(stage, Postgres::new), stage);
+      case MYSQL, MYSQL_PRIMARY -> around(new SqlPair(stage, Mysql::oracle), stage);
+      case MARIADB, MARIADB_PRIMARY -> around(new SqlPair(stage, Mysql::maria), stage);
+      default -> around(new SqlPair(stage, Postgres::ofPair), stage);
     };
   }
 

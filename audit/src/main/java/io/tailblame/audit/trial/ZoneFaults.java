@@ -1,6 +1,5 @@
 package io.tailblame.audit.trial;
 
-import io.tailblame.audit.Backend;
 import io.tailblame.audit.Child;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History;
@@ -31,7 +30,6 @@ final class ZoneFaults implements Piece {
   private final Stage stage;
   private final TrialFleet fleet;
   private final OwnFeedService backend;
-  private int nextSpare = Backend.WARM_KEYS + 1;
 
   ZoneFaults(Stage stage, OwnFeedService backend) {
     this.stage = stage;
@@ -110,8 +108,7 @@ final class ZoneFaults implements Piece {
   }
 
   private void herd(String during, List<Server> servers, int mostPerKey) {
-    List<Key> keys = Key.range(stage.backend, nextSpare, HERD_KEYS);
-    nextSpare += HERD_KEYS;
+    List<Key> keys = stage.unreadKeys(HERD_KEYS);
     stage.read(Read.PLAIN, keys, servers);
     long fetches =
         stage.history.fetches.stream().map(Fetch::key).filter(Set.copyOf(keys)::contains).count();

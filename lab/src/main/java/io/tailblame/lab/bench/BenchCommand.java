@@ -85,9 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
       fleet.suitChaos(scenario);
     }
     Setup setup = fleet.setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
-    // Under chaos, a server that was slow to return would miss the next faults.
-    int rehearsalSeconds = chaos ? 0 : REHEARSAL_SECONDS;
-    return new Bench(setup, disturbance(setup.layout()), slackNanos, rehearsalSeconds).run(flags);
+    return new Bench(setup, disturbance(setup.layout()), slackNanos, REHEARSAL_SECONDS).run(flags);
   }
 
   private Disturbance disturbance(Layout layout) throws IOException {
