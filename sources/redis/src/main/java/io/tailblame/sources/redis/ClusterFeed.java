@@ -32,6 +32,7 @@ final class ClusterFeed implements OpenFeed {
 
   // Guarded by this object's lock.
   private long layout;
+  private ClusterMark mark = new ClusterMark(0);
 
   ClusterFeed(RedisLogin seed, Function<RedisLogin, OpenFeed> follow) {
     survey = SlotSurvey.start(seed, SURVEY_MILLIS, SlotMap::hasEveryShard);
@@ -60,12 +61,14 @@ final class ClusterFeed implements OpenFeed {
       throw new Refusal("a feed follows at most " + SlotMap.MAX_SHARDS + " shards");
     }
     layout = map.layout();
+    mark = ClusterMark.of(map);
     var unused = shards.keep(map.shards());
     return nowNanos - map.beganNanos;
   }
 
-  private synchronized Map<String, OpenFeed> byId() {
-    Map<String, OpenFeed> named = new HashMap<>();
+  private synchronized Map<String, ChangeFeed> byId() {
+    Map<String, ChangeFeed> named = new HashMap<>();
+    named.put(ClusterMark.LOG_NAME, mark);
     shards.open().forEach((node, feed) -> named.put(node.id() + " in layout " + layout, feed));
     return named;
   }

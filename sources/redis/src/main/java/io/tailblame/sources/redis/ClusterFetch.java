@@ -7,7 +7,6 @@ import io.tailblame.source.Dating;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.sources.redis.SlotMap.ClusterNode;
-import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterFetch {
   private static final int MAX_REDIRECTS = 5;
   private static final Pattern REDIRECT =
-      Pattern.compile(Errors.ANSWERED + "(?:MOVED .*|TRYAGAIN .*|ASK \\d+ (.*))");
+      Pattern.compile(Errors.ANSWERED + "(MOVED|TRYAGAIN|ASK) .*");
 
   private final ClusterSource source;
   private final Batch whole;
@@ -49,18 +48,27 @@ final class ClusterFetch {
     Map<@Nullable ClusterNode, List<Integer>> byOwner = new HashMap<>();
     for (int index : indexes) {
       byOwner
-          .computeIfAbsent(source.ownerOf(whole.keys().get(index), map), owner -> new ArrayList<>())
+          .computeIfAbsent(
+              map.ownerOf(source.slotOf(whole.keys().get(index))), owner -> new ArrayList<>())
           .add(index);
     }
-    byOwner.forEach((owner, own) -> send(owner, new ShardBatch(map, own, redirects, false)));
+    byOwner.forEach((owner, own) -> send(map, owner, own, redirects, /* asking= */ false));
   }
 
-  private void send(@Nullable ClusterNode node, ShardBatch part) {
-    OpenSource shard = node == null ? null : source.shard(node);
-    if (shard == null) {
-      routeAgain(part.indexes, part.redirects);
+  private void send(
+      SlotMap map,
+      @Nullable ClusterNode node,
+      List<Integer> indexes,
+      int redirects,
+      boolean asking) {
+    Shard shard = node == null ? null : source.shard(node);
+    if (node == null || shard == null) {
+      routeAgain(indexes, redirects);
+    } else if (shard.admit(indexes.size(), map.answered(node))) {
+      shard.source.fetch(new ShardBatch(map, shard, indexes, redirects, asking));
     } else {
-      shard.fetch(part);
+      indexes.forEach(
+          index -> whole.fail(index, Fault.UNREACHED, "this key's primary does not answer", null));
     }
   }
 
@@ -97,12 +105,15 @@ final class ClusterFetch {
     final boolean asking;
 
     private final SlotMap map;
+    private final Shard shard;
     private final List<Integer> indexes;
     private final List<Key> keys;
     private final int redirects;
     private volatile Runnable cancel = () -> {};
 
-    private ShardBatch(SlotMap map, List<Integer> indexes, int redirects, boolean asking) {
+    private ShardBatch(
+        SlotMap map, Shard shard, List<Integer> indexes, int redirects, boolean asking) {
+      this.shard = shard;
       this.map = map;
       this.indexes = indexes;
       this.keys = indexes.stream().map(whole.keys()::get).toList();
@@ -139,11 +150,13 @@ final class ClusterFetch {
 
     @Override
     public void answerExpiring(int index, Value value, long validForNanos) {
+      shard.noteAnswer();
       // A move can be aborted before any survey has seen it.
+      boolean renewable = !asking && !ClusterMark.of(map).isForeign(whole.notBefore());
       whole.answer(
           indexes.get(index),
           value,
-          Dating.behind(ageOf(map), null).validFor(asking ? 0 : validForNanos));
+          Dating.behind(ageOf(map), null).validFor(renewable ? validForNanos : 0));
     }
 
     @Override
@@ -157,8 +170,13 @@ final class ClusterFetch {
       List<Integer> one = List.of(indexes.get(index));
       if (!redirect.matches() && !reason.equals(Role.REPLICA)) {
         whole.fail(indexes.get(index), fault, reason, cause);
-      } else if (redirect.matches() && redirect.group(1) != null && !asking) {
-        send(map.shardAt(redirect.group(1)), new ShardBatch(map, one, redirects, true));
+      } else if (redirect.matches() && redirect.group(1).equals("ASK") && !asking) {
+        send(
+            map,
+            map.importerOf(source.slotOf(keys.get(index))),
+            one,
+            redirects,
+            /* asking= */ true);
       } else {
         routeAgain(one, redirects);
       }

@@ -32,7 +32,7 @@ final class ClusterSource implements OpenSource {
   private final String feedDataset;
   private final byte[] prefix;
   private final SlotSurvey survey;
-  private final PerNode<OpenSource> shards;
+  private final PerNode<Shard> shards;
 
   ClusterSource(
       RedisLogin seed,
@@ -44,7 +44,8 @@ final class ClusterSource implements OpenSource {
     this.feedDataset = feedDataset;
     this.prefix = prefix;
     survey = SlotSurvey.start(seed, SURVEY_MILLIS, SlotMap::hasMajority);
-    shards = new PerNode<>(node -> open.apply(seed.at(node)), OpenSource::close);
+    shards =
+        new PerNode<>(node -> new Shard(open.apply(seed.at(node))), shard -> shard.source.close());
   }
 
   @Override
@@ -63,16 +64,16 @@ final class ClusterSource implements OpenSource {
     return survey.next();
   }
 
-  @Nullable ClusterNode ownerOf(Key key, SlotMap map) {
-    return map.ownerOf(JedisClusterCRC16.getSlot(RedisLink.name(prefix, key)));
+  int slotOf(Key key) {
+    return JedisClusterCRC16.getSlot(RedisLink.name(prefix, key));
   }
 
   /** Returns what fetches from a node, or null if that is no longer a shard. */
-  @Nullable OpenSource shard(ClusterNode node) {
+  @Nullable Shard shard(ClusterNode node) {
     return currentShards().get(node);
   }
 
-  private Map<ClusterNode, OpenSource> currentShards() {
+  private Map<ClusterNode, Shard> currentShards() {
     synchronized (shards) {
       SlotMap map = survey.latest();
       return map == null ? Map.of() : shards.keep(map.shards());
@@ -83,7 +84,7 @@ final class ClusterSource implements OpenSource {
   @Override
   public long settledNanos() {
     return shards.open().values().stream()
-        .mapToLong(OpenSource::settledNanos)
+        .mapToLong(shard -> shard.source.settledNanos())
         .reduce(survey.lostPrimaryNanos() + Lookout.LASTS_NANOS, Math::max);
   }
 
@@ -91,7 +92,7 @@ final class ClusterSource implements OpenSource {
   public long uncheckedSinceNanos() {
     SlotMap map = survey.latest();
     return currentShards().values().stream()
-        .mapToLong(OpenSource::uncheckedSinceNanos)
+        .mapToLong(shard -> shard.source.uncheckedSinceNanos())
         .reduce(map == null ? Long.MIN_VALUE : Lookout.ifOverdue(map.beganNanos), Math::min);
   }
 

@@ -48,6 +48,9 @@ final class RedisLogin {
   /** The id that the node must have, if it is one of a cluster. */
   final @Nullable String nodeId;
 
+  /** Where to dial a cluster's node if the name that it announces leads nowhere, or empty. */
+  private final String fallbackIp;
+
   private final NameWatch.Resolver resolver;
   private final Password password;
   private final @Nullable ClientTls tls;
@@ -62,10 +65,11 @@ final class RedisLogin {
     this.address = address;
     this.database = database;
     this.user = user;
-    this.password = new Password(toString(), password);
+    this.password = Password.setOnEachServer(toString(), password);
     this.tls = tls;
     this.resolver = resolver;
     nodeId = null;
+    fallbackIp = "";
     name = new NameWatch(resolver, address.host());
   }
 
@@ -77,6 +81,7 @@ final class RedisLogin {
     tls = seed.tls;
     resolver = seed.resolver;
     nodeId = node.id();
+    fallbackIp = node.ip().equals(address.host()) ? "" : node.ip();
     name = new NameWatch(resolver, address.host());
   }
 
@@ -155,6 +160,13 @@ final class RedisLogin {
     for (InetAddress candidate : candidates) {
       try {
         return dial(candidate);
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    if (!fallbackIp.isEmpty()) {
+      try {
+        return dial(InetAddress.getByName(fallbackIp));
       } catch (IOException e) {
         failure = e;
       }

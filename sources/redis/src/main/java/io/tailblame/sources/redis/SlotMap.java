@@ -37,17 +37,48 @@ final class SlotMap {
 
   private static final Pattern LINE =
       Pattern.compile(
-          "(\\w+) (\\S*):(\\d{1,5})@\\d+,?([^, ]*)\\S* (\\S+) \\S+ \\d+ \\d+ (\\d{1,18}) \\w+(.*)");
+          "(\\w+) (\\S*):(\\d{1,5})@\\d+,?([^, ]*)\\S* (\\S+) \\S+ \\d+ \\d+ (\\d{1,18}) (\\w+)(.*)");
   private static final Pattern RANGE = Pattern.compile(" (\\d{1,5})(?:-(\\d{1,5}))?");
   private static final Pattern MOVE = Pattern.compile("(\\d+)->-(\\w+)]");
 
   /** A node. Its address has its host name, if it announces one. */
-  record ClusterNode(String id, Authority address, String ipAndPort) {}
+  record ClusterNode(String id, Authority address, String ip) {}
+
+  /**
+   * What speaks for a node's address, from least to most. A node that restarts at a new address
+   * goes on giving its old one, though the others have found it.
+   */
+  enum Reach {
+    LOST_BY_A_NODE,
+    ITS_OWN_WORD,
+    FOUND_BY_A_NODE,
+    FOUND_BY_US
+  }
 
   /** A line of {@code CLUSTER NODES}. Only a node's own line lists where it is moving slots to. */
   record Claim(
-      ClusterNode node, boolean own, long epoch, BitSet slots, Map<String, String> movesTo) {
-    boolean outranks(Claim other) {
+      ClusterNode node,
+      Reach reach,
+      boolean own,
+      long epoch,
+      BitSet slots,
+      Map<String, String> movesTo) {
+    Claim reachedAs(ClusterNode dialled) {
+      return new Claim(dialled, Reach.FOUND_BY_US, own, epoch, slots, movesTo);
+    }
+
+    boolean hasSlots() {
+      return !slots.isEmpty();
+    }
+
+    /** Takes the better address, and the better word on slots, of two lines about one node. */
+    Claim merge(Claim other) {
+      Claim where = reach.compareTo(other.reach) >= 0 ? this : other;
+      Claim what = outranks(other) ? this : other;
+      return new Claim(where.node, where.reach, what.own, what.epoch, what.slots, what.movesTo);
+    }
+
+    private boolean outranks(Claim other) {
       return own != other.own ? own : epoch > other.epoch;
     }
   }
@@ -57,11 +88,13 @@ final class SlotMap {
   private final @Nullable ClusterNode[] owners = new ClusterNode[SLOTS];
   private final Set<String> layout = new TreeSet<>();
   private final Set<ClusterNode> voters = new HashSet<>();
+  private final Set<String> primaryIds = new TreeSet<>();
+  private final long primariesHash;
   private final Set<ClusterNode> shards = new HashSet<>();
 
   SlotMap(long beganNanos, Collection<Claim> heard) {
     this.beganNanos = beganNanos;
-    heard.forEach(it -> claims.merge(it.node().id(), it, (a, b) -> a.outranks(b) ? a : b));
+    heard.forEach(it -> claims.merge(it.node().id(), it, Claim::merge));
     BitSet taken = new BitSet();
     Comparator<Claim> latestFirst = Comparator.comparingLong(Claim::epoch).reversed();
     for (Claim claim : claims.values().stream().sorted(latestFirst).toList()) {
@@ -79,6 +112,8 @@ final class SlotMap {
       }
     }
     shards.addAll(voters);
+    voters.forEach(voter -> primaryIds.add(voter.id()));
+    primariesHash = Key.of(primaryIds.toString()).hash();
   }
 
   /** Parses the answer of the node at a host, which may not know its own address. */
@@ -97,18 +132,20 @@ final class SlotMap {
               .orElse(host);
       var node =
           new ClusterNode(
-              line.group(1),
-              new Authority(name, Integer.parseInt(line.group(3))),
-              line.group(2) + ':' + line.group(3));
+              line.group(1), new Authority(name, Integer.parseInt(line.group(3))), line.group(2));
+      boolean own = flags.contains("myself");
+      Reach byOthers =
+          line.group(7).equals("connected") ? Reach.FOUND_BY_A_NODE : Reach.LOST_BY_A_NODE;
       Map<String, String> movesTo = new TreeMap<>();
-      MOVE.matcher(line.group(7)).results().forEach(it -> movesTo.put(it.group(1), it.group(2)));
+      MOVE.matcher(line.group(8)).results().forEach(it -> movesTo.put(it.group(1), it.group(2)));
       if (!flags.contains("handshake")) {
         lines.add(
             new Claim(
                 node,
-                flags.contains("myself"),
+                own ? Reach.ITS_OWN_WORD : byOthers,
+                own,
                 Long.parseLong(line.group(6)),
-                slotsIn(line.group(7)),
+                slotsIn(line.group(8)),
                 movesTo));
       }
     }
@@ -142,20 +179,30 @@ final class SlotMap {
     return owners[slot];
   }
 
-  /** Returns where a slot's primary sends a client, given the address in its {@code ASK}. */
-  @Nullable ClusterNode shardAt(String address) {
-    return shards.stream()
-        .filter(
-            it ->
-                address.equals(it.address().host() + ':' + it.address().port())
-                    || address.equals(it.ipAndPort()))
-        .findFirst()
-        .orElse(null);
+  /** Returns where a slot is moving to, if that was known when its primary answered. */
+  @Nullable ClusterNode importerOf(int slot) {
+    ClusterNode owner = owners[slot];
+    Claim importer =
+        owner == null
+            ? null
+            : claims.get(
+                requireNonNull(claims.get(owner.id())).movesTo().get(String.valueOf(slot)));
+    return importer == null ? null : importer.node();
+  }
+
+  /** Returns the ids of the nodes that have slots, in order. */
+  Set<String> primaryIds() {
+    return primaryIds;
+  }
+
+  /** Returns a hash of those, which no other cluster has. */
+  long primariesHash() {
+    return primariesHash;
   }
 
   /** Returns whether a node that had slots has none now, as after a failover. */
   boolean hasLostAPrimaryOf(SlotMap earlier) {
-    return !voters.containsAll(earlier.voters);
+    return !primaryIds.containsAll(earlier.primaryIds);
   }
 
   boolean hasMajority() {
@@ -171,7 +218,7 @@ final class SlotMap {
     return Key.of(layout.toString()).hash();
   }
 
-  private boolean answered(ClusterNode node) {
+  boolean answered(ClusterNode node) {
     return requireNonNull(claims.get(node.id())).own();
   }
 }

@@ -10,7 +10,6 @@ import io.tailblame.sources.redis.SlotMap.ClusterNode;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -43,6 +42,9 @@ final class SlotSurvey implements AutoCloseable {
   private static final long LOGIN_PATIENCE_NANOS = MILLISECONDS.toNanos(300);
   private static final long RETRY_MILLIS = 100;
 
+  /** What one address said, which is nothing if it failed. */
+  private record Answer(List<Claim> claims, boolean isFromSeed) {}
+
   private final RedisLogin seed;
   private final long periodMillis;
   private final Predicate<SlotMap> isEnough;
@@ -58,13 +60,14 @@ final class SlotSurvey implements AutoCloseable {
   // Only the surveying thread touches these.
   private final Informant atSeed;
   private final PerNode<Informant> informants;
+  private Set<String> primaries = Set.of();
 
   private SlotSurvey(RedisLogin seed, long periodMillis, Predicate<SlotMap> isEnough) {
     this.seed = seed;
     this.periodMillis = periodMillis;
     this.isEnough = isEnough;
-    atSeed = new Informant(seed);
-    informants = new PerNode<>(node -> new Informant(seed.at(node)), Informant::hangUp);
+    atSeed = new Informant(null);
+    informants = new PerNode<>(Informant::new, Informant::hangUp);
   }
 
   static SlotSurvey start(RedisLogin seed, long periodMillis, Predicate<SlotMap> isEnough) {
@@ -122,34 +125,37 @@ final class SlotSurvey implements AutoCloseable {
 
   private SlotMap survey(boolean mayRepeat) throws InterruptedException, Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
-    BlockingQueue<List<Claim>> answers = new LinkedBlockingQueue<>();
+    BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     Set<ClusterNode> known = informants.open().keySet();
     boolean askedSeed = atSeed.ask(answers);
     int asked = askedSeed ? 1 : 0;
     for (Informant informant : informants.open().values()) {
       asked += informant.ask(answers) ? 1 : 0;
     }
-    List<Claim> heard = new ArrayList<>();
-    while (asked > 0) {
-      List<Claim> answer = answers.poll(PATIENCE_NANOS, NANOSECONDS);
+    Set<String> members = known.stream().map(ClusterNode::id).collect(Collectors.toSet());
+    Hearing hearing = new Hearing(beganNanos, members, primaries);
+    while (asked > 0 && !hearing.seedHasMoved()) {
+      Answer answer = answers.poll(PATIENCE_NANOS, NANOSECONDS);
       if (answer == null) {
         boolean waitsForSeed =
             askedSeed
                 && atSeed.isAwaited()
                 && Clock.SYSTEM.nanos() - beganNanos < LOGIN_PATIENCE_NANOS;
-        if (!waitsForSeed && isEnough.test(new SlotMap(beganNanos, heard))) {
+        if (!waitsForSeed && hearing.hasAnyOfOurs() && isEnough.test(hearing.map())) {
           break;
         }
-      } else if (isOfAnotherCluster(answer, known)) {
-        heard = answer;
-        break;
       } else {
-        heard.addAll(answer);
+        hearing.add(answer.claims(), answer.isFromSeed());
         asked--;
       }
     }
-    SlotMap map = new SlotMap(beganNanos, heard);
-    boolean learned = !heard.isEmpty() && !known.containsAll(informants.keep(map.nodes()).keySet());
+    SlotMap map = hearing.map();
+    boolean learned = false;
+    if (!map.primaryIds().isEmpty()) {
+      primaries = map.primaryIds();
+      learned = !known.containsAll(informants.keep(map.nodes()).keySet());
+    }
+
     if (isEnough.test(map)) {
       return map;
     }
@@ -157,13 +163,6 @@ final class SlotSurvey implements AutoCloseable {
       return survey(/* mayRepeat= */ false);
     }
     throw new Refusal(Fault.UNREACHED, "too few of the cluster's primaries answer: " + aFailure());
-  }
-
-  /** A node that has not joined any cluster yet has no slots. */
-  private static boolean isOfAnotherCluster(List<Claim> answer, Set<ClusterNode> known) {
-    Set<String> ids = known.stream().map(ClusterNode::id).collect(Collectors.toSet());
-    return answer.stream().anyMatch(claim -> !claim.slots().isEmpty())
-        && answer.stream().noneMatch(claim -> ids.contains(claim.node().id()));
   }
 
   private String aFailure() {
@@ -181,14 +180,17 @@ final class SlotSurvey implements AutoCloseable {
 
   /** One address, which is asked one question at a time. */
   private final class Informant {
+    private final @Nullable ClusterNode node;
     private final RedisLogin login;
     private volatile boolean busy;
     private volatile boolean gone;
     private volatile @Nullable Connection connection;
     private volatile @Nullable String failure;
 
-    Informant(RedisLogin login) {
-      this.login = login;
+    /** Takes null for the configured address. */
+    Informant(@Nullable ClusterNode node) {
+      this.node = node;
+      this.login = node == null ? seed : seed.at(node);
     }
 
     boolean isAwaited() {
@@ -196,7 +198,7 @@ final class SlotSurvey implements AutoCloseable {
     }
 
     /** Returns whether an answer will come. A failure gives an empty one. */
-    boolean ask(Queue<List<Claim>> answers) {
+    boolean ask(Queue<Answer> answers) {
       if (busy) {
         return false;
       }
@@ -214,7 +216,7 @@ final class SlotSurvey implements AutoCloseable {
                 disconnect();
               }
               busy = false;
-              answers.add(answer);
+              answers.add(new Answer(answer, login.nodeId == null));
             }
           });
       return true;
@@ -228,7 +230,13 @@ final class SlotSurvey implements AutoCloseable {
         login.requireItsNode(open);
       }
       open.sendCommand(Command.CLUSTER, "NODES");
-      return SlotMap.parse(open.getBulkReply(), login.address.host());
+      return SlotMap.parse(open.getBulkReply(), login.address.host()).stream()
+          .map(
+              claim ->
+                  claim.own() && node != null && node.id().equals(claim.node().id())
+                      ? claim.reachedAs(node)
+                      : claim)
+          .toList();
     }
 
     void hangUp() {

@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Source;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedContract;
+import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchRedis;
 import io.tailblame.sources.testkit.SourceContract;
 import io.tailblame.sources.testkit.TestCache;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -249,5 +254,59 @@ class RedisClusterTest implements SourceContract, FeedContract {
       assertThat(Outcomes.of("1").from(plain).get(0)).contains("cluster: true");
       assertThat(Outcomes.of("1").from(clustered).get(0)).contains("cluster support disabled");
     }
+  }
+
+  @Test
+  void aFeedOfAnotherClusterRenewsNothing() {
+    String key = cluster.keyAt(0);
+    write(key, "v");
+    try (ScratchCluster green = new ScratchCluster(3);
+        OpenFeed other = RedisBackend.at(green.nodes.get(0).url()).cluster().openFeed()) {
+      assertThat(Outcomes.of(key).after(FeedReader.caughtUp(other).position()).from(source))
+          .containsExactly("expiring: v");
+      assertThat(Outcomes.of(key).after(FeedReader.caughtUp(feed).position()).from(source))
+          .containsExactly("v");
+    }
+  }
+
+  @Test
+  void aNodeWhoseAnnouncedNameIsUnknownIsDialledByItsAddress() {
+    cluster.at(1).configSet("cluster-announce-hostname", "node.invalid");
+    eventually()
+        .until(
+            () ->
+                Stream.of(0, 1, 2, SPARE)
+                    .allMatch(it -> cluster.at(it).clusterNodes().contains("node.invalid")));
+    NameWatch.Resolver dns =
+        host -> {
+          if (host.endsWith(".invalid")) {
+            throw new UnknownHostException(host);
+          }
+          return InetAddress.getAllByName(host);
+        };
+    try (OpenSource late = backend().resolver(dns).openSource()) {
+      assertThat(Outcomes.of(cluster.keyAt(1)).from(late)).containsExactly(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void aFrozenPrimarysKeysSoonFailAtOnceAndHoldNoPlace() {
+    String key = cluster.keyAt(2);
+    String[] many =
+        IntStream.range(0, 64).mapToObj(i -> "{" + key + "}" + i).toArray(String[]::new);
+    Outcomes.of(key).from(source);
+    cluster.nodes.get(2).pause();
+    try {
+      eventually()
+          .until(
+              () -> {
+                Outcomes batch = Outcomes.of(many).allowing(Duration.ofSeconds(1));
+                source.fetch(batch);
+                return batch.ended() && batch.await().get(0).endsWith("primary does not answer");
+              });
+    } finally {
+      cluster.nodes.get(2).resume();
+    }
+    eventually().until(() -> Outcomes.of(key).from(source).get(0), Outcomes.NOT_FOUND::equals);
   }
 }

@@ -5,6 +5,7 @@ import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
@@ -18,6 +19,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
 
 /** Names, passwords and certificates, as they are and as they change. */
@@ -184,6 +187,26 @@ class RedisLoginTest {
       assertThat(fetch(at(old.url()).password("hunter2".repeat(repeats))))
           .contains("no HELLO command")
           .doesNotContain("hunter2");
+    }
+  }
+
+  @Test
+  void aNodeThatLacksTheNewPasswordGetsTheOldOneThoughAnotherHasTakenIt() {
+    AtomicReference<String> password = new AtomicReference<>("old");
+    RedisLogin seed =
+        new RedisLogin(
+            new Authority("127.0.0.1", server.port()), 0, null, password::get, null, dns);
+    try (ScratchRedis late = new ScratchRedis("--requirepass", "old")) {
+      for (String each : List.of("old", "new")) {
+        password.set(each);
+        admin.configSet("requirepass", each);
+        seed.open(Connection::new).close();
+      }
+
+      var node = new SlotMap.ClusterNode("late", new Authority("127.0.0.1", late.port()), "");
+      try (Connection connection = seed.at(node).open(Connection::new)) {
+        assertThat(connection.ping()).isTrue();
+      }
     }
   }
 }

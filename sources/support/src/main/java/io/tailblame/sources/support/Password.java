@@ -27,21 +27,35 @@ public final class Password {
 
   private final String server;
   private final @Nullable Supplier<String> current;
+  private final boolean isSetOnEachServer;
   private volatile @Nullable String accepted;
+  private volatile @Nullable String superseded;
   private volatile @Nullable String warnedOf;
 
   /** Takes the server's description for logs, and null for a user that has no password. */
   public Password(String server, @Nullable Supplier<String> current) {
+    this(server, current, false);
+  }
+
+  private Password(String server, @Nullable Supplier<String> current, boolean isSetOnEachServer) {
     this.server = server;
     this.current = current;
+    this.isSetOnEachServer = isSetOnEachServer;
+  }
+
+  /** Returns one that still falls back after some server has taken the new password. */
+  public static Password setOnEachServer(String server, @Nullable Supplier<String> current) {
+    return new Password(server, current, true);
   }
 
   /** Logs in. {@code isWrong} tells a wrong password from other failures. */
   public <C, E extends Exception> C use(Use<C, E> use, Predicate<Exception> isWrong) throws E {
     String newest = current == null ? null : current.get();
-    String earlier = accepted;
+    String last = accepted;
+    String earlier = Objects.equals(last, newest) ? superseded : last;
     try {
       C connection = use.logIn(newest);
+      superseded = isSetOnEachServer ? earlier : null;
       accepted = newest;
       return connection;
     } catch (Exception e) {
