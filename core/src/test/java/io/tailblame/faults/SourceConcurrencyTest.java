@@ -109,13 +109,13 @@ class SourceConcurrencyTest {
   }
 
   @Test
-  void keysThatAGatewayGivesUpOnCostOtherKeysNothing() {
+  void keysThatGetA502CostOtherKeysNothing() {
     assertDeadKeysCostOthersNothing(this::gateway);
   }
 
   @Test
   @ExpectedToFail("they keep their places in max_fetches, since the backend may be at work on them")
-  void keysWhoseConnectionsKeepBreakingCostOtherKeysNothing() {
+  void keysThatAGatewayGivesUpOnCostOtherKeysNothing() {
     assertDeadKeysCostOthersNothing(this::breaking);
   }
 
