@@ -25,11 +25,12 @@ backends:
       proof: service
       topics: {price-events: $key}
 
-  - name: stock # A gRPC service, with events too. Its types are found by reflection.
+  - name: stock # A gRPC service, with events too.
     type: grpc
     source:
       url: grpc://${STOCK}
       method: shop.Stock/Get
+      descriptor_set: stock.pb # From protoc --include_imports --descriptor_set_out=stock.pb stock.proto
       request: '{"id": "{key}"}'
       format: json
     feed:
