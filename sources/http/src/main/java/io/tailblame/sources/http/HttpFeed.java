@@ -29,11 +29,13 @@ import org.jspecify.annotations.Nullable;
  * too, even if the service goes back to the log that they were reading.
  */
 final class HttpFeed implements OpenFeed {
+  private static final String INTERRUPTED =
+      "another process, with a log of its own, has served since this position";
   private static final String DRAINING =
       "the service has a new log, and its old process may still be taking writes; entries are"
           + " renewed again 15 s after that process has stopped answering";
 
-  private static final long LAST_WRITES_NANOS = SECONDS.toNanos(15);
+  static final long LAST_WRITES_NANOS = SECONDS.toNanos(15);
 
   /** An old process may be waiting for our connection to end, so a quiet one is left after this. */
   private static final long QUIET_NANOS = SECONDS.toNanos(60);
@@ -46,6 +48,11 @@ final class HttpFeed implements OpenFeed {
   private final Clock clock;
   private final RivalLogs rivals = new RivalLogs();
   private @Nullable Followed followed;
+  private boolean interrupted;
+
+  /** The log's head when the feed last began to vouch again. */
+  private @Nullable Position resumed;
+
   private volatile long endedEpoch;
   private volatile long handoverEndsNanos = Long.MIN_VALUE;
 
@@ -84,13 +91,27 @@ final class HttpFeed implements OpenFeed {
               }
               return drains || clock.nanos() < handoverEndsNanos
                   ? standAt(Positions.handoverFrom(endedEpoch), since, DRAINING)
-                  : completedFuture(polled.changes());
+                  : completedFuture(resume(polled.changes()));
             });
   }
 
+  /**
+   * Resets a reader that was away while another log took writes, though its own log is unbroken.
+   */
+  private synchronized Changes resume(Changes changes) {
+    Position from = changes.from();
+    boolean missed = interrupted || (resumed != null && from != null && resumed.isAfter(from));
+    if (interrupted) {
+      resumed = changes.to();
+      interrupted = from != null && changes.more();
+    }
+    return missed && from != null ? Changes.startAt(changes.to(), INTERRUPTED) : changes;
+  }
+
   /** Resets a reader to a position, and then fails its polls, so that it logs the reason. */
-  private static CompletableFuture<Changes> standAt(
+  private synchronized CompletableFuture<Changes> standAt(
       Position position, @Nullable Position since, String reason) {
+    interrupted = true;
     return position.equals(since)
         ? failedFuture(new Refusal(reason))
         : completedFuture(Changes.startAt(position, reason));

@@ -39,6 +39,7 @@ final class ServiceLog {
   private final Positions positions = new Positions();
   private final Heads heads = new Heads();
   private final RivalLogs rivals = new RivalLogs();
+  private final Handovers handovers = new Handovers();
   private final SettlingKeys settling;
 
   /** The last request for the head that was sent, and the one that waits for it to end. */
@@ -130,6 +131,7 @@ final class ServiceLog {
     if (changes.ageNanos() != Changes.NO_EVIDENCE) {
       noteHead(changes.to(), asOfNanos);
     }
+    handovers.noteFeedAt(changes.to(), nowNanos);
     rivals.note(changes.to().epoch(), asOfNanos, nowNanos);
     if (!rivals.found(nowNanos)) {
       return changes;
@@ -143,6 +145,7 @@ final class ServiceLog {
   void peerIsIn(long epoch) {
     long nowNanos = clock.nanos();
     rivals.note(epoch, nowNanos - BOUND_NANOS, nowNanos);
+    handovers.noteVouching(epoch, nowNanos);
   }
 
   boolean hasFeed() {
@@ -150,7 +153,7 @@ final class ServiceLog {
   }
 
   boolean hasRivals() {
-    return rivals.found(clock.nanos());
+    return rivals.found(clock.nanos()) || handovers.isIgnored(clock.nanos());
   }
 
   /** See {@link Positions#floorAt}. */

@@ -5,21 +5,30 @@ import static io.tailblame.sources.http.Service.reply;
 import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.TestCache;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A service that keeps its log in memory is replaced behind a TCP balancer. New connections go to
@@ -33,7 +42,16 @@ class DeployTest {
   private final String url = "http://127.0.0.1:" + balancer.port();
   private final HttpBackend backend = HttpBackend.at(url + "/v/{key}").feedUrl(url + "/changes");
   @AutoClose private final OpenSource source = backend.openSource();
-  @AutoClose private final OpenFeed feed = backend.openFeed();
+  private volatile long skippedNanos;
+  private final Client client =
+      new Client(Dialer.onItsOwnLoop(), new Allowance(), ClientTls.JVM, null);
+
+  @AutoClose
+  private final OpenFeed feed =
+      new HttpFeed(
+          client,
+          new FeedUrl(client, backend.settings()),
+          () -> Clock.SYSTEM.nanos() + skippedNanos);
 
   DeployTest() throws IOException {}
 
@@ -146,5 +164,63 @@ class DeployTest {
     }
 
     assertThat(absent.catchUp()).containsExactly(EVERYTHING);
+  }
+
+  /** Returns what a reader is told that polls again only once the feed vouches again. */
+  private Set<String> afterARollback(Runnable meanwhile) {
+    FeedReader absent = FeedReader.caughtUp(feed);
+    try (Release successor = new Release(database)) {
+      balancer.moveTo(successor.service.port());
+      feed.changesSince(null).join();
+      successor.write("a", "new");
+      balancer.moveTo(draining.service.port());
+    }
+    meanwhile.run();
+    feed.changesSince(null).join();
+    skippedNanos += MINUTES.toNanos(10);
+    FeedReader.caughtUp(feed);
+    return Set.copyOf(absent.catchUp());
+  }
+
+  @Test
+  void aReaderThatWasAwayUntilAfterARollbackIsReset() {
+    assertThat(afterARollback(() -> draining.write("b", "new"))).containsExactly(EVERYTHING);
+  }
+
+  @Test
+  @ExpectedToFail("its position is the very one at which the other readers went on")
+  void aLoneReaderThatWasAwayForARollbackIsResetThoughTheLogHasNotMoved() {
+    assertThat(afterARollback(() -> {})).containsExactly(EVERYTHING);
+  }
+
+  @Test
+  void aServerThatTurnsToARelayWhichMissedTheDeployStopsBelievingTheFeed() {
+    try (Release successor = new Release(database);
+        OpenFeed restarted = backend.openFeed()) {
+      AtomicReference<OpenFeed> relay = new AtomicReference<>(feed);
+      ChangeFeed followed = source.follow(since -> relay.get().changesSince(since));
+      Position before = FeedReader.caughtUp(followed).position();
+      balancer.moveTo(successor.service.port());
+      Position handover = followed.changesSince(before).join().to();
+      assertThat(source.distrustsFeed()).isFalse();
+
+      relay.set(restarted);
+      followed.changesSince(handover).join();
+
+      assertThat(source.distrustsFeed()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("nothing that the new process sends shows that an old one is still at work")
+  void aLoneServerThatStartsDuringADeploySeesTheOldProcessesLastWrite() {
+    try (Release successor = new Release(database)) {
+      balancer.moveTo(successor.service.port());
+      FeedReader reader = FeedReader.caughtUp(source.follow(feed));
+
+      draining.write("a", "new");
+
+      assertThat(reader.catchUp()).containsAnyOf("a", EVERYTHING);
+    }
   }
 }
