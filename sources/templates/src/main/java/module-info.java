@@ -2,6 +2,7 @@
 module tailblame.source.templates {
   requires transitive tailblame.source.support;
   requires com.fasterxml.jackson.core;
+  requires org.slf4j;
   requires static org.jspecify;
 
   exports io.tailblame.sources.templates;

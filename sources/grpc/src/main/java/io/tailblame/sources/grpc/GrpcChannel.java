@@ -23,6 +23,9 @@ import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.HeaderValue;
+import io.tailblame.time.Tasks;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,17 +35,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One source's connections, one to each address of the host. Any thread may call it.
- *
- * <p>They are replaced every 10 s, while their calls finish. So calls follow a balancer's changes,
- * and leave a connection that has gone silent. A connection that has failed is tried again twice a
- * second, where gRPC would wait for up to two minutes.
- */
+/** Makes one source's calls, with its headers and token. Any thread may call it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for upkeep or a shutdown.
 final class GrpcChannel implements AutoCloseable {
   private static final long UPKEEP_MILLIS = 500;
-  private static final long LIFETIME_MILLIS = 10_000;
+
   private static final Metadata.Key<String> TRACE_PARENT = headerNamed("traceparent");
   private static final Metadata.Key<String> AUTHORIZATION = headerNamed("authorization");
 
@@ -55,11 +52,9 @@ final class GrpcChannel implements AutoCloseable {
   private final Map<Metadata.Key<String>, HeaderValue> headers = new HashMap<>();
   private final Allowance allowance = new Allowance();
   private final @Nullable AccessTokens tokens;
-  private final PollingResolver resolver;
-  private final ManagedChannel channel;
+  private final Instances instances;
 
   /** Takes null for {@code tls} to speak in the clear. */
-  @SuppressWarnings("deprecation") // The other way to give a resolver is to the whole JVM.
   GrpcChannel(
       Authority at,
       @Nullable ClientTls tls,
@@ -69,35 +64,27 @@ final class GrpcChannel implements AutoCloseable {
     this.tokens = tokens;
     headers.forEach(
         (name, value) -> this.headers.put(headerNamed(name), new HeaderValue(name, value)));
-    resolver = new PollingResolver(at, names);
+    Http2Tls context = tls == null ? null : new Http2Tls(tls, at);
+    instances = new Instances(at.host(), names, address -> open(address, at, context));
+    upkeep.scheduleWithFixedDelay(
+        () -> Tasks.runLogged(instances::keepUp), 0, UPKEEP_MILLIS, MILLISECONDS);
+  }
+
+  private ManagedChannel open(InetAddress address, Authority at, @Nullable Http2Tls tls) {
+    String host = at.host().contains(":") ? "[" + at.host() + "]" : at.host();
     NettyChannelBuilder builder =
-        NettyChannelBuilder.forTarget(resolver.getDefaultScheme() + ":///backend")
-            .nameResolverFactory(resolver)
-            .defaultLoadBalancingPolicy("round_robin")
+        NettyChannelBuilder.forAddress(new InetSocketAddress(address, at.port()))
+            .overrideAuthority(host + ":" + at.port())
             .eventLoopGroup(loop)
             .channelType(NioSocketChannel.class)
             .directExecutor()
             .userAgent("tailblame")
             .maxInboundMessageSize(Value.MAX_BYTES);
-    channel =
-        (tls == null ? builder.usePlaintext() : builder.sslContext(new Http2Tls(tls, at))).build();
-    upkeep.scheduleWithFixedDelay(this::keepUp, 0, UPKEEP_MILLIS, MILLISECONDS);
-    upkeep.scheduleWithFixedDelay(this::reconnect, LIFETIME_MILLIS, LIFETIME_MILLIS, MILLISECONDS);
+    return (tls == null ? builder.usePlaintext() : builder.sslContext(tls)).build();
   }
 
   static Metadata.Key<String> headerNamed(String name) {
     return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
-  }
-
-  private void keepUp() {
-    resolver.look();
-    channel.resetConnectBackoff();
-    channel.getState(/* requestConnection= */ true);
-  }
-
-  private void reconnect() {
-    channel.enterIdle();
-    channel.getState(/* requestConnection= */ true);
   }
 
   /**
@@ -113,7 +100,7 @@ final class GrpcChannel implements AutoCloseable {
         new Request(method, request, Deadline.after(timeoutMillis, MILLISECONDS), span);
     return tokens == null
         ? message.send(new UnaryCall(allowance), null)
-        : message.sendWithToken(tokens, /* mayRetry= */ true);
+        : message.sendWithToken(tokens.current(), /* mayRetry= */ true);
   }
 
   /** A message, which is sent once more if the service rejects its token. */
@@ -134,18 +121,20 @@ final class GrpcChannel implements AutoCloseable {
       this.span = span;
     }
 
-    CompletableFuture<byte[]> sendWithToken(AccessTokens from, boolean mayRetry) {
-      return from.current()
-          .thenCompose(
-              token -> {
-                UnaryCall call = new UnaryCall(allowance);
-                return send(call, token)
-                    .exceptionallyCompose(
-                        failure ->
-                            call.wasUnauthenticated() && mayRetry && token.reject()
-                                ? sendWithToken(from, /* mayRetry= */ false)
-                                : failedFuture(failure));
-              });
+    CompletableFuture<byte[]> sendWithToken(
+        CompletableFuture<AccessTokens.Token> awaited, boolean mayRetry) {
+      return awaited.thenCompose(
+          token -> {
+            UnaryCall call = new UnaryCall(allowance);
+            return send(call, token)
+                .exceptionallyCompose(
+                    failure -> {
+                      var next = call.wasUnauthenticated() && mayRetry ? token.replacement() : null;
+                      return next == null
+                          ? failedFuture(failure)
+                          : sendWithToken(next, /* mayRetry= */ false);
+                    });
+          });
     }
 
     CompletableFuture<byte[]> send(UnaryCall call, AccessTokens.@Nullable Token token) {
@@ -165,7 +154,8 @@ final class GrpcChannel implements AutoCloseable {
       }
       CallOptions options =
           CallOptions.DEFAULT.withDeadline(deadline).withStreamTracerFactory(call.tracers());
-      return call.start(channel.newCall(method, options), metadata, message);
+      return instances.call(
+          deadline, channel -> call.start(channel.newCall(method, options), metadata, message));
     }
   }
 
@@ -181,7 +171,7 @@ final class GrpcChannel implements AutoCloseable {
   @Override
   public void close() {
     upkeep.shutdownNow();
-    channel.shutdownNow();
+    instances.close();
     if (tokens != null) {
       tokens.close();
     }

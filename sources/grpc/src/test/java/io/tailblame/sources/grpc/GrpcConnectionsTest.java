@@ -1,6 +1,7 @@
 package io.tailblame.sources.grpc;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.SelfSigned;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -190,6 +193,47 @@ class GrpcConnectionsTest {
       assertThat(fetchOnce(named.apply("prices").tls(ClientTls.of(pem, null, null))))
           .startsWith("failed: ");
       assertThat(secure.requests).hasSize(3);
+    }
+  }
+
+  @Test
+  void anInstanceThatHasFrozenIsPassedOver() throws IOException {
+    InetAddress other = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+    backend.descriptorSet(PriceServer.DESCRIPTOR_SET);
+    try (PriceServer frozen =
+            new PriceServer(new InetSocketAddress(other, port), builder -> builder);
+        OpenSource source = backend.openSource(host -> new InetAddress[] {LOOPBACK, other})) {
+      eventually()
+          .until(
+              () ->
+                  fetch(source).isEmpty()
+                      && !frozen.requests.isEmpty()
+                      && !server.requests.isEmpty());
+      AtomicInteger stuck = new AtomicInteger();
+      frozen.handler = (ask, replies) -> stuck.incrementAndGet();
+
+      for (int i = 0; i < 20; i++) {
+        int before = stuck.get();
+        Outcomes batch = Outcomes.of("a");
+        source.fetch(batch);
+        eventually().until(() -> batch.ended() || stuck.get() > before);
+      }
+
+      assertThat(stuck).hasValueLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void aConnectionStaysInUseWhileItsSuccessorCannotOpen() throws IOException {
+    try (Forwarder full = new Forwarder(port);
+        OpenSource source = at("grpc://127.0.0.1:" + full.port()).openSource()) {
+      assertThat(fetch(source)).isEmpty();
+      full.moveTo(Child.freePort());
+
+      for (int i = 0; i < 6; i++) {
+        letTheBoundPass();
+        assertThat(fetch(source)).isEmpty();
+      }
     }
   }
 }

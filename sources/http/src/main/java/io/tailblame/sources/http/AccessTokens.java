@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
  * Keeps an OAuth access token at hand. Any thread may call it.
  *
  * <p>The first request in the second half of a token's life starts to get the next token, and goes
- * with the old one. So requests wait only for the first token, and after one has run out or been
- * rejected. The token server gets one request at a time, and at most one a second.
+ * with the old one. So a request waits only for the first token, after one has run out, or after
+ * its own was rejected. The token server gets one request at a time, and one a second. A token that
+ * has lasted a second may add one more when it is rejected.
  */
 public final class AccessTokens implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AccessTokens.class);
@@ -50,10 +51,14 @@ public final class AccessTokens implements AutoCloseable {
     private final long renewNanos;
     private final long endsNanos;
 
-    private Token(String text, long askedNanos, long lifeNanos) {
+    /** When it was first given. Some servers give the same token again until it runs out. */
+    private final long firstNanos;
+
+    private Token(String text, long askedNanos, long lifeNanos, @Nullable Token before) {
       header = AsciiString.of("Bearer " + text);
       renewNanos = askedNanos + lifeNanos / 2;
       endsNanos = askedNanos + lifeNanos;
+      firstNanos = before != null && before.header.equals(header) ? before.firstNanos : askedNanos;
     }
 
     /** Returns the value of the {@code Authorization} header. */
@@ -61,14 +66,28 @@ public final class AccessTokens implements AutoCloseable {
       return header;
     }
 
-    /** Gives it up, unless it is too soon to ask for another. Returns whether it is given up. */
-    public boolean reject() {
+    /**
+     * Returns a token for a request that was rejected with this one, or null if it is too soon to
+     * ask. Other requests go on with this one meanwhile, since the service may still take it.
+     */
+    public @Nullable CompletableFuture<Token> replacement() {
+      CompletableFuture<Token> asking;
       synchronized (AccessTokens.this) {
-        if (equals(token) && (mayAsk() || !latest.isDone())) {
-          token = null;
+        long nowNanos = clock.nanos();
+        if (token != null && !token.header.equals(header)) {
+          return completedFuture(token);
         }
-        return !equals(token);
+        if (!latest.isDone()) {
+          return latest;
+        }
+        if (nowNanos - Math.max(firstNanos, rejectedNanos) < ASK_EVERY_NANOS) {
+          return null;
+        }
+        rejectedNanos = nowNanos;
+        asking = beginAsking();
       }
+      ask(asking);
+      return asking;
     }
   }
 
@@ -80,6 +99,7 @@ public final class AccessTokens implements AutoCloseable {
   private CompletableFuture<Token> latest =
       failedFuture(new Refusal("no token has been asked for"));
   private long askedNanos = Long.MIN_VALUE / 2;
+  private long rejectedNanos = Long.MIN_VALUE / 2;
   private boolean failing;
 
   AccessTokens(ClientCredentials credentials, Client client, Clock clock) {
@@ -107,9 +127,7 @@ public final class AccessTokens implements AutoCloseable {
     synchronized (this) {
       long nowNanos = clock.nanos();
       if ((token == null || nowNanos >= token.renewNanos) && mayAsk()) {
-        asking = new CompletableFuture<>();
-        latest = asking;
-        askedNanos = nowNanos;
+        asking = beginAsking();
       }
       result = token != null && nowNanos < token.endsNanos ? completedFuture(token) : latest;
     }
@@ -117,6 +135,12 @@ public final class AccessTokens implements AutoCloseable {
       ask(asking);
     }
     return result;
+  }
+
+  private CompletableFuture<Token> beginAsking() {
+    latest = new CompletableFuture<>();
+    askedNanos = clock.nanos();
+    return latest;
   }
 
   private boolean mayAsk() {
@@ -184,8 +208,9 @@ public final class AccessTokens implements AutoCloseable {
           || !members.getOrDefault("token_type", "bearer").equalsIgnoreCase("bearer")) {
         throw new Refusal("its reply is not JSON with a bearer access_token");
       }
-      Token got = new Token(text, beganNanos, lifeNanos(members.getOrDefault("expires_in", "")));
+      Token got;
       synchronized (AccessTokens.this) {
+        got = new Token(text, beganNanos, lifeNanos(members.getOrDefault("expires_in", "")), token);
         token = got;
         failing = false;
       }
@@ -193,8 +218,7 @@ public final class AccessTokens implements AutoCloseable {
     }
 
     private static long lifeNanos(String seconds) {
-      return SECONDS.toNanos(
-          seconds.matches("[1-9]\\d{0,8}") ? Long.parseLong(seconds) : USUAL_SECONDS);
+      return SECONDS.toNanos(seconds.matches("\\d{1,9}") ? Long.parseLong(seconds) : USUAL_SECONDS);
     }
 
     /** Returns the reply's strings and numbers by name, or none if it is no JSON object. */

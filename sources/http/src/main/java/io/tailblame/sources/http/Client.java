@@ -1,5 +1,7 @@
 package io.tailblame.sources.http;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.Tally;
 import io.tailblame.sources.support.ClientTls;
@@ -47,8 +49,7 @@ final class Client implements AutoCloseable {
       return;
     }
     var unused =
-        tokens
-            .current()
+        requireNonNullElseGet(exchange.newToken, tokens::current)
             .whenComplete(
                 (token, failure) -> {
                   if (failure == null) {

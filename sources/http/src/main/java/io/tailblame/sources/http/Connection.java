@@ -268,34 +268,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Finds out whether the server's close crossed the request. Either of two things shows that.
-   *
-   * <ul>
-   *   <li>A proxy closed at once. It answers a request that it has taken, if only with a 502.
-   *   <li>The close is followed by a reset, so the request reached a socket that was already shut.
-   *       Only a write can show the reset.
-   * </ul>
+   * Finds out whether the server's close crossed the request. If so, the request reached a socket
+   * that was already shut, and a reset follows. Only a write can show that reset.
    */
   private void onEndOfInput() {
     Exchange sent = exchange;
-    if (sent == null || heard || !hasIdled || proxyClosedAtOnce()) {
-      onClose(new ClosedChannelException());
+    if (sent == null || heard || !hasIdled) {
+      end(new ClosedChannelException());
     } else {
       channel.eventLoop().schedule(this::lookForReset, RESET_NANOS - lateNanos(sent), NANOSECONDS);
     }
   }
 
-  private void onClose(Throwable cause) {
-    if (cause instanceof IOException && proxyClosedAtOnce()) {
-      sendAgain();
-    } else {
-      end(cause);
-    }
-  }
+  /** A kernel resets a connection that is closed with a request unread, as in a proxy's reload. */
+  private boolean proxyResetAtOnce(Throwable cause) {
 
-  private boolean proxyClosedAtOnce() {
     Exchange sent = exchange;
-    return sent != null
+    return cause instanceof IOException
+        && sent != null
         && !heard
         && hasIdled
         && destination().isProxy
@@ -336,12 +326,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
-    onClose(new ClosedChannelException());
+    end(new ClosedChannelException());
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
-    onClose(cause);
+    if (proxyResetAtOnce(cause)) {
+      sendAgain();
+    } else {
+      end(cause);
+    }
   }
 
   private void expireAt(long nanos) {

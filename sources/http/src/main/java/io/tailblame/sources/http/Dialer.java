@@ -25,8 +25,9 @@ import io.tailblame.sources.support.NameWatch.Resolver;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -121,8 +122,8 @@ final class Dialer implements AutoCloseable {
   /** Opens a socket on the caller's loop, or on any. It tries each of the host's addresses. */
   Promise<Dialled> dial(Origin origin, ClientTls trust, Addresses addresses) {
     EventLoop current = currentLoop();
-    Dial dial = new Dial(current == null ? loops.next() : current, origin, addresses);
-    helper.execute(() -> dial.begin(trust));
+    Dial dial = new Dial(current == null ? loops.next() : current, origin, trust, addresses);
+    helper.execute(dial::begin);
     return dial.opened;
   }
 
@@ -147,30 +148,37 @@ final class Dialer implements AutoCloseable {
     private final Addresses addresses;
     private final Promise<Dialled> opened;
 
-    Dial(EventLoop loop, Origin origin, Addresses addresses) {
+    private final ClientTls trust;
+
+    /** Those that are left. One thread at a time works on a dial. */
+    private final Deque<Attempt> attempts = new ArrayDeque<>();
+
+    Dial(EventLoop loop, Origin origin, ClientTls trust, Addresses addresses) {
       this.loop = loop;
       this.origin = origin;
+      this.trust = trust;
       this.addresses = addresses;
       this.opened = loop.newPromise();
     }
 
-    void begin(ClientTls trust) {
+    /** Runs on the helper thread, at first and after each handshake that fails. */
+    void begin() {
       try {
-        List<Destination> order = addresses.inOrder(List.of(resolver.resolve(origin.host())));
-        connect(
-            attemptsAt(order).iterator(),
-            origin.secure() ? trust.engine(origin.host(), origin.port()) : null);
+        if (attempts.isEmpty()) {
+          attempts.addAll(attemptsAt(addresses.inOrder(List.of(resolver.resolve(origin.host())))));
+        }
+        connect(origin.secure() ? trust.engine(origin.host(), origin.port()) : null);
       } catch (IOException | RuntimeException e) {
         opened.setFailure(e);
       }
     }
 
     @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
-    private void connect(Iterator<Attempt> attempts, @Nullable SSLEngine tls) {
+    private void connect(@Nullable SSLEngine tls) {
       if (helper.isShutdown()) {
         return;
       }
-      Attempt attempt = attempts.next();
+      Attempt attempt = attempts.remove();
       long beganNanos = Clock.SYSTEM.nanos();
       addresses.addConnections(attempt.to(), 1);
       ChannelFuture connecting =
@@ -191,8 +199,8 @@ final class Dialer implements AutoCloseable {
             }
             addresses.addConnections(attempt.to(), -1);
             addresses.avoid(attempt.to(), done.cause());
-            if (attempts.hasNext()) {
-              connect(attempts, tls);
+            if (!attempts.isEmpty()) {
+              connect(tls);
             } else {
               opened.setFailure(done.cause());
             }
@@ -217,11 +225,20 @@ final class Dialer implements AutoCloseable {
                 if (done.isSuccess()) {
                   opened.setSuccess(socket);
                 } else {
-                  addresses.avoid(socket.to(), done.cause());
-                  opened.setFailure(done.cause());
+                  passOver(socket.to(), done.cause());
                   channel.close();
                 }
               });
+    }
+
+    private void passOver(Destination failed, Throwable cause) {
+      addresses.avoid(failed, cause);
+      attempts.removeIf(attempt -> attempt.to().equals(failed));
+      if (attempts.isEmpty()) {
+        opened.setFailure(cause);
+      } else {
+        helper.execute(this::begin);
+      }
     }
   }
 
@@ -242,15 +259,15 @@ final class Dialer implements AutoCloseable {
 
   /** Keeps a failed handshake, which its caller reports, out of Netty's log. */
   private static final class UntilOpened extends ChannelInboundHandlerAdapter {
-    private final Promise<?> opened;
+    private final Promise<Dialled> opened;
 
-    UntilOpened(Promise<?> opened) {
+    UntilOpened(Promise<Dialled> opened) {
       this.opened = opened;
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (opened.isSuccess()) {
+      if (opened.isSuccess() && opened.getNow().channel().equals(context.channel())) {
         context.fireExceptionCaught(cause);
       }
     }

@@ -21,6 +21,7 @@ import io.tailblame.time.Clock;
 import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ abstract class Exchange {
 
   /** When it is abandoned, however far it has got. */
   final long deadlineNanos;
+
+  /** The token that it must wait for, if it is being sent again after a 401. */
+  @Nullable CompletableFuture<AccessTokens.Token> newToken;
 
   private final Outgoing request;
   private @Nullable Connection carrier;
@@ -98,9 +102,9 @@ abstract class Exchange {
     token = given;
   }
 
-  /** Gives up the request's OAuth token after a 401. Returns whether another may do better. */
-  final boolean rejectToken() {
-    return token != null && token.reject();
+  /** Asks for another OAuth token after a 401. Returns null if none can be had now. */
+  final @Nullable CompletableFuture<AccessTokens.Token> replaceToken() {
+    return token == null ? null : token.replacement();
   }
 
   /** Says that the request was written, but not taken. */

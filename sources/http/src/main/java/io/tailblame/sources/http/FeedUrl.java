@@ -116,7 +116,7 @@ final class FeedUrl {
     void onHeaders(HttpResponse response) throws Refusal {
       checkWanted();
       if (response.status().code() == 401) {
-        rejectToken(); // The next poll has a new one.
+        var unused = replaceToken(); // A later poll has the new one.
       }
       if (response.status().code() != 200) {
         throw unexpected(response.status().code());

@@ -35,7 +35,6 @@ abstract class FetchExchange extends Exchange {
 
   private @Nullable Position position;
   private boolean provisional;
-  private boolean hasNewToken;
 
   /** What is sent once this response has been read and thrown away. */
   private @Nullable FetchExchange replacement;
@@ -90,8 +89,9 @@ abstract class FetchExchange extends Exchange {
       keys.forEach(key -> fetch.batch.putOff(key.item().index(), reason, pauseNanos));
       throw refusal;
     }
-    if (status == 401 && !hasNewToken && rejectToken()) {
-      hasNewToken = true;
+    var nextToken = status == 401 && newToken == null ? replaceToken() : null;
+    if (nextToken != null) {
+      newToken = nextToken;
       replaceWith(again(nonce));
     } else if (nonce == Nonce.ON_TRIAL && rejects(status)) {
       throw nonceNotTaken("answers " + status);
@@ -113,7 +113,7 @@ abstract class FetchExchange extends Exchange {
 
   /** Throws this response away. */
   final void replaceWith(FetchExchange next) {
-    next.hasNewToken = hasNewToken;
+    next.newToken = newToken;
     replacement = next;
   }
 

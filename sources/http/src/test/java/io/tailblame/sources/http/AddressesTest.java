@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.ConnectTimeoutException;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.http.Addresses.Destination;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.SelfSigned;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -17,10 +19,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,5 +103,26 @@ class AddressesTest {
 
   private static InetAddress loopback(int host) throws UnknownHostException {
     return InetAddress.getByAddress(new byte[] {127, 0, 0, (byte) host});
+  }
+
+  @Test
+  void anAddressWhoseHandshakeFailsIsPassedOver(@TempDir Path folder) throws Exception {
+    InetAddress[] both = {loopback(1), loopback(2)};
+    SelfSigned trusted = new SelfSigned("DNS:shop");
+    trusted.writePem(folder.resolve("shop.pem"), folder.resolve("shop.key"));
+    try (Service well = new Service(trusted.context());
+        Service ill =
+            new Service(new InetSocketAddress(both[1], well.port()), new SelfSigned().context())) {
+      well.on("/k/", exchange -> reply(exchange, 200, "v"));
+      HttpBackend backend =
+          HttpBackend.at("https://shop:" + well.port() + "/k/{key}")
+              .tls(ClientTls.of(folder.resolve("shop.pem"), null, null));
+      for (int i = 0; i < 10; i++) { // Each source starts at either address.
+        try (OpenSource source =
+            backend.openSource(() -> Dialer.resolvingWith(host -> both), new Allowance())) {
+          assertThat(Outcomes.of("a").from(source)).containsExactly("v");
+        }
+      }
+    }
   }
 }

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server closes a connection that it has kept, and a request on it gets no answer. */
-@Isolated("A proxy's close counts only if it comes at once.")
+@Isolated("A proxy's reset counts only if it comes at once.")
 class CrossedCloseTest {
   private static final String LOST = "lost: the connection closed before the service had answered";
 
@@ -66,9 +66,10 @@ class CrossedCloseTest {
     }
   }
 
-  @Test
-  void aRequestThatTheServiceHasReadIsNotSentAgain() throws IOException {
-    try (Socket kept = keptConnection("shop")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"shop", "nginx"})
+  void aRequestThatAServiceOrProxyHasReadIsNotSentAgain(String serverName) throws IOException {
+    try (Socket kept = keptConnection(serverName)) {
       source.fetch(second);
       readRequest(kept);
     }
@@ -91,11 +92,10 @@ class CrossedCloseTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce(boolean resets) throws IOException {
+  @Test
+  void aRequestThatAProxyResetsAtOnceIsSentAgainButOnlyOnce() throws IOException {
     try (Socket kept = keptConnection("nginx")) {
-      kept.setSoLinger(resets, 0);
+      kept.setSoLinger(true, 0);
       source.fetch(second);
       readRequest(kept); // As a TCP balancer in front of the proxy would.
     }

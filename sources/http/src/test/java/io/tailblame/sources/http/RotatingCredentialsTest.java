@@ -71,8 +71,11 @@ class RotatingCredentialsTest {
         backend.rotatingHeader("Authorization", "shop", token::get).openSource()) {
       assertThat(fetch(source)).isEqualTo("v");
       token.set("Bearer t1\r\nX: hunter2");
-      assertThat(fetch(source))
-          .isEqualTo("failed: the Authorization header must be printable ASCII, on one line");
+      assertThat(fetch(source)).as("with the last good token").isEqualTo("v");
+      try (OpenSource started = backend.openSource()) {
+        assertThat(fetch(started))
+            .isEqualTo("failed: the Authorization header must be printable ASCII, on one line");
+      }
       token.set("Bearer t" + issued.incrementAndGet());
 
       assertThat(fetch(source)).isEqualTo("v");
@@ -167,5 +170,38 @@ class RotatingCredentialsTest {
     assertThat(logins.size() - 1L)
         .isLessThanOrEqualTo(NANOSECONDS.toSeconds(System.nanoTime() - beganNanos));
     assertThat(service.requests).isEmpty();
+  }
+
+  @Test
+  void oneRejectedRequestFailsNoOtherWhileTheTokenServerIsDown() {
+    service.on("/v/restricted", exchange -> reply(exchange, 401, ""));
+    try (OpenSource source = backend.oauth(credentials).openSource()) {
+      assertThat(fetch(source)).isEqualTo("v");
+      letTheBoundPass();
+      loginStatus = 503;
+
+      assertThat(Outcomes.of("restricted").from(source).get(0)).startsWith("failed: ");
+      assertThat(fetch(source)).isEqualTo("v");
+    }
+  }
+
+  @Test
+  void aTokenThatWasJustGivenAgainAsItRanOutIsReplacedAtOnce() {
+    String renewed = loginReply;
+    loginReply = "{\"access_token\":\"t1\",\"expires_in\":0}";
+    AtomicLong seconds = new AtomicLong();
+    try (HttpSource source = backend.openSource(Dialer::onItsOwnLoop, new Allowance())) {
+      AccessTokens tokens =
+          new AccessTokens(credentials, source.client, () -> SECONDS.toNanos(seconds.get()));
+      tokens.current().join();
+      seconds.set(5);
+      AccessTokens.Token again = tokens.current().join();
+      loginReply = renewed;
+
+      AccessTokens.Token next = again.replacement().join();
+
+      assertThat(next.header()).hasToString("Bearer t3");
+      assertThat(next.replacement()).as("a new token's, within a second").isNull();
+    }
   }
 }

@@ -1,0 +1,13 @@
+# A request was sent again after a proxy had passed it on and closed
+
+Found by an independent, model-run test of the HTTP, gRPC and Redis sources. The service had two fetches of one key at once, from one server.
+
+**Cause.** Any close by a proxy within 100 ms was taken to mean that it had not read the request.
+
+**Fix.** Only a reset counts, at once or just after the close. That is what a kernel sends for unread bytes. A proxy that resets within 100 ms of passing a request on still gets it twice, since those are the same packets as an nginx reload's.
+
+**Rejected.** Sending nothing again, which fails lookups at each reload of nginx.
+
+**Test.** `CrossedCloseTest.aRequestThatAServiceOrProxyHasReadIsNotSentAgain`.
+
+**Cost.** Behind a TCP balancer that swallows resets, a request that crosses a proxy's reload now fails.
