@@ -40,51 +40,74 @@ final class DebeziumFormat {
   private final Map<String, KeyPattern> watched;
   private final JsonFields ofRows;
   private final JsonFields ofTransactions =
-      inAnyEnvelope(
-          Stream.of(
-              List.of("status"),
-              List.of("id"),
-              List.of("event_count"),
-              List.of("data_collections", JsonFields.EACH, "data_collection"),
-              List.of("data_collections", JsonFields.EACH, "event_count")));
+      new JsonFields(
+          inAnyEnvelope(
+              Stream.of(
+                  List.of("status"),
+                  List.of("id"),
+                  List.of("event_count"),
+                  List.of("data_collections", JsonFields.EACH, "data_collection"),
+                  List.of("data_collections", JsonFields.EACH, "event_count"))));
 
   DebeziumFormat(Map<String, KeyPattern> watched) {
     this.watched = watched;
     List<String> columns = new ArrayList<>(List.of("beat", "reader", "nanos"));
     watched.values().forEach(key -> key.fields().forEach(columns::addAll));
-    ofRows =
-        inAnyEnvelope(
-            Stream.concat(
-                Stream.of(
-                    List.of("op"),
-                    List.of("transaction", "id"),
-                    List.of("transaction", "data_collection_order")),
-                columns.stream()
-                    .flatMap(
-                        column -> Stream.of(List.of("before", column), List.of("after", column)))));
+    Stream<List<String>> ofEvent =
+        Stream.concat(
+            Stream.of(
+                List.of("op"),
+                List.of("transaction", "id"),
+                List.of("transaction", "data_collection_order")),
+            columns.stream()
+                .flatMap(column -> Stream.of(List.of("before", column), List.of("after", column))));
+    Stream<List<String>> ofSchema =
+        Stream.of("field", "parameters.masked", "parameters.truncateLength")
+            .map(name -> List.of(("schema.fields..fields.." + name).split("\\.", -1)));
+    ofRows = new JsonFields(Stream.concat(inAnyEnvelope(ofEvent).stream(), ofSchema).toList());
   }
 
-  private static JsonFields inAnyEnvelope(Stream<List<String>> paths) {
-    return new JsonFields(
-        paths
-            .flatMap(
-                path ->
-                    Stream.of(path, Stream.concat(Stream.of("payload"), path.stream()).toList()))
-            .toList());
+  private static List<List<String>> inAnyEnvelope(Stream<List<String>> paths) {
+    return paths
+        .flatMap(
+            path -> Stream.of(path, Stream.concat(Stream.of("payload"), path.stream()).toList()))
+        .toList();
   }
 
-  private static JsonNode payload(JsonFields fields, byte[] value) throws LostChanges {
-    JsonNode document = fields.read("value", value);
+  private static JsonNode payload(JsonNode document) {
     return document.has("payload") ? document.get("payload") : document;
   }
 
+  /** A masked or shortened key is one that nobody looks up. Only an event's schema shows that. */
+  private static void requireWholeKeys(KeyPattern pattern, JsonNode document) throws LostChanges {
+    for (JsonNode column : document.path("schema").path("fields").path(0).path("fields")) {
+      String name = column.path("field").asText();
+      JsonNode marks = column.path("parameters");
+      int limit = marks.path("truncateLength").asInt(Integer.MAX_VALUE);
+      if (pattern.fields().contains(List.of(name))
+          && (marks.has("masked")
+              || Stream.of("before", "after")
+                  .anyMatch(
+                      row -> payload(document).path(row).path(name).asText().length() >= limit))) {
+        throw new LostChanges(
+            "its column "
+                + name
+                + " is masked or cut short. Take it out of the connector's column.mask and column.truncate settings");
+      }
+    }
+  }
+
   RowEvent readRow(String table, byte[] value) throws LostChanges {
-    JsonNode event = payload(ofRows, value);
+    JsonNode document = ofRows.read("value", value);
+    JsonNode event = payload(document);
     String op = event.path("op").asText();
     if (!Set.of("c", "u", "d", "t", "r").contains(op)) {
       throw new LostChanges("it is no change event. " + WHOLE_EVENTS);
     }
     KeyPattern pattern = watched.get(table);
+    if (pattern != null) {
+      requireWholeKeys(pattern, document);
+    }
     List<Key> keys = pattern == null ? List.of() : keys(pattern, op, event);
     JsonNode transaction = event.path("transaction");
     if (op.equals("r") && !transaction.has("id")) {
@@ -135,7 +158,7 @@ final class DebeziumFormat {
 
   /** Returns null for a transaction's beginning. */
   @Nullable TransactionEnd readTransaction(byte[] value) throws LostChanges {
-    JsonNode event = payload(ofTransactions, value);
+    JsonNode event = payload(ofTransactions.read("value", value));
     String status = event.path("status").asText();
     if (status.equals("BEGIN")) {
       return null;

@@ -21,7 +21,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a {@link DebeziumPipeline} as one log, whose offsets are those of the transaction topic.
+ * Reads a {@link DebeziumPipeline} as one log, whose offsets are {@link ProbePlaces} in the
+ * transaction topic.
  *
  * <p>It takes transactions in the order of their commits. Each must be whole, since partitions
  * overtake each other. Each must also be visible, since PostgreSQL gives Debezium a commit that is
@@ -62,6 +63,7 @@ final class DebeziumReader implements TopicReader {
   private final DebeziumFormat format;
   private final ChangeLog log;
   private final PendingTransactions pending = new PendingTransactions();
+  private final ProbePlaces places = new ProbePlaces();
   private volatile @Nullable Views views;
   private ChangeSet unpublished = new ChangeSet();
 
@@ -70,6 +72,7 @@ final class DebeziumReader implements TopicReader {
 
   private long lastBeat = -1;
   private int probesHeldUp;
+  private long firstBackNanos = Long.MAX_VALUE;
   private long provenNanos = Probes.NEVER;
 
   DebeziumReader(DebeziumPipeline pipeline, List<TopicFacts> topics, String reason, Clock clock) {
@@ -84,6 +87,7 @@ final class DebeziumReader implements TopicReader {
     probes = new Probes(clock);
     format = new DebeziumFormat(pipeline.watched());
     log = ChangeLog.mirror(clock, LOG_BYTES);
+    log.screenReaders(places::matches);
   }
 
   String name() {
@@ -93,6 +97,11 @@ final class DebeziumReader implements TopicReader {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     return log.changesSince(since);
+  }
+
+  @Override
+  public boolean disowns(Position position) {
+    return log.disowns(position);
   }
 
   @Override
@@ -127,6 +136,11 @@ final class DebeziumReader implements TopicReader {
     if (!before.first().history().equals(view.history())) {
       throw new LostChanges(
           "PostgreSQL has restarted or failed over, or a watched table or a publication was altered or truncated");
+    }
+    if (view.mayHaveLostSlotSince(
+        before.latest(), nowNanos - before.latestNanos() > PROMPT_NANOS)) {
+      throw new LostChanges(
+          "the connector may have skipped some changes, since a replication slot may have been made again");
     }
     views = new Views(before.first(), before.firstNanos(), view, nowNanos);
   }
@@ -189,7 +203,10 @@ final class DebeziumReader implements TopicReader {
       throw new LostChanges(
           "the connector has skipped some changes, as when its replication slot is made again");
     }
-    lastBeat = Math.max(lastBeat, beat.number());
+    if (beat.number() > lastBeat) {
+      lastBeat = beat.number();
+      places.add(place.offset(), Key.of(beat.reader() + " " + beat.number()).hash());
+    }
     long sentNanos = sentNanos(beat);
     if (sentNanos <= provenNanos) {
       return;
@@ -197,9 +214,10 @@ final class DebeziumReader implements TopicReader {
     probesHeldUp = 0;
     pending.takeStraysBefore(sentNanos, unpublished);
     publish(place);
-    if (log.head() == null && canStart(seen)) {
+    firstBackNanos = Math.min(firstBackNanos, clock.nanos());
+    if (log.head() == null && canStart(seen) && isPastBacklog(sentNanos)) {
       long epoch = Key.of(identity + seen.first().history()).hash();
-      log.restartAt(new Position(epoch, place.inFeed()), reason);
+      log.restartAt(new Position(epoch, places.placeOf(place.offset())), reason);
     }
     if (log.head() != null) {
       provenNanos = sentNanos;
@@ -213,9 +231,19 @@ final class DebeziumReader implements TopicReader {
         && clock.nanos() - seen.firstNanos() >= SETTLING_NANOS;
   }
 
+  /**
+   * A log that started in a backlog would reset servers while the relays that could renew them are
+   * still catching up. A probe that is late although it was sent after the first came back shows a
+   * connector that is always slow.
+   */
+  private boolean isPastBacklog(long sentNanos) {
+    return clock.nanos() - sentNanos < PROMPT_NANOS / 2
+        || sentNanos > firstBackNanos + PROMPT_NANOS;
+  }
+
   private void publish(Bookmark place) {
     if (log.head() != null) {
-      log.append(place.inFeed(), unpublished);
+      log.append(places.placeOf(place.offset()), unpublished);
     }
     unpublished = new ChangeSet();
   }

@@ -69,9 +69,12 @@ final class EventFormat {
     return "$" + String.join(".", field);
   }
 
-  /** Returns whether records with the same key name the same change, so that one stands for all. */
+  /**
+   * Returns whether records with the same key name the same change, so that one stands for all.
+   * Those with values do not, since the last may have an older version.
+   */
   boolean usesOnlyRecordKey() {
-    return key.fields().stream().allMatch(field -> field.get(0).equals("key"));
+    return version == null && key.fields().stream().allMatch(field -> field.get(0).equals("key"));
   }
 
   /** Adds the change that a record tells of. With no usable version, that carries no value. */

@@ -11,11 +11,12 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -89,9 +90,21 @@ final class KafkaClients implements AutoCloseable {
   }
 
   /** Returns a consumer that is in no group, and so commits no offset. */
+  @SuppressWarnings({
+    "deprecation",
+    "removal"
+  }) // Spring Boot 3.5's client has no other quick close.
   KafkaConsumer<byte[], byte[]> newConsumer() {
-    var consumer = new KafkaConsumer<>(settings(CONSUMER), new Clipped(), new Clipped());
-    closers.push(() -> consumer.close(CloseOptions.timeout(Duration.ZERO)));
+    Clipped copier = new Clipped();
+    KafkaConsumer<byte[], byte[]> consumer =
+        new KafkaConsumer<>(settings(CONSUMER), copier, copier) {
+          @Override
+          public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+            copier.polledBytes = 0;
+            return super.poll(timeout);
+          }
+        };
+    closers.push(() -> consumer.close(Duration.ZERO));
     return consumer;
   }
 
@@ -134,14 +147,30 @@ final class KafkaClients implements AutoCloseable {
     }
   }
 
+  /**
+   * The client limits a poll's bytes only before they are unpacked. But when a deserializer throws,
+   * it returns the records that it has, and begins the next poll with the one that failed.
+   */
   private static final class Clipped extends ByteArrayDeserializer {
+    long polledBytes;
+
+    /** The client logs this whenever a poll is cut short. */
+    @Override
+    public String toString() {
+      return "no fault: tailblame leaves the rest of these large records for its next poll";
+    }
+
     @Override
     public byte @Nullable [] deserialize(String topic, Headers headers, @Nullable ByteBuffer data) {
       if (data == null) {
         return null;
       }
+      if (polledBytes >= 2 * MAX_RECORD_BYTES) {
+        throw new SerializationException("this poll is full");
+      }
       byte[] bytes = new byte[Math.min(data.remaining(), MAX_RECORD_BYTES + 1)];
       data.get(data.position(), bytes);
+      polledBytes += bytes.length;
       return bytes;
     }
   }

@@ -89,6 +89,10 @@ public final class KafkaCluster {
         failure -> failure.getCause() instanceof SaslAuthenticationException);
   }
 
+  List<String> hosts() {
+    return brokers.stream().map(broker -> broker.substring(0, broker.lastIndexOf(':'))).toList();
+  }
+
   private Map<String, Object> settings(@Nullable String secret) {
     Map<String, Object> settings = new HashMap<>();
     settings.put("bootstrap.servers", brokers);

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * feed.
  */
 final class PartitionChanges {
-  /** What a feed's partitions may keep between them. */
+  /** What one partition may keep. All the process's logs also have a bound in common. */
   private static final long LOG_BYTES = 64 << 20;
 
-  /** What they may hold between them that is yet to be published. */
+  /** What a feed's partitions may hold between them that is yet to be published. */
   private static final long UNPUBLISHED_BYTES = 16 << 20;
 
   /**
@@ -59,7 +59,7 @@ final class PartitionChanges {
     this.format = format;
     this.reason = reason;
     this.clock = clock;
-    log = ChangeLog.mirror(clock, LOG_BYTES / partitionsInFeed);
+    log = ChangeLog.mirror(clock, LOG_BYTES);
     unpublishedBytes = UNPUBLISHED_BYTES / partitionsInFeed;
     epoch = Key.of(topic.id() + " " + format).hash();
     keptNanos =
@@ -70,6 +70,11 @@ final class PartitionChanges {
 
   ChangeFeed feed() {
     return log;
+  }
+
+  /** Lets go of the changes that other logs have pushed out. */
+  void trim() {
+    log.trim();
   }
 
   long provenNanos() {

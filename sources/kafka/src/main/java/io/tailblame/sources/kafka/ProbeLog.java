@@ -5,7 +5,6 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -14,20 +13,13 @@ import org.jspecify.annotations.Nullable;
  * The log of the probes that pass through a feed's first partition, whoever sent them. One thread
  * writes it, and any may read its feed.
  *
- * <p>A cluster that is restored from a backup uses its offsets again, but no probe is ever sent
- * twice. So each place in this log holds a hash of its probe, and a reader whose place was never
- * read here is reset. The log's changes are those of the {@link Sweep}.
+ * <p>Its offsets are {@link ProbePlaces}, and its changes are those of the {@link Sweep}.
  */
 final class ProbeLog {
   /** Sorts after any partition's, so this log's offset is a position's last. */
   static final String NAME = "~probes";
 
   private static final long EPOCH = 0;
-  private static final int HASH_BITS = Long.SIZE - 1 - Bookmark.OFFSET_BITS;
-
-  /** Two readers send this many probes in 55 minutes. */
-  private static final int KEPT_PLACES = 1 << 16;
-
   private static final long LOG_BYTES = 8 << 20;
 
   /** Why the reading before this one could not go on, or empty. */
@@ -35,16 +27,13 @@ final class ProbeLog {
 
   private final ChangeLog log;
   private final @Nullable Sweep sweep;
-
-  // In rising order, and guarded by this object.
-  private final long[] places = new long[2 * KEPT_PLACES];
-  private int count;
+  private final ProbePlaces places = new ProbePlaces();
 
   ProbeLog(@Nullable Sweep sweep, String reason, Clock clock) {
     this.reason = reason;
     this.sweep = sweep;
     log = ChangeLog.mirror(clock, LOG_BYTES);
-    log.screenReaders(this::hasRead);
+    log.screenReaders(places::matches);
   }
 
   ChangeFeed feed() {
@@ -58,8 +47,7 @@ final class ProbeLog {
 
   /** Takes the next probe, with the time at which this reader sent it, or {@link Probes#NEVER}. */
   void take(ConsumerRecord<byte[], byte[]> probe, long sentNanos) {
-    long place = probe.offset() << HASH_BITS | Bookmark.hashOf(probe) >>> (Long.SIZE - HASH_BITS);
-    remember(place);
+    long place = places.add(probe.offset(), Bookmark.hashOf(probe));
     if (log.head() == null) {
       log.restartAt(new Position(EPOCH, place), reason);
     }
@@ -68,17 +56,5 @@ final class ProbeLog {
     if (sentNanos != Probes.NEVER) {
       log.confirm(sentNanos);
     }
-  }
-
-  private synchronized void remember(long place) {
-    if (count == places.length) {
-      System.arraycopy(places, KEPT_PLACES, places, 0, KEPT_PLACES);
-      count = KEPT_PLACES;
-    }
-    places[count++] = place;
-  }
-
-  private synchronized boolean hasRead(long place) {
-    return Arrays.binarySearch(places, 0, count, place) >= 0;
   }
 }

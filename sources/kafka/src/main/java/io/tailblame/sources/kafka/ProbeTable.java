@@ -9,6 +9,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -56,8 +57,10 @@ final class ProbeTable {
         ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = ANY(ARRAY(TABLE above)) ORDER BY oid),
         ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_publication'::regclass
           AND classid <> 'pg_publication_rel'::regclass ORDER BY objid),
-        %s))
-      FROM txid_current_snapshot() seen
+        %s)),
+        pg_current_wal_lsn() - '0/0', slot_name, active_pid, restart_lsn - '0/0'
+      FROM txid_current_snapshot() seen LEFT JOIN pg_replication_slots
+        ON database = current_database() AND NOT temporary AND slot_name !~ '^tailblame(_[0-9a-f]+){4}$'
       """
           .formatted(PostgresCatalog.version("ARRAY(TABLE asked)"));
 
@@ -98,7 +101,7 @@ final class ProbeTable {
         WHERE name NOT IN (SELECT attname FROM keys)
       UNION ALL SELECT format('has a key in %I, which Debezium may spell otherwise than lookups do. Use a column of type integer, text or uuid', attname)
         FROM keys WHERE atttypid <> ALL('{int2, int4, int8, text, varchar, uuid}'::regtype[])
-      UNION ALL SELECT format('does not log the old value of %I. Run ALTER TABLE %s REPLICA IDENTITY FULL', attname, oid::regclass)
+      UNION ALL SELECT format('does not log the old value of %I. Run ALTER TABLE %s REPLICA IDENTITY FULL. On PostgreSQL 18 or later that fails updates of a table with a generated column, so there prefer REPLICA IDENTITY USING INDEX', attname, oid::regclass)
         FROM keys WHERE relreplident <> 'f' AND NOT EXISTS (
           SELECT FROM pg_index WHERE indrelid = keys.oid AND attnum = ANY(indkey[0 : indnkeyatts - 1])
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
@@ -193,7 +196,14 @@ final class ProbeTable {
           Stream.of((Long[]) row.getArray(2).getArray())
               .map(Long::intValue)
               .collect(Collectors.toSet());
-      return new DatabaseView(row.getString(3), probeXid, (int) row.getLong(1), running);
+      String history = row.getString(3);
+      int nextXid = (int) row.getLong(1);
+      long logEnd = row.getLong(4);
+      Map<String, DatabaseView.Slot> slots = new HashMap<>();
+      for (boolean more = row.getString(5) != null; more; more = row.next()) {
+        slots.put(row.getString(5), new DatabaseView.Slot(row.getLong(6), row.getLong(7)));
+      }
+      return new DatabaseView(history, probeXid, nextXid, running, logEnd, slots);
     }
   }
 

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ProbedTopics implements TopicReader {
   private static final Logger LOG = LoggerFactory.getLogger(ProbedTopics.class);
   private static final long WARN_EVERY_NANOS = SECONDS.toNanos(10);
+  private static final int TRIM_EVERY_RECORDS = 4096;
 
   private final EventPipeline pipeline;
   private final String reason;
@@ -41,6 +42,7 @@ final class ProbedTopics implements TopicReader {
   private final TopicPartition firstPartition;
   private final ProbeLog probeLog;
   private final NamedLogs feed;
+  private long taken;
   private long warnedNanos = Probes.NEVER;
 
   ProbedTopics(EventPipeline pipeline, List<TopicFacts> topics, String reason, Clock clock) {
@@ -110,6 +112,9 @@ final class ProbedTopics implements TopicReader {
     TopicPartition partition = new TopicPartition(record.topic(), record.partition());
     PartitionChanges log = requireNonNull(logs.get(partition));
     log.moveTo(record);
+    if (++taken % TRIM_EVERY_RECORDS == 0) {
+      logs.values().forEach(PartitionChanges::trim); // With no probes, nothing else would.
+    }
     try {
       if (Probes.isProbe(record)) {
         log.takeProbe(outboxOf(record), pipeline.outboxes().size(), probes.sentNanos(record));

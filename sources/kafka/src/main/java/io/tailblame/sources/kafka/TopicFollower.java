@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,7 @@ final class TopicFollower implements OpenFeed {
   }
 
   private final KafkaCluster cluster;
+  private final NameWatch names;
   private final Pipeline pipeline;
   private final Thread thread;
   private volatile boolean closed;
@@ -70,14 +73,19 @@ final class TopicFollower implements OpenFeed {
   private String logged = "";
   private long retryMillis;
 
-  private TopicFollower(KafkaCluster cluster, Pipeline pipeline) {
+  private TopicFollower(KafkaCluster cluster, Pipeline pipeline, NameWatch.Resolver resolver) {
     this.cluster = cluster;
+    names = new NameWatch(resolver, cluster.hosts().toArray(String[]::new));
     this.pipeline = pipeline;
     thread = Tasks.daemons("tailblame-kafka").newThread(this::follow);
   }
 
   static OpenFeed start(KafkaCluster cluster, Pipeline pipeline) {
-    TopicFollower follower = new TopicFollower(cluster, pipeline);
+    return start(cluster, pipeline, InetAddress::getAllByName);
+  }
+
+  static OpenFeed start(KafkaCluster cluster, Pipeline pipeline, NameWatch.Resolver resolver) {
+    TopicFollower follower = new TopicFollower(cluster, pipeline, resolver);
     follower.thread.start();
     return follower;
   }
@@ -105,8 +113,10 @@ final class TopicFollower implements OpenFeed {
   private void connectAndRead() {
     try {
       Thread.sleep(retryMillis);
+      List<InetAddress> dialled =
+          cluster.hosts().stream().flatMap(host -> names.find(host).addresses().stream()).toList();
       try (KafkaClients clients = cluster.connect()) {
-        read(clients);
+        read(clients, dialled);
       }
     } catch (LostChanges e) {
       lose(e.reason());
@@ -123,7 +133,7 @@ final class TopicFollower implements OpenFeed {
     }
   }
 
-  private void read(KafkaClients clients) throws Exception {
+  private void read(KafkaClients clients, List<InetAddress> dialled) throws Exception {
     Followed current = resume(clients.admin());
     TopicReader reader = current.reader();
     // After a loss, a replay would vouch for positions from the history that was lost.
@@ -140,6 +150,9 @@ final class TopicFollower implements OpenFeed {
       long connectedNanos = Clock.SYSTEM.nanos();
       while (!closed) {
         rounds.check();
+        if (dialled.stream().anyMatch(names::hasLost)) {
+          throw new Refusal("a broker's name has moved, perhaps to another cluster");
+        }
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
         // This comes first, since the records may follow a restore that a paused reader missed.
         long silentNanos = Clock.SYSTEM.nanos() - Math.max(connectedNanos, heardNanos);

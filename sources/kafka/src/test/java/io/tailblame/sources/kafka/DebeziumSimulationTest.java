@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.source.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -109,7 +110,7 @@ class DebeziumSimulationTest {
       log(0, END.formatted(Integer.toUnsignedString(xid), 1, ProbeTable.NAME));
       Set<Integer> running = new HashSet<>(open);
       running.addAll(loggedButUnseen.keySet());
-      relays[relay].see(new DatabaseView("", xid, nextXid, running));
+      relays[relay].see(new DatabaseView("", xid, nextXid, running, 0, Map.of()));
     }
 
     void log(int partition, String json) {
@@ -202,5 +203,38 @@ class DebeziumSimulationTest {
             })
         .isInstanceOf(LostChanges.class)
         .hasMessageContaining("spread out bulk writes");
+  }
+
+  @Test
+  void aPositionFromBeforeKafkaWasRestoredIsResetOnceItsOffsetIsUsedAgain() throws LostChanges {
+    Position kept = after(1500).relays[0].changesSince(null).join().to();
+    DebeziumReader restored = after(4000).relays[0];
+
+    assertThat(restored.changesSince(kept).join().from()).isNull();
+    assertThat(restored.disowns(kept)).isTrue();
+  }
+
+  private static World after(int steps) throws LostChanges {
+    World world = new World(1);
+    for (int step = 0; step < steps; step++) {
+      world.step(true);
+    }
+    return world;
+  }
+
+  @Test
+  void aNewRelayResetsNobodyWhileItReadsAStoppedConnectorsBacklog() throws LostChanges {
+    World world = new World(1);
+    for (int round = 0; round < 2; round++) {
+      world.probe(0);
+      world.nowNanos += round == 0 ? SECONDS.toNanos(20) : 0;
+      for (int step = 0; step < 60; step++) {
+        world.decode();
+        world.consume(0, step % 2);
+      }
+
+      assertThat(world.relays[0].changesSince(null).isCompletedExceptionally())
+          .isEqualTo(round == 0);
+    }
   }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One database, connector and feed serve all the tests, since each takes seconds to start. */
 class DebeziumTest implements FeedContract {
@@ -175,5 +176,25 @@ class DebeziumTest implements FeedContract {
     DATABASE.sql("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
     DATABASE.sql("SELECT pg_reload_conf()");
     DATABASE.sql("CHECKPOINT"); // It is the checkpointer that applies the setting.
+  }
+
+  @Test
+  @ExpectedToFail("each feed writes its own probes")
+  void twoFeedsOfOneProcessShareTheirProbes() {
+    try (OpenFeed other = settings().openFeed()) {
+      DATABASE.sql(
+          "SELECT pg_create_logical_replication_slot('tailblame_0_0_0_0', 'test_decoding')");
+      FeedReader.caughtUp(feed);
+      FeedReader.caughtUp(other);
+      String writers =
+          DATABASE.sql(
+              """
+              SELECT count(DISTINCT substring(data FROM 'reader.text.:''([^'']+)'))
+              FROM pg_logical_slot_get_changes('tailblame_0_0_0_0', NULL, NULL)
+              """);
+      DATABASE.sql("SELECT pg_drop_replication_slot('tailblame_0_0_0_0')");
+
+      assertThat(writers).isEqualTo("1");
+    }
   }
 }

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.testkit.PostgresMigrations;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProbeTableTest {
@@ -158,5 +161,36 @@ class ProbeTableTest {
     DATABASE.sql(watching("id").sql());
 
     assertThat(DATABASE.dump("backup")).contains("COPY public.low");
+  }
+
+  @Test
+  void aSlotThatIsMadeAgainBetweenTwoProbesLosesChanges() throws Exception {
+    String make = "SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')";
+    String drop = "SELECT pg_drop_replication_slot('debezium')";
+    DebeziumPipeline pipeline = watching("id").pipeline();
+    DATABASE.sql(make);
+    try (var prober =
+        new TableProber(
+            pipeline.probeTable(), new DebeziumReader(pipeline, List.of(), "", () -> 0))) {
+      prober.send(0);
+      prober.send(0);
+      DATABASE.sql(drop);
+      DATABASE.sql(make);
+
+      assertThatThrownBy(() -> prober.send(0)).isInstanceOf(LostChanges.class);
+    } finally {
+      DATABASE.sql(drop);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.tailblame.sources.testkit.PostgresMigrations#thatChangeValues")
+  void aMigrationAroundTheTableStartsAnotherHistory(String migration) throws Exception {
+    DATABASE.sql(PostgresMigrations.SCHEMA + "ALTER PUBLICATION p ADD TABLE goods");
+    DebeziumFeed feed = watching("id").watch("goods", "id");
+    String before = history(feed);
+    DATABASE.sql(migration);
+
+    assertThat(history(feed)).isNotEqualTo(before);
   }
 }

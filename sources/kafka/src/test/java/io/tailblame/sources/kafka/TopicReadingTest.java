@@ -1,0 +1,164 @@
+package io.tailblame.sources.kafka;
+
+import static io.tailblame.sources.kafka.ScratchKafka.delivered;
+import static io.tailblame.sources.kafka.ScratchKafka.record;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.time.Clock;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+/** Bursts, compaction and moves, as one reader of a service's topics meets them. */
+class TopicReadingTest {
+  private static final KafkaCluster UNUSED = KafkaCluster.at("127.0.0.1:1");
+
+  private long nowNanos;
+
+  @Test
+  void aBurstOfLargeRecordsThatPackWellComesWholeInSmallPolls() throws Exception {
+    ScratchKafka kafka = ScratchKafka.shared();
+    TopicPartition partition = new TopicPartition(kafka.newTopic(1), 0);
+    try (var producer =
+        kafka.producer(Map.of("compression.type", "gzip", "max.request.size", 8 << 20))) {
+      for (int each = 0; each < 12; each++) {
+        producer
+            .send(new ProducerRecord<>(partition.topic(), new byte[1], new byte[5 << 20]))
+            .get();
+      }
+    }
+    List<Long> offsets = new ArrayList<>();
+    try (KafkaClients clients = kafka.cluster().connect()) {
+      var consumer = clients.newConsumer();
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 0);
+      while (consumer.position(partition) < 12) {
+        var records = consumer.poll(Duration.ofSeconds(1));
+        assertThat(records.count()).isLessThanOrEqualTo(2);
+        records.forEach(record -> offsets.add(record.offset()));
+      }
+    }
+
+    assertThat(offsets).isEqualTo(LongStream.range(0, 12).boxed().toList());
+  }
+
+  @Test
+  void closingTheClientsNeedsNoClassThatVersion3Lacks() throws Exception {
+    try (InputStream code = KafkaClients.class.getResourceAsStream("KafkaClients.class")) {
+      assertThat(new String(code.readAllBytes(), ISO_8859_1)).doesNotContain("CloseOptions");
+    }
+  }
+
+  @Test
+  void aGapThatCompactionMayHaveLeftResetsAFeedThatCarriesValues() {
+    ProbedTopics reader =
+        reader(FeedChecks.unsweptService(UNUSED).topicWithValues("t", "$key", "$header.v"), 1);
+    Position before = reader.changesSince(null).join().to();
+    nowNanos += SECONDS.toNanos(9);
+    reader.take(delivered(record("t", 0, "7", "older", "v", "2"), 0, 2));
+    probe(reader, 0, 3);
+
+    assertThat(reader.changesSince(before).join().from()).isNull();
+  }
+
+  @Test
+  void aBurstInOneOfManyPartitionsResetsNothing() {
+    ProbedTopics reader = reader(FeedChecks.unsweptService(UNUSED).topic("t", "$key"), 256);
+    Position before = reader.changesSince(null).join().to();
+    for (int offset = 1; offset <= 30_000; offset++) {
+      reader.take(delivered(record("t", 0, new UUID(0, offset).toString(), ""), 0, offset));
+    }
+    probe(reader, 0, 30_001);
+
+    assertThat(reader.changesSince(before).join().from()).isEqualTo(before);
+  }
+
+  private ProbedTopics reader(KafkaFeed feed, int partitions) {
+    var topic = new TopicFacts("t", Uuid.ONE_UUID, partitions, 0, DAYS.toNanos(1));
+    ProbedTopics reader = new ProbedTopics(feed.pipeline(), List.of(topic), "", () -> nowNanos);
+    for (int partition = 0; partition < partitions; partition++) {
+      probe(reader, partition, 0);
+    }
+    return reader;
+  }
+
+  private void probe(ProbedTopics reader, int partition, long offset) {
+    reader.take(
+        delivered(
+            record("t", partition, reader.name(), null, Probes.HEADER, "" + nowNanos), 0, offset));
+  }
+
+  @Test
+  void aHealthyFeedConnectsAgainWhenItsBrokersNameMoves() {
+    ScratchKafka kafka = ScratchKafka.shared();
+    AlwaysProven pipeline = new AlwaysProven(Set.of(kafka.newTopic(1)), new AtomicInteger());
+    AtomicReference<String> address = new AtomicReference<>("127.0.0.1");
+    OpenFeed feed =
+        TopicFollower.start(
+            kafka.cluster(), pipeline, host -> InetAddress.getAllByName(address.get()));
+    try (feed) {
+      int before = eventually().until(pipeline.connections()::get, count -> count > 0);
+      address.set("127.0.0.2");
+
+      eventually().until(pipeline.connections()::get, count -> count > before);
+    }
+  }
+
+  private record AlwaysProven(Set<String> topics, AtomicInteger connections)
+      implements Pipeline, TopicReader {
+    @Override
+    public TopicReader newReader(List<TopicFacts> facts, String reason, Clock clock) {
+      return this;
+    }
+
+    @Override
+    public Prober newProber(KafkaClients clients) {
+      connections.incrementAndGet();
+      return nanos -> {};
+    }
+
+    @Override
+    public boolean canReplay() {
+      return false;
+    }
+
+    @Override
+    public void take(ConsumerRecord<byte[], byte[]> record) {}
+
+    @Override
+    public long settle() {
+      return Clock.SYSTEM.nanos();
+    }
+
+    @Override
+    public String whyStalled() {
+      return "";
+    }
+
+    @Override
+    public CompletableFuture<Changes> changesSince(Position since) {
+      return new CompletableFuture<>();
+    }
+  }
+}
