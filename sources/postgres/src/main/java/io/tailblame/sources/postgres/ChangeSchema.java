@@ -53,7 +53,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
       "FROM pg_class WHERE relname = '%s' AND relnamespace = to_regnamespace('tailblame')";
 
   private static final String SOUNDNESS =
-      "SELECT NOT relrowsecurity AND oid NOT IN (SELECT srrelid FROM pg_subscription_rel), %s %s";
+      "SELECT NOT relrowsecurity AND oid NOT IN (SELECT srrelid FROM pg_subscription_rel), %s, %s %s";
 
   /** Has a trigger's body only if that runs after every write of a row. */
   private static final String TRIGGERS =
@@ -64,6 +64,14 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         AND tgtype = 29 AND tgqual IS NULL AND tgattr = ''
       LEFT JOIN pg_proc p ON p.oid = tgfoid ORDER BY id, given
       """;
+
+  /**
+   * What a check found.
+   *
+   * @param rows changes with any DDL or TRUNCATE, since those change values and fire no trigger
+   * @param sum the {@link CatalogSum} of the source whose own change table this is, or empty
+   */
+  record Version(String rows, String sum) {}
 
   /** Is {@link Database#refusal}, with the fix for a missing table or right. */
   static Refusal refusal(SQLException error) throws SQLException {
@@ -104,12 +112,12 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
   }
 
   /**
-   * Checks that every write to a watched table is logged. Returns text that changes with any DDL or
-   * TRUNCATE of these tables, since those change values and fire no trigger.
+   * Checks that every write to a watched table is logged.
    *
    * @param settings those under which the tables' names are resolved
    */
-  String check(Connection connection, Settings settings) throws SQLException, Refusal {
+  Version check(Connection connection, Session session, Settings settings)
+      throws SQLException, Refusal {
     String own = OWN.formatted(name);
     String version = PostgresCatalog.version(watchedIds() + " || (SELECT oid " + own + ")");
     // The version comes first, so the next check finds any change that the others missed.
@@ -117,7 +125,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         String.join(
             ";",
             settings.statement(true),
-            SOUNDNESS.formatted(version, own),
+            SOUNDNESS.formatted(version, session.catalogSum(), own),
             faults(),
             family() + TRIGGERS.formatted(trigger()));
     try (Results results = Results.of(connection, statements, settings.parameters())) {
@@ -131,7 +139,9 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
       } else if (!faults.isEmpty()) {
         throw new Refusal(faults.get(0).get(0));
       }
-      return found.get(0).get(1) + checkTriggers(connection, Jdbc.rows(results.next()));
+      return new Version(
+          found.get(0).get(1) + checkTriggers(connection, Jdbc.rows(results.next())),
+          found.get(0).get(2));
     }
   }
 

@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeTableReader implements Follower.Session {
   private static final char KIND = 't';
+
+  /** That of a source's own change table, whose epoch ends with some bits of its catalog's sum. */
+  private static final char SUMMED_KIND = 'u';
+
+  private static final int SUM_BITS = 12;
   private static final int MAX_KEYS = 1_000_000;
 
   private static final String REWOUND =
@@ -97,7 +102,7 @@ final class ChangeTableReader implements Follower.Session {
   private @Nullable Connection connection;
   private Primary.@Nullable Sighting reached;
   private Settings settings = Settings.NONE;
-  private String catalog = "";
+  private ChangeSchema.Version catalog = new ChangeSchema.Version("", "");
   private String history = "";
 
   /** What a feed remembers from one connection to the next. */
@@ -181,9 +186,9 @@ final class ChangeTableReader implements Follower.Session {
     }
   }
 
-  private String checkCatalog(Connection open) throws SQLException, Refusal {
+  private ChangeSchema.Version checkCatalog(Connection open) throws SQLException, Refusal {
     try {
-      return schema.check(open, settings);
+      return schema.check(open, session, settings);
     } catch (Refusal e) {
       memory.wasRefused = true;
       throw e;
@@ -304,9 +309,26 @@ final class ChangeTableReader implements Follower.Session {
 
   private Position position(Snapshot snapshot, int stamp) {
     long lap = snapshot.ended() >> Stamps.ENDED_BITS;
-    long epoch = Key.of(history + catalog + memory.rewind + lap).hash();
-    return new ServerRun(KIND, requireNonNull(reached).run())
-        .position(epoch, Stamps.offset(snapshot, stamp));
+    long epoch = Key.of(history + catalog.rows() + catalog.sum() + memory.rewind + lap).hash();
+    boolean summed = !catalog.sum().isEmpty();
+    return new ServerRun(summed ? SUMMED_KIND : KIND, requireNonNull(reached).run())
+        .position(
+            summed ? epoch << SUM_BITS | bitsOf(catalog.sum()) : epoch,
+            Stamps.offset(snapshot, stamp));
+  }
+
+  /**
+   * Returns whether a fetch saw another catalog than the feed did at a position. Such a change may
+   * be undone before any reader looks, and leave no trace.
+   */
+  static boolean sawAnotherCatalog(Position feed, Transactions.Server fetch) {
+    return feed.offset() >>> 56 == SUMMED_KIND
+        && !fetch.sum().isEmpty()
+        && (!fetch.steady() || (feed.epoch() & ((1 << SUM_BITS) - 1)) != bitsOf(fetch.sum()));
+  }
+
+  private static long bitsOf(String sum) {
+    return Key.of(sum).hash() >>> (Long.SIZE - SUM_BITS);
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class PostgresBackend implements SqlBackend {
   private @Nullable String query;
   private String publication = "tailblame";
   private int connections = 4;
+  private boolean hasChangeTable;
 
   private PostgresBackend(String url) {
     this.url = url;
@@ -141,7 +142,8 @@ public final class PostgresBackend implements SqlBackend {
       throw new IllegalArgumentException(
           "name the backend's table, or give its query a separate feed");
     }
-    return new PostgresChangeTable(url, name, login(), role, password)
+    hasChangeTable = true;
+    return new PostgresChangeTable(url, name, login(), session(), password)
         .watch(table.table(), table.key());
   }
 
@@ -256,7 +258,11 @@ public final class PostgresBackend implements SqlBackend {
         timeZone,
         role,
         Database.searchPath(url),
-        CatalogSum.of(requiredQuery(), keyColumns.keySet()));
+        CatalogSum.of(
+            requiredQuery(),
+            hasChangeTable && table != null && keyColumns.isEmpty()
+                ? Set.of(table.table())
+                : keyColumns.keySet()));
   }
 
   private String urlOption(PGProperty option, String otherwise) {

@@ -45,7 +45,7 @@ public final class PostgresChangeTable implements ChangeTable {
 
   private final String url;
   private final String name;
-  private final @Nullable String role;
+  private final Session session;
   private final SortedMap<String, KeyTemplate> watched = new TreeMap<>();
   private @Nullable String user;
   private @Nullable Supplier<String> password;
@@ -54,9 +54,9 @@ public final class PostgresChangeTable implements ChangeTable {
       String url,
       String name,
       @Nullable String user,
-      @Nullable String role,
+      Session session,
       @Nullable Supplier<String> password) {
-    this.role = role;
+    this.session = session;
     this.user = user;
     this.password = password;
     this.url = url;
@@ -66,7 +66,8 @@ public final class PostgresChangeTable implements ChangeTable {
   /** Takes the primary's JDBC URL, and the change table's name in the schema {@code tailblame}. */
   public static PostgresChangeTable at(String url, String table) {
     Database.checkUrl(url);
-    return new PostgresChangeTable(url, table, null, null, null);
+    Session session = new Session("UTC", null, Database.searchPath(url), CatalogSum.NONE);
+    return new PostgresChangeTable(url, table, null, session, null);
   }
 
   @Override
@@ -107,11 +108,11 @@ public final class PostgresChangeTable implements ChangeTable {
   public void install() throws SQLException {
     String script = sql();
     try (Connection connection = new Database(url, user, password).connect()) {
-      Settings settings = session().naming(connection);
+      Settings settings = session.naming(connection);
       connection.setNetworkTimeout(Runnable::run, INSTALL_MILLIS);
       Jdbc.execute(connection, TAKE_TURN);
       try {
-        var unused = schema().check(connection, settings);
+        var unused = schema().check(connection, session, settings);
       } catch (Refusal lacking) {
         Jdbc.execute(connection, "SET LOCAL role TO DEFAULT;" + script + "COMMIT");
         return;
@@ -141,15 +142,10 @@ public final class PostgresChangeTable implements ChangeTable {
     Database database = new Database(url, user, password);
     ChangeSchema schema = schema();
     var memory = new ChangeTableReader.Memory(settling);
-    Session session = session();
     return log -> new ChangeTableReader(database, schema, session, allowance, log, memory);
   }
 
   private ChangeSchema schema() {
     return new ChangeSchema(name, new TreeMap<>(watched));
-  }
-
-  private Session session() {
-    return new Session("UTC", role, Database.searchPath(url), CatalogSum.NONE);
   }
 }

@@ -247,7 +247,10 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   private boolean renewable(@Nullable Position feed, Transactions.Server server) {
-    if (feed == null || !Slot.issued(feed) || server.isFollowedAt(feed)) {
+    if (feed == null
+        || (Slot.issued(feed)
+            ? server.isFollowedAt(feed)
+            : !ChangeTableReader.sawAnotherCatalog(feed, server))) {
       unvouchedAt = null;
       opener.warned = false;
       return true;

@@ -8,6 +8,7 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.Shared;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
@@ -55,6 +58,7 @@ final class Replication implements Follower.Session {
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
   private static final int MAX_MOVES_PUT_OFF = 4;
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Shared<Lock> SPARE_SENDERS = new Shared<>();
 
   private final Database database;
   private final Primary primary;
@@ -69,6 +73,10 @@ final class Replication implements Follower.Session {
 
   private Primary.@Nullable Sighting reached;
 
+  /** A move takes a second sender and slot, so a process's feeds of one database move in turn. */
+  private final Lock spareSender;
+
+  private Confirmations.@Nullable Move dueMove;
   private String view = "";
   private boolean temporary;
   private int movesPutOff;
@@ -76,6 +84,7 @@ final class Replication implements Follower.Session {
   Replication(Database database, Watch watch, ChangeLog log, Progress progress) {
     this.primary = new Primary(database);
     this.database = database;
+    spareSender = SPARE_SENDERS.get(database.loginHash(), ReentrantLock::new);
     this.watch = watch;
     this.log = log;
     this.progress = progress;
@@ -93,6 +102,10 @@ final class Replication implements Follower.Session {
       }
       reached = primary.identify(control, beganNanos);
       Jdbc.execute(control, CONTROL_SETTINGS);
+      temporary = Jdbc.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
+      if (progress.sweeper == null) { // A feed that is refused must still see its old slot out.
+        sweep();
+      }
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
       String run = reached.run();
@@ -102,7 +115,6 @@ final class Replication implements Follower.Session {
 
       replication = connectForReplication();
       confirmations = new Confirmations(control, Jdbc.ask(replication, "SHOW application_name"));
-      temporary = Jdbc.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
       view = Jdbc.ask(control, "SELECT " + watch.session().view());
       Slot wanted =
           Slot.of(
@@ -119,14 +131,18 @@ final class Replication implements Follower.Session {
         begin(wanted, slots);
       }
       progress.loss = null;
-      if (progress.sweeper != null) {
-        progress.sweeper.stop();
-      }
-      sweeper = SlotSweeper.start(database, !temporary);
-      progress.sweeper = sweeper;
+      sweep();
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
+  }
+
+  private void sweep() {
+    if (progress.sweeper != null) {
+      progress.sweeper.stop();
+    }
+    sweeper = SlotSweeper.start(database, !temporary);
+    progress.sweeper = sweeper;
   }
 
   private Connection connectForReplication() throws SQLException, Refusal {
@@ -158,7 +174,10 @@ final class Replication implements Follower.Session {
     }
     Proof proof = history.equals(progress.provedIn) ? progress.proof : null;
     if (proof == null || proof.fingerprint().change(connection).isPresent()) {
+      // It locks the query's tables in turn, and must yield before a migration is aborted for it.
+      Jdbc.execute(connection, "SET lock_timeout = '500ms'");
       proof = Proof.attempt(connection, watch);
+      Jdbc.execute(connection, "RESET lock_timeout");
     }
     progress.proof = proof;
     progress.provedIn = history;
@@ -279,15 +298,30 @@ final class Replication implements Follower.Session {
       primary.requireFeedAt(requireNonNull(reached));
       SlotReader current = requireNonNull(reader);
       readRound(current);
-      Optional<Confirmations.Move> move = requireNonNull(confirmations).due(current.readLsn());
-      if (move.isPresent() && move.get().reportable()) {
-        current.confirm(move.get().lsn());
-      } else if (move.isPresent()) {
-        moveBetweenStreams(current, move.get().lsn());
-      }
+      moveSlotIfDue(current);
       primary.checkRound(requireNonNull(control), reached, beganNanos);
     } catch (SQLException e) {
       throw Database.refusal(e);
+    }
+  }
+
+  private void moveSlotIfDue(SlotReader current)
+      throws SQLException, IOException, Refusal, InterruptedException {
+    Confirmations.Move move =
+        dueMove != null
+            ? dueMove
+            : requireNonNull(confirmations).due(current.readLsn()).orElse(null);
+    dueMove = null;
+    if (move != null && move.reportable()) {
+      current.confirm(move.lsn());
+    } else if (move != null && spareSender.tryLock()) {
+      try {
+        moveBetweenStreams(current, move.lsn());
+      } finally {
+        spareSender.unlock();
+      }
+    } else {
+      dueMove = move;
     }
   }
 

@@ -38,6 +38,11 @@ final class Transactions implements AutoCloseable {
    * @param asOfNanos it saw every write that the primary showed by then
    */
   record Server(String view, boolean steady, List<Slot> activeSlots, long asOfNanos) {
+    /** Returns the {@link CatalogSum} with which the view ends. */
+    String sum() {
+      return view.substring(view.lastIndexOf(' ') + 1);
+    }
+
     boolean isFollowedAt(Position feed) {
       return steady && activeSlots.stream().anyMatch(slot -> slot.vouchesFor(feed, view));
     }

@@ -71,7 +71,12 @@ final class WatchedTables {
         lineage && ARRAY(
           SELECT prrelid FROM pg_publication_rel r WHERE to_jsonb(r) ->> 'prattrs' IS NOT NULL),
         relkind = 'p', c.oid, lineage,
-        EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisprimary AND indimmediate)
+        EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisprimary AND indimmediate),
+        (SELECT min(quote_ident(i.relname)) FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+          WHERE indrelid = rel AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL
+            AND indexprs IS NULL AND (col = '*' OR key.attnum = ANY((indkey::int2[])[0 : indnkeyatts - 1]))
+            AND NOT EXISTS (SELECT FROM pg_attribute a WHERE a.attrelid = rel AND a.attnum = ANY(indkey)
+              AND (NOT a.attnotnull OR a.attgenerated <> '')))
       FROM watched JOIN pg_class c ON c.oid = rel
         LEFT JOIN pg_attribute key ON attrelid = rel AND attnum > 0
           AND attname = CASE WHEN col <> '*' THEN (parse_ident(col))[1] END
@@ -92,6 +97,7 @@ final class WatchedTables {
    * @param identity the columns of the index that is its replica identity, if it has one
    * @param generated the columns that version 18 and later do not allow in a replica identity
    * @param lineage its own OID, and those of the tables that it is a partition of, nearest first
+   * @param keyIndex an index that holds the key and could be its replica identity, or empty
    */
   private record Table(
       String name,
@@ -107,7 +113,8 @@ final class WatchedTables {
       boolean partitioned,
       long oid,
       List<Long> lineage,
-      boolean hasPrimaryKey) {
+      boolean hasPrimaryKey,
+      String keyIndex) {
     static Table of(List<String> row) {
       return new Table(
           row.get(0),
@@ -125,7 +132,8 @@ final class WatchedTables {
           row.get(11).equals("t"),
           Long.parseLong(row.get(12)),
           Database.numbers(row.get(13)),
-          row.get(14).equals("t"));
+          row.get(14).equals("t"),
+          row.get(15));
     }
 
     /** An update of a published table fails unless it has a replica identity that can be sent. */
@@ -163,6 +171,9 @@ final class WatchedTables {
     List<String> steps = new ArrayList<>();
     Set<String> unpublished = new LinkedHashSet<>();
     Map<Long, KeyColumn> keyColumns = new HashMap<>();
+    // From version 18, a generated column fails updates under a full identity unless it is
+    // published.
+    boolean fullIsRisky = connection.getMetaData().getDatabaseMajorVersion() >= 18;
     boolean exists = publicationExists(connection, publication);
     String[] oids = watched.keySet().stream().map(String::valueOf).toArray(String[]::new);
     String[] columns = watched.values().toArray(String[]::new);
@@ -178,7 +189,7 @@ final class WatchedTables {
       }
       if (!table.namesItsKey() || (!table.published() && !table.canBePublished())) {
         problems.add(table.name() + " would not say which row an update or delete is of");
-        steps.add(identityStep(table));
+        steps.add(identityStep(table, fullIsRisky));
       }
       if (!table.published()) {
         problems.add(table.name() + " is not in the publication");
@@ -192,7 +203,8 @@ final class WatchedTables {
       steps.add(
           (exists
                   ? "ALTER PUBLICATION \"%s\" ADD TABLE %s"
-                  : "CREATE PUBLICATION \"%s\" FOR TABLE %s")
+                  : "CREATE PUBLICATION \"%s\" FOR TABLE %s"
+                      + (fullIsRisky ? " WITH (publish_generated_columns = stored)" : ""))
               .formatted(publication, String.join(", ", unpublished)));
     }
     if (!steps.isEmpty()) {
@@ -225,7 +237,10 @@ final class WatchedTables {
     }
   }
 
-  private static String identityStep(Table table) throws Refusal {
+  private static String identityStep(Table table, boolean fullIsRisky) throws Refusal {
+    if (fullIsRisky && !table.keyIndex().isEmpty() && !table.hasColumnList()) {
+      return "ALTER TABLE " + table.name() + " REPLICA IDENTITY USING INDEX " + table.keyIndex();
+    }
     if (table.generated().isEmpty() && !table.hasColumnList()) {
       return "ALTER TABLE " + table.name() + " REPLICA IDENTITY FULL";
     }

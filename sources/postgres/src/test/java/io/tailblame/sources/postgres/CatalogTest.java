@@ -10,8 +10,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
+import java.sql.Connection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +191,48 @@ class CatalogTest extends EachVersion {
       }
     }
     assertThat(Integer.parseInt(db.sql("SELECT n FROM t"))).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id int NOT NULL UNIQUE, VIRTUAL", "id int, STORED"})
+  void aGeneratedColumnThatIsAddedAfterTheAdviceFailsNoWrite(String key, String kind) {
+    assumeTrue(version() >= 18);
+    db.sql("DROP PUBLICATION tailblame; CREATE TABLE t (" + key + "); INSERT INTO t VALUES (1)");
+    PostgresBackend backend = Store.backend(db, "SELECT id, id FROM t WHERE id = ANY(?)", "t:id");
+    String advice = verdict(backend);
+    db.sql(advice.substring(advice.indexOf("; run ") + 6));
+    db.sql("ALTER TABLE t ADD g int GENERATED ALWAYS AS (id) " + kind);
+
+    assertThat(db.sql("UPDATE t SET id = 2 RETURNING g")).isEqualTo("2");
+    assertThat(verdict(backend)).isEqualTo(FOLLOWED);
+  }
+
+  @Test
+  void aProofThatMeetsAMigrationsLockLetsGoOfItsOwn() throws Exception {
+    try (Connection migration = db.connect()) {
+      Jdbc.execute(migration, "BEGIN; LOCK prices");
+      String query = "SELECT id, cents FROM p JOIN prices ON pid = id WHERE id = ANY(?)";
+      try (OpenFeed feed = Store.backend(db, query, "p:id prices:pid").openFeed()) {
+        FeedReader.awaitRefusal(feed, "lock timeout");
+        Jdbc.execute(migration, "LOCK p; COMMIT");
+        FeedReader.caughtUp(feed);
+      }
+    }
+  }
+
+  @Test
+  void aFeedThatIsRefusedStillDropsAnAbandonedSlot() {
+    Shop.set(db, "max_slot_wal_keep_size", "1GB");
+    String slot = new Slot(1, 1, 1, 1).name();
+    db.sql("SELECT pg_create_logical_replication_slot('" + slot + "', 'pgoutput')");
+    try (OpenFeed feed =
+        Store.backend(db, "SELECT id, now() FROM p WHERE id = ANY(?)", "p:id").openFeed()) {
+      FeedReader.awaitRefusal(feed, "now()");
+      eventually()
+          .until(() -> db.sql(Shop.SLOTS + " WHERE slot_name = '" + slot + "'"), "0"::equals);
+    } finally {
+      Shop.set(db, "max_slot_wal_keep_size", "-1");
+    }
   }
 
   @Test

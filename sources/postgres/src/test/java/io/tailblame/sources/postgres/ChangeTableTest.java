@@ -14,6 +14,7 @@ import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.PostgresMigrations;
 import io.tailblame.sources.testkit.ScratchPgBouncer;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -28,7 +29,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeTableTest extends EachVersion {
   private static final String ATTACH_AND_DETACH =
@@ -243,6 +246,44 @@ class ChangeTableTest extends EachVersion {
         assertThat(after.log.head().epoch()).isNotEqualTo(before.log.head().epoch());
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.tailblame.sources.testkit.PostgresMigrations#thatChangeValues")
+  void aMigrationThatChangesValuesEndsTheReading(String migration) throws Exception {
+    try (SteppedReader reader = readerOfGoods()) {
+      db.sql(migration);
+
+      assertThatThrownBy(reader::round).hasMessageContaining("altered");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.tailblame.sources.testkit.PostgresMigrations#thatChangeNothing")
+  void aMigrationThatChangesNoValueResetsNothing(String migration) throws Exception {
+    try (SteppedReader reader = readerOfGoods()) {
+      db.sql(migration);
+
+      assertThat(reader.round().from()).isNotNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a policy that is made and dropped leaves no trace, and only a fetch can see it")
+  void aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch() throws Exception {
+    try (SteppedReader before = readerOfGoods()) {
+      db.sql("CREATE POLICY mistake ON goods AS RESTRICTIVE USING (false)");
+      db.sql("DROP POLICY mistake ON goods");
+
+      try (SteppedReader after = new SteppedReader(changes)) {
+        assertThat(after.log.read(before.log.head()).from()).isNull();
+      }
+    }
+  }
+
+  private SteppedReader readerOfGoods() throws Exception {
+    db.sql(PostgresMigrations.SCHEMA + changes.watch("goods", "id").sql());
+    return new SteppedReader(changes);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,8 +11,11 @@ import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backend that names a table, and no query. */
 class TableModeTest {
@@ -46,5 +50,43 @@ class TableModeTest {
     }
     assertThatThrownBy(() -> backend.table(TableColumns.column("p", "id", "now()")))
         .hasMessageContaining("no expression");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          CREATE POLICY brief ON p AS RESTRICTIVE USING (false) # DROP POLICY brief ON p
+          CREATE SCHEMA AUTHORIZATION clerk CREATE TABLE p (id int, v text) # DROP SCHEMA clerk CASCADE
+          """)
+  void whatWasReadUnderAChangeThatNoReaderSawIsNotRenewed(String change, String undoing)
+      throws Exception {
+    Shop.reset(db);
+    db.sql(
+        """
+        DROP SCHEMA IF EXISTS tailblame CASCADE; DROP ROLE IF EXISTS clerk; CREATE ROLE clerk;
+        GRANT USAGE ON SCHEMA public TO PUBLIC; GRANT SELECT ON p TO PUBLIC;
+        ALTER TABLE p ENABLE ROW LEVEL SECURITY; CREATE POLICY shown ON p USING (true)
+        """);
+    PostgresBackend backend =
+        PostgresBackend.at(db.url())
+            .user(ScratchPostgres.USER)
+            .role("clerk")
+            .table(TableColumns.column("p", "id", "v"))
+            .connections(1);
+    PostgresChangeTable changes = backend.changeTable("changes");
+    db.sql(changes.sql());
+    try (OpenSource source = backend.openSource();
+        SteppedReader paused = new SteppedReader(changes)) {
+      Callable<String> fetch = () -> Outcomes.of("1").after(paused.log.head()).from(source).get(0);
+      eventually().until(fetch, "old"::equals);
+      db.sql(change);
+      assertThat(List.of(fetch.call(), fetch.call(), fetch.call()))
+          .allMatch(answer -> answer.startsWith("expiring: "));
+      db.sql(undoing);
+
+      eventually().until(fetch, "old"::equals);
+    }
   }
 }
