@@ -61,6 +61,11 @@ public final class AsideCache {
     cache.lookupWatcher = watcher;
   }
 
+  /** Returns whether the thread runs a backend's loader, which must be given nothing cached. */
+  public static boolean isInLoader() {
+    return Thread.currentThread() instanceof LoaderThread;
+  }
+
   /** Begins a lookup, in the page that is bound to the calling thread, or in a page by itself. */
   public AsideLookup open(String key) {
     return new AsideLookup(TextKeys.toKey(key));
@@ -100,6 +105,7 @@ public final class AsideCache {
     private final long askedNanos = nanos();
     private long loadBeganNanos = NOT_LOADING;
     private int hitSizeBytes = -1;
+    private boolean failed;
 
     private AsideLookup(Key key) {
       Page bound = cache.boundPage.get();
@@ -129,10 +135,15 @@ public final class AsideCache {
       entries.loadBegan(key);
     }
 
+    /** Says that the load threw. */
+    public void fail() {
+      failed = true;
+    }
+
     @Override
     public void close() {
       if (loadBeganNanos != NOT_LOADING) {
-        entries.loadEnded(nanos() - loadBeganNanos);
+        entries.loadEnded(nanos() - loadBeganNanos, failed);
       }
       page.addLookup(backend, key, hitSizeBytes, hitSizeBytes < 0 ? nanos() - askedNanos : 0);
       if (ownsPage) {

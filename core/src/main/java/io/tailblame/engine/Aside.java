@@ -48,8 +48,8 @@ public final class Aside {
     backend.recorder.fetchStarted(1);
   }
 
-  public void loadEnded(long tookNanos) {
-    backend.recorder.fetchEnded(tookNanos, /* failed= */ false);
+  public void loadEnded(long tookNanos, boolean failed) {
+    backend.recorder.fetchEnded(tookNanos, failed);
   }
 
   /**

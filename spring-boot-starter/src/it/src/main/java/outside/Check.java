@@ -107,7 +107,8 @@ public final class Check {
         String page = get("/page");
         require("every write, in " + page, page.equals("new new new new"));
         require("the annotated note", app.note().text().equals("new"));
-        String rows = "SELECT count(*) FROM notes n JOIN tailblame.evictions e ON e.xmin = n.xmin";
+        String rows =
+            "SELECT count(*) FROM notes n JOIN tailblame.evictions e ON e.xid::xid = n.xmin";
         require("the eviction in the write's transaction", postgres.sql(rows).equals("1"));
       }
     }

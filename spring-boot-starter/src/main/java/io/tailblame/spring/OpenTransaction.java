@@ -1,5 +1,6 @@
 package io.tailblame.spring;
 
+import static org.springframework.transaction.support.TransactionSynchronizationManager.getResourceMap;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isSynchronizationActive;
@@ -27,6 +28,13 @@ final class OpenTransaction implements TransactionSynchronization {
   static final TransactionExecutionListener LISTENER =
       new TransactionExecutionListener() {
         @Override
+        public void beforeBegin(TransactionExecution transaction) {
+          if (outermostBeganNanos().isEmpty()) {
+            BEGAN_IN_SESSION.set(!getResourceMap().isEmpty());
+          }
+        }
+
+        @Override
         public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
           if (failure != null) {
             return;
@@ -51,6 +59,7 @@ final class OpenTransaction implements TransactionSynchronization {
       };
 
   private static final ThreadLocal<@Nullable OpenTransaction> INNERMOST = new ThreadLocal<>();
+  private static final ThreadLocal<Boolean> BEGAN_IN_SESSION = ThreadLocal.withInitial(() -> false);
 
   private final @Nullable OpenTransaction outer;
   private final boolean hookedAtItsStart;
@@ -100,6 +109,10 @@ final class OpenTransaction implements TransactionSynchronization {
       began = each.real && each.hookedAtItsStart ? OptionalLong.of(each.hookedNanos) : began;
     }
     return began;
+  }
+
+  static boolean outermostBeganInSession() {
+    return BEGAN_IN_SESSION.get();
   }
 
   private static void hookCurrent(boolean atItsStart, boolean inEmptyScope) {

@@ -15,7 +15,6 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.spring.PageFilter.QueueWaits;
 import io.tailblame.time.Tasks;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -34,7 +33,6 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
-import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.util.unit.DataSize;
 
 /** Provides the {@link Tailblame} bean, to which the app adds its backends. */
@@ -70,18 +68,7 @@ public class TailblameAutoConfiguration {
 
   @Bean
   static BeanPostProcessor tailblameTransactionHooks() {
-    return new BeanPostProcessor() {
-      @Override
-      public Object postProcessBeforeInitialization(Object bean, String name) {
-        if (bean instanceof AbstractPlatformTransactionManager manager) {
-          // The app may have given it a list that cannot be added to.
-          var listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
-          listeners.add(OpenTransaction.LISTENER);
-          manager.setTransactionExecutionListeners(listeners);
-        }
-        return bean;
-      }
-    };
+    return SpringTransactions.addingToManagers(OpenTransaction.LISTENER);
   }
 
   /** A server hands over only the entries that its feeds vouch for, so it must stop before them. */

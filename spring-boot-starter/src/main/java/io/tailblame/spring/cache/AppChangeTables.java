@@ -1,133 +1,136 @@
 package io.tailblame.spring.cache;
 
-import static io.tailblame.spring.cache.CacheableAutoConfiguration.require;
 import static java.util.Objects.requireNonNull;
-import static org.springframework.transaction.support.TransactionSynchronizationManager.hasResource;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.tailblame.source.ChangeFeed;
-import io.tailblame.sources.mysql.MysqlChangeTable;
-import io.tailblame.sources.postgres.PostgresChangeTable;
+import io.tailblame.source.NamedLogs;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.sql.ChangeTable;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
-import org.springframework.jdbc.CannotGetJdbcConnectionException;
-import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.jdbc.datasource.SingleConnectionDataSource;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.StringUtils;
 
 /**
- * The change tables in the app's own database. A cache that watches tables has one to itself, and
- * all the others share one. Thread-safe.
+ * The change tables in the app's own database. All caches share one for their evictions, and a
+ * cache that watches tables has another for its triggers. Thread-safe.
  */
 final class AppChangeTables implements AutoCloseable {
-  private static final int OWN_CONNECTIONS = 2;
+  private record Followed(ChangeTable table, OpenFeed feed) {}
 
-  private record Followed(String insertSql, OpenFeed feed) {}
-
-  private final DataSource appsPool;
-  private final HikariDataSource settings;
+  private final CacheableProperties properties;
+  private final DataSource appsSource;
+  private final HikariDataSource pool;
+  private final AppDatabase database;
+  private final String name;
   private final String user;
+  private final boolean isRouted;
   private final boolean isInEveryTransaction;
-
-  /** A thread that holds one of the app's connections could wait for ever for a second. */
-  private final HikariDataSource ownPool = new HikariDataSource();
-
+  private final RowWriter writer;
+  private final EvictionQueue queue;
   private final Followed shared;
-  private final Map<String, Followed> ofWatchers = new HashMap<>();
+  private final Map<String, Followed> ofWatchers = new ConcurrentHashMap<>();
+  private final Map<String, Predicate<Object>> watchedIds = new ConcurrentHashMap<>();
 
-  /** Makes the tables and their triggers if need be, and starts to read them. */
-  AppChangeTables(CacheableProperties properties, DataSource appsPool, boolean isInEveryTransaction)
+  /**
+   * Makes the shared table if need be, and starts to read it.
+   *
+   * @param onlyBeans whether the app has no other DataSource, and one transaction manager
+   */
+  AppChangeTables(CacheableProperties properties, DataSource appsSource, boolean onlyBeans)
       throws SQLException {
-    if (!appsPool.isWrapperFor(HikariDataSource.class)) {
+    if (!appsSource.isWrapperFor(HikariDataSource.class)) {
       throw new IllegalStateException("a change table needs the app's DataSource to be HikariCP's");
     }
-    this.appsPool = appsPool;
-    this.settings = appsPool.unwrap(HikariDataSource.class);
-    this.isInEveryTransaction = isInEveryTransaction;
-    try (Connection connection = appsPool.getConnection()) {
+    this.properties = properties;
+    this.appsSource = appsSource;
+    pool = appsSource.unwrap(HikariDataSource.class);
+    name = requireNonNull(properties.changeTable()).strip();
+    isRouted = appsSource.isWrapperFor(AbstractRoutingDataSource.class);
+    isInEveryTransaction = onlyBeans && !isRouted;
+    try (Connection connection = appsSource.getConnection()) {
+      database = AppDatabase.of(pool, connection);
+      writer = new RowWriter(appsSource, pool, database, connection);
       // The user may be in the URL. MySQL's own driver adds the host to the name.
       user =
-          StringUtils.hasText(settings.getUsername())
-              ? settings.getUsername()
+          StringUtils.hasText(pool.getUsername())
+              ? pool.getUsername()
               : connection.getMetaData().getUserName().replaceFirst("@[^@]*$", "");
     }
-    settings.copyStateTo(ownPool);
-    ownPool.setPoolName("tailblame-evictions");
-    ownPool.setMaximumPoolSize(OWN_CONNECTIONS);
-    ownPool.setMinimumIdle(0);
-    ownPool.setAutoCommit(true);
-    ownPool.setReadOnly(false);
-
-    String name = requireNonNull(properties.changeTable()).strip();
-    ChangeTable common = describe(name, Map.of());
-    Map<String, ChangeTable> others = new HashMap<>();
-    properties
-        .caches()
-        .forEach(
-            (cache, one) -> {
-              if (!one.watch().isEmpty()) {
-                others.put(
-                    cache, describe("%s_%08x".formatted(name, cache.hashCode()), one.watch()));
-              }
-            });
-    install(Stream.concat(Stream.of(common), others.values().stream()).toList());
-    shared = follow(common);
-    others.forEach((cache, table) -> ofWatchers.put(cache, follow(table)));
+    queue = new EvictionQueue(evictions -> writer.commitApart(rowsOf(evictions)));
+    shared = follow(describe(name));
   }
 
-  private ChangeTable describe(String name, Map<String, String> watch) {
-    ChangeTable table =
-        tableAt(settings.getJdbcUrl(), name)
-            .user(user)
-            .password(() -> Objects.toString(settings.getPassword(), ""));
-    // The column names a group. On MySQL the word "exact" may come before it.
-    watch.forEach(
-        (watched, column) ->
-            table.watch(watched, column.strip().replaceFirst("^(exact )?([^*].*)", "$1{\\$$2}*")));
-    return table;
+  /**
+   * Puts triggers on the watched tables. Any of the app's beans may make those, so this is last.
+   */
+  void watch() throws SQLException {
+    for (Map.Entry<String, ChangeTable> watcher : describeWatchers().entrySet()) {
+      String cache = watcher.getKey();
+      ofWatchers.put(cache, follow(watcher.getValue()));
+      try (Connection connection = appsSource.getConnection()) {
+        watchedIds.put(cache, WatchedIds.of(connection, properties.of(cache).watch()));
+      }
+    }
   }
 
-  private void install(List<ChangeTable> tables) {
-    try (Connection connection = ownPool.getConnection()) {
-      for (ChangeTable table : tables) {
-        table.install();
-        try (PreparedStatement trial = connection.prepareStatement(table.insertSql())) {
-          trial.setString(1, Eviction.prefixOf(""));
-          trial.execute();
+  private ChangeTable describe(String table) {
+    return database.changeTable(table).user(user).password(this::password);
+  }
+
+  private String password() {
+    return Objects.toString(
+        pool.getPassword(), pool.getDataSourceProperties().getProperty("password", ""));
+  }
+
+  private Map<String, ChangeTable> describeWatchers() throws SQLException {
+    Map<String, ChangeTable> tables = new HashMap<>();
+    for (String cache : properties.caches().keySet()) {
+      for (Map.Entry<String, String> watch : properties.of(cache).watch().entrySet()) {
+        // The column names a group. On MySQL the word "exact" may come before it.
+        String key = watch.getValue().strip().replaceFirst("^(exact )?([^*].*)", "$1{\\$$2}*");
+        try (Connection connection = appsSource.getConnection()) {
+          tables
+              .computeIfAbsent(cache, it -> describe("%s_%08x".formatted(name, it.hashCode())))
+              .watch(database.resolve(connection, watch.getKey()), key);
         }
       }
+    }
+    return tables;
+  }
+
+  private Followed follow(ChangeTable table) throws SQLException {
+    try {
+      table.install();
+      writer.checkMayInsert(table);
     } catch (SQLException e) {
-      ownPool.close();
       throw new IllegalStateException(
           "the change tables could not be made or written (%s). Write a watched table with its schema. If the app's user may not make them, run this as the tables' owner, and then GRANT INSERT on each change table to that user:%n%s"
               .formatted(
                   e.getMessage(),
-                  tables.stream().map(ChangeTable::sql).collect(Collectors.joining())));
+                  Stream.concat(Stream.of(describe(name)), describeWatchers().values().stream())
+                      .map(ChangeTable::sql)
+                      .collect(Collectors.joining())));
     }
+    return new Followed(table, table.openFeed());
   }
 
-  private static ChangeTable tableAt(String url, String name) {
-    if (url.matches("jdbc:(mysql|mariadb):.*")) {
-      require("io.tailblame.sources.mysql.MysqlChangeTable", "tailblame-source-mysql");
-      return MysqlChangeTable.at(url, name);
-    }
-    require("io.tailblame.sources.postgres.PostgresChangeTable", "tailblame-source-postgres");
-    return PostgresChangeTable.at(url, name);
-  }
-
-  private static Followed follow(ChangeTable table) {
-    return new Followed(table.insertSql(), table.openFeed());
+  /** Returns whether the app's one DataSource leads to several databases. */
+  boolean isRouted() {
+    return isRouted;
   }
 
   /** Returns whether each of the app's transactions is known to be in this database. */
@@ -135,45 +138,53 @@ final class AppChangeTables implements AutoCloseable {
     return isInEveryTransaction;
   }
 
+  /** Returns the test of whether a cache's triggers can name an id. */
+  Predicate<Object> watchedIdsOf(String cache) {
+    return requireNonNull(watchedIds.get(cache));
+  }
+
+  /** An instance that has no watch for this cache evicts only through the shared table. */
   ChangeFeed feedOf(String cache) {
-    return new CacheFeed(ofWatchers.getOrDefault(cache, shared).feed(), cache);
+    if (properties.of(cache).watch().isEmpty()) {
+      return new CacheFeed(shared.feed(), cache);
+    }
+    return new CacheFeed(new NamedLogs(() -> logsOfWatcher(cache)), cache);
   }
 
-  /** Inserts the rows in the thread's transaction, unless that may be in another database. */
+  private Map<String, OpenFeed> logsOfWatcher(String cache) {
+    Followed own = ofWatchers.get(cache);
+    return own == null
+        ? Map.of("evictions", shared.feed())
+        : Map.of("evictions", shared.feed(), "triggers", own.feed());
+  }
+
+  /** Returns whether the rows are now in the thread's transaction. See {@link RowWriter#join}. */
   boolean insertInTransaction(Collection<Eviction> evictions) {
-    if (!isInEveryTransaction || !hasResource(appsPool)) {
-      return false;
-    }
-    insert(appsPool, evictions);
-    return true;
+    return isInEveryTransaction && writer.join(rowsOf(evictions));
   }
 
-  /** Inserts and commits the rows now. */
-  void insertApart(Collection<Eviction> evictions) {
-    // Given the pool, Spring would keep the connection until the thread's scope ends.
-    try (Connection connection = ownPool.getConnection()) {
-      insert(new SingleConnectionDataSource(connection, /* suppressClose= */ true), evictions);
-    } catch (SQLException e) {
-      throw new CannotGetJdbcConnectionException("an eviction did not reach the change table", e);
-    }
+  /** Has the rows inserted soon, on another thread. */
+  void insertLater(Collection<Eviction> evictions) {
+    queue.add(evictions);
   }
 
-  private void insert(DataSource pool, Collection<Eviction> evictions) {
-    JdbcTemplate database = new JdbcTemplate(pool);
+  private Map<ChangeTable, List<String>> rowsOf(Collection<Eviction> evictions) {
+    Map<ChangeTable, List<String>> rows = new LinkedHashMap<>();
+    rows.put(shared.table(), evictions.stream().map(Eviction::row).toList());
     for (Eviction eviction : evictions) {
-      // During a deploy, other instances may not watch this cache's tables yet.
-      database.update(shared.insertSql(), eviction.row());
+      // A fleet may still have instances of 0.7.0, whose watching caches read only their own table.
       Followed own = ofWatchers.get(eviction.cache().getName());
       if (own != null) {
-        database.update(own.insertSql(), eviction.row());
+        rows.computeIfAbsent(own.table(), table -> new ArrayList<>()).add(eviction.row());
       }
     }
+    return rows;
   }
 
   @Override
   public void close() {
+    queue.close();
     shared.feed().close();
     ofWatchers.values().forEach(table -> table.feed().close());
-    ownPool.close();
   }
 }

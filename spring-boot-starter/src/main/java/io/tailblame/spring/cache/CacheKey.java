@@ -102,9 +102,13 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
             || part.getClass().getPackageName().equals("java.time"));
   }
 
+  static String spellPlain(@Nullable Object part) {
+    return part instanceof Enum<?> constant ? constant.name() : String.valueOf(part);
+  }
+
   private static @Nullable String spell(@Nullable Object part) {
     if (part == null || isPlain(part)) {
-      return part instanceof Enum<?> constant ? constant.name() : String.valueOf(part);
+      return spellPlain(part);
     }
     List<?> parts = partsOf(part);
     if (parts == null) {

@@ -4,8 +4,10 @@ import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
 import static org.springframework.beans.factory.config.BeanDefinition.ROLE_INFRASTRUCTURE;
 
 import io.tailblame.Tailblame;
+import io.tailblame.spring.SpringTransactions;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import io.tailblame.spring.TailblameProperties;
+import io.tailblame.spring.cache.ServedCaches.Takeover;
 import java.sql.SQLException;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -13,6 +15,7 @@ import org.springframework.aop.Advisor;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
@@ -22,6 +25,7 @@ import org.springframework.cache.interceptor.BeanFactoryCacheOperationSourceAdvi
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperationSource;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Primary;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.Ordered;
@@ -47,6 +51,8 @@ public class CacheableAutoConfiguration {
   /** Spring keeps the first two places for itself. */
   private static final int OUTERMOST = Ordered.HIGHEST_PRECEDENCE + 2;
 
+  private static final String MANAGER = "tailblameCacheManager";
+
   @Bean
   @ConditionalOnProperty(PREFIX + ".change-table")
   @DependsOnDatabaseInitialization
@@ -68,7 +74,7 @@ public class CacheableAutoConfiguration {
     }
   }
 
-  @Bean
+  @Bean(MANAGER)
   @Primary
   TailblameCacheManager tailblameCacheManager(
       Tailblame cache,
@@ -83,25 +89,61 @@ public class CacheableAutoConfiguration {
   }
 
   @Bean
+  @Lazy(false)
+  Takeover tailblameTakeover(CacheInterceptor springs, TailblameCacheManager manager) {
+    return Takeover.of(springs, manager);
+  }
+
+  @Bean
   SmartInitializingSingleton tailblameRenewalSurvey(
+      ServedCaches caches,
       TailblameCacheManager manager,
       ConfigurableListableBeanFactory beans,
       CacheOperationSource annotations) {
-    return () -> manager.start(new RenewalSurvey(beans, annotations));
+    return () -> {
+      RenewalSurvey survey = new RenewalSurvey(beans, annotations);
+      // The app may write as it stops, so its beans stop first.
+      survey.annotatedBeans().forEach(it -> beans.registerDependentBean(MANAGER, it));
+      try {
+        caches.start(manager, survey);
+      } catch (SQLException e) {
+        throw new IllegalStateException("the watched tables could not be read", e);
+      }
+    };
   }
 
-  /** Spring's own configuration takes whichever bean is a {@link CacheInterceptor}. */
-  @Bean(autowireCandidate = false)
-  @Role(ROLE_INFRASTRUCTURE)
-  static EarlyEvictions tailblameEarlyEvictions(
-      CacheInterceptor springs, CacheOperationSource annotations) {
-    return new EarlyEvictions(springs, annotations);
+  @Bean
+  static BeanPostProcessor tailblameEvictionHooks() {
+    return SpringTransactions.addingToManagers(TransactionEvictions.LISTENER);
   }
 
   @Bean
   @Role(ROLE_INFRASTRUCTURE)
-  static Advisor tailblameCallAdvisor(BeanFactoryCacheOperationSourceAdvisor springs) {
-    return advisor(springs, OUTERMOST, CallScope::around);
+  static ServedCaches tailblameServedCaches(ConfigurableListableBeanFactory beans) {
+    return new ServedCaches(beans);
+  }
+
+  /** Spring Boot's own configuration looks for beans of its superclass. */
+  @Bean(autowireCandidate = false)
+  @Role(ROLE_INFRASTRUCTURE)
+  static EarlyEvictions tailblameEarlyEvictions(
+      CacheInterceptor springs, CacheOperationSource annotations, ServedCaches caches) {
+    return new EarlyEvictions(springs, annotations, caches);
+  }
+
+  @Bean
+  @Role(ROLE_INFRASTRUCTURE)
+  static Advisor tailblameCallAdvisor(
+      BeanFactoryCacheOperationSourceAdvisor springs, ConfigurableListableBeanFactory beans) {
+    springs.setAdvice(CallScope.marking((MethodInterceptor) springs.getAdvice()));
+    EarlyEvictions evictions = beans.getBean("tailblameEarlyEvictions", EarlyEvictions.class);
+    return advisor(
+        springs,
+        OUTERMOST,
+        call -> {
+          evictions.prepare(call);
+          return CallScope.around(call);
+        });
   }
 
   @Bean
@@ -112,12 +154,6 @@ public class CacheableAutoConfiguration {
         springs,
         Ordered.LOWEST_PRECEDENCE,
         beans.getBean("tailblameEarlyEvictions", EarlyEvictions.class));
-  }
-
-  @Bean
-  @Role(ROLE_INFRASTRUCTURE)
-  static Advisor tailblameMethodAdvisor(BeanFactoryCacheOperationSourceAdvisor springs) {
-    return advisor(springs, Ordered.LOWEST_PRECEDENCE, CallScope::aroundMethod);
   }
 
   private static Advisor advisor(

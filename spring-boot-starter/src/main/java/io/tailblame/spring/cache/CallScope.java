@@ -1,8 +1,19 @@
 package io.tailblame.spring.cache;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
+
+import io.tailblame.spring.SpringTransactions;
+import io.tailblame.time.Clock;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 
@@ -16,47 +27,95 @@ final class CallScope {
   /** The thread's last miss that the app's own code made, which no scope will end. */
   private static final ThreadLocal<@Nullable OpenLoad> BY_HAND = new ThreadLocal<>();
 
+  /** A load that begins this soon after a change is never renewed, so a repeat needs no row. */
+  private static final long SAME_CHANGE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Whose code the thread is running. A transaction's hooks may be outside or inside. */
+  private enum Place {
+    OUTSIDE_INTERCEPTOR,
+    INTERCEPTOR,
+    INSIDE_INTERCEPTOR
+  }
+
+  private interface Step {
+    @Nullable Object run() throws Throwable;
+  }
+
   private final @Nullable CallScope outer = INNERMOST.get();
+  private final @Nullable Method method;
+  private final @Nullable Object firstArgument;
+  private final boolean callerHasTransaction =
+      isActualTransactionActive() || SpringTransactions.beganNanos().isPresent();
   private final List<OpenLoad> loads = new ArrayList<>();
-  private final List<Eviction> announced = new ArrayList<>();
-  private @Nullable Object firstArgument;
-  private boolean inMethod;
-  private boolean threw;
+  private final Map<OpenLoad, Runnable> unstored = new HashMap<>();
+  private Place place = Place.OUTSIDE_INTERCEPTOR;
+  private Supplier<List<Eviction>> evictions = List::of;
+  private List<Eviction> announced = List.of();
+  private long announcedNanos;
+
+  private CallScope(@Nullable MethodInvocation call) {
+    method = call == null ? null : call.getMethod();
+    firstArgument = call == null || call.getArguments().length == 0 ? null : call.getArguments()[0];
+  }
 
   /** Is the outermost advice. */
   static @Nullable Object around(MethodInvocation call) throws Throwable {
-    CallScope scope = new CallScope();
-    scope.firstArgument = call.getArguments().length == 0 ? null : call.getArguments()[0];
-    INNERMOST.set(scope);
+    return new CallScope(call).run(call::proceed);
+  }
+
+  private @Nullable Object run(Step call) throws Throwable {
+    INNERMOST.set(this);
     try {
-      return call.proceed();
+      Object result = call.run();
+      unstored.values().forEach(Runnable::run);
+      return result;
+    } catch (Throwable thrown) {
+      loads.forEach(OpenLoad::fail);
+      throw thrown;
     } finally {
-      INNERMOST.set(scope.outer);
-      scope.loads.forEach(OpenLoad::end);
+      INNERMOST.set(outer);
+      loads.forEach(OpenLoad::end);
+      unstored.keySet().forEach(OpenLoad::end);
     }
   }
 
-  /** Is the innermost advice. */
-  static @Nullable Object aroundMethod(MethodInvocation call) throws Throwable {
-    CallScope scope = ofAnnotation();
-    if (scope == null) {
-      return call.proceed();
-    }
-    scope.inMethod = true;
+  /** Returns one of Spring's cache interceptors, wrapped so that its calls can be recognised. */
+  static MethodInterceptor marking(MethodInterceptor springs) {
+    return call -> {
+      CallScope known = INNERMOST.get();
+      boolean hasScope =
+          known != null && known.isOf(call) && known.place == Place.OUTSIDE_INTERCEPTOR;
+      CallScope scope = known != null && hasScope ? known : new CallScope(call);
+      Step marked =
+          () -> scope.at(Place.INTERCEPTOR, () -> springs.invoke(new Onward(call, scope)));
+      return hasScope ? marked.run() : scope.run(marked);
+    };
+  }
+
+  private @Nullable Object at(Place next, Step step) throws Throwable {
+    Place before = place;
+    place = next;
     try {
-      return call.proceed();
-    } catch (Throwable thrown) {
-      scope.threw = true;
-      throw thrown;
+      return step.run();
     } finally {
-      scope.inMethod = false;
+      place = before;
     }
+  }
+
+  private boolean isOf(MethodInvocation call) {
+    return call.getMethod().equals(method);
+  }
+
+  /** Returns a call's scope, or a stand-in if other advice has moved the call to this thread. */
+  static CallScope of(MethodInvocation call) {
+    CallScope scope = INNERMOST.get();
+    return scope != null && scope.isOf(call) ? scope : new CallScope(call);
   }
 
   /** Returns the scope if an annotation is calling the cache, or null if the app's own code is. */
   static @Nullable CallScope ofAnnotation() {
     CallScope scope = INNERMOST.get();
-    return scope == null || scope.inMethod ? null : scope;
+    return scope != null && scope.place == Place.INTERCEPTOR ? scope : null;
   }
 
   /** Tells each of the thread's loads that it depends on something cached. */
@@ -106,14 +165,20 @@ final class CallScope {
     return null;
   }
 
-  /** Runs a loader that was passed to the cache, so that the load hears of what it reads. */
+  /**
+   * Runs a loader that was passed to the cache, so that the load hears of what it reads. If the
+   * loader throws, the load ends.
+   */
   static <T> @Nullable T load(OpenLoad load, Callable<T> loader) throws Exception {
-    CallScope scope = new CallScope();
-    scope.inMethod = true;
+    CallScope scope = new CallScope(null);
     scope.loads.add(load);
     INNERMOST.set(scope);
     try {
       return loader.call();
+    } catch (Throwable thrown) {
+      load.fail();
+      load.end();
+      throw thrown;
     } finally {
       INNERMOST.set(scope.outer);
     }
@@ -125,15 +190,71 @@ final class CallScope {
     return scope != null && key.id() != null && key.id().equals(scope.firstArgument);
   }
 
-  boolean threw() {
-    return threw;
+  /** Returns whether any transaction around the interceptor was begun for this very call. */
+  boolean ownsItsTransaction() {
+    return !callerHasTransaction;
   }
 
-  void noteAnnounced(Eviction eviction) {
-    announced.add(eviction);
+  /** Keeps a load open until the call ends, and stores its value if the call succeeds. */
+  void storeAtEnd(OpenLoad load, Runnable store) {
+    unstored.put(load, store);
   }
 
-  boolean hasAnnounced(Eviction eviction) {
-    return announced.contains(eviction);
+  /** Says what the method would evict if it ended now. */
+  void willEvict(Supplier<List<Eviction>> soFar) {
+    evictions = soFar;
+  }
+
+  /** Returns what the calls that the thread is inside have evicted, or will. */
+  static List<Eviction> evictionsOfOpenCalls() {
+    List<Eviction> all = new ArrayList<>();
+    for (CallScope scope = INNERMOST.get(); scope != null; scope = scope.outer) {
+      Supplier<List<Eviction>> own = scope.evictions;
+      scope.evictions = List::of; // A key's expression may commit a transaction too.
+      all.addAll(own.get());
+      scope.evictions = own;
+    }
+    return all;
+  }
+
+  /** Announces the method's evictions, which Spring's own interceptor will make again. */
+  void announce(List<Eviction> made, boolean onlyAtCommit) {
+    evictions = () -> made;
+    announced = onlyAtCommit ? List.of() : made;
+    announcedNanos = Clock.SYSTEM.nanos();
+    made.forEach(eviction -> TransactionEvictions.announce(eviction, onlyAtCommit));
+  }
+
+  boolean hasJustAnnounced(Eviction eviction) {
+    return announced.contains(eviction)
+        && Clock.SYSTEM.nanos() - announcedNanos < SAME_CHANGE_NANOS;
+  }
+
+  /** A call as the interceptor gets it, which notes when the interceptor passes it on. */
+  private record Onward(MethodInvocation call, CallScope scope) implements MethodInvocation {
+    @Override
+    public @Nullable Object proceed() throws Throwable {
+      return scope.at(Place.INSIDE_INTERCEPTOR, call::proceed);
+    }
+
+    @Override
+    public Method getMethod() {
+      return call.getMethod();
+    }
+
+    @Override
+    public @Nullable Object[] getArguments() {
+      return call.getArguments();
+    }
+
+    @Override
+    public @Nullable Object getThis() {
+      return call.getThis();
+    }
+
+    @Override
+    public AccessibleObject getStaticPart() {
+      return call.getStaticPart();
+    }
   }
 }

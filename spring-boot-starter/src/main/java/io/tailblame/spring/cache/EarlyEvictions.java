@@ -1,88 +1,155 @@
 package io.tailblame.spring.cache;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 
-import java.lang.reflect.Method;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.cache.Cache;
+import org.springframework.cache.interceptor.CacheAspectSupport;
+import org.springframework.cache.interceptor.CacheEvictOperation;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperation;
-import org.springframework.cache.interceptor.CacheOperationInvoker;
 import org.springframework.cache.interceptor.CacheOperationSource;
 import org.springframework.cache.interceptor.CacheableOperation;
+import org.springframework.util.ObjectUtils;
 
 /**
  * Works out a method's evictions inside its transaction. Spring's own interceptor is usually
- * outside it, and evicts only after the commit. This one is Spring's too, so keys and conditions
- * mean the same.
+ * outside it, evicts only after the commit, and does nothing while the app starts.
+ *
+ * <p>Keys and conditions are evaluated by Spring's code, so they mean the same. One that cannot be
+ * evaluated yet evicts the whole cache, and never fails the method.
  */
-@SuppressWarnings("serial")
-final class EarlyEvictions extends CacheInterceptor {
-  EarlyEvictions(CacheInterceptor springs, CacheOperationSource annotations) {
-    // Spring's interceptor finds its cache manager only once every bean is made.
-    configure(
-        null,
-        springs::getKeyGenerator,
-        () -> call -> requireNonNull(springs.getCacheResolver()).resolveCaches(call),
-        null);
-    setCacheOperationSource(
-        (method, type) -> {
-          Collection<CacheOperation> all = annotations.getCacheOperations(method, type);
-          return all == null ? null : all.stream().filter(EarlyEvictions::evicts).toList();
-        });
+final class EarlyEvictions extends CacheAspectSupport implements MethodInterceptor {
+  private final CacheOperationSource annotations;
+  private final ServedCaches caches;
+
+  EarlyEvictions(CacheInterceptor springs, CacheOperationSource annotations, ServedCaches caches) {
+    this.annotations = annotations;
+    this.caches = caches;
+    configure(null, springs::getKeyGenerator, () -> caches::resolve, null);
+    setCacheOperationSource(annotations);
   }
 
   static boolean evicts(CacheOperation operation) {
     return !(operation instanceof CacheableOperation);
   }
 
-  /** Spring evicts nothing after an exception, though it commits after a checked one. */
+  /** Makes the change table before a call at start-up takes a connection for its transaction. */
+  void prepare(MethodInvocation call) {
+    if (!caches.hasStarted() && !operationsOf(call).isEmpty()) {
+      caches.openEarly();
+    }
+  }
+
   @Override
-  protected @Nullable Object execute(
-      CacheOperationInvoker invoker, Object target, Method method, @Nullable Object[] arguments) {
+  public @Nullable Object invoke(MethodInvocation call) throws Throwable {
+    List<CacheOperation> operations = operationsOf(call);
+    if (operations.isEmpty()) {
+      return call.proceed();
+    }
+    List<CacheOperation> first = operations.stream().filter(EarlyEvictions::isFirst).toList();
+    List<CacheOperation> last = operations.stream().filter(it -> !isFirst(it)).toList();
+    List<Eviction> before = evaluate(call, first, Evaluation::withNoResult);
+    Supplier<List<Eviction>> withNoResult =
+        () -> both(before, evaluate(call, last, Evaluation::withNoResult));
+    CallScope scope = CallScope.of(call);
+    if (isActualTransactionActive()) {
+      scope.willEvict(withNoResult);
+    }
+    Object result;
     try {
-      return super.execute(invoker, target, method, arguments);
-    } catch (CacheOperationInvoker.ThrowableWrapper thrown) {
-      Class<?> type = AopProxyUtils.ultimateTargetClass(target);
-      Collection<CacheOperation> evictions =
-          requireNonNull(
-              requireNonNull(getCacheOperationSource()).getCacheOperations(method, type));
-      // An operation prints its key and its conditions.
-      if (evictions.toString().contains("#result")) {
-        for (CacheOperation each : evictions) {
-          var call = getOperationContext(each, method, arguments, target, type);
-          getCaches(call, requireNonNull(getCacheResolver()))
-              .forEach(cache -> doClear(cache, false));
-        }
-      } else {
-        try {
-          var unused = super.execute(() -> null, target, method, arguments);
-        } catch (RuntimeException noKey) {
-          thrown.getOriginal().addSuppressed(noKey);
-        }
-      }
+      result = call.proceed();
+    } catch (Throwable thrown) {
+      // Spring evicts nothing after an exception, though it commits after a checked one.
+      scope.announce(withNoResult.get(), /* onlyAtCommit= */ true);
       throw thrown;
     }
+    scope.announce(
+        both(before, evaluate(call, last, each -> each.with(result))), /* onlyAtCommit= */ false);
+    return result;
   }
 
-  @Override
-  protected void doPut(Cache cache, Object key, @Nullable Object value) {
-    doEvict(cache, key, false);
+  private static boolean isFirst(CacheOperation operation) {
+    return operation instanceof CacheEvictOperation evict && evict.isBeforeInvocation();
   }
 
-  @Override
-  protected void doEvict(Cache cache, Object key, boolean immediate) {
-    if (cache instanceof TailblameCache ours) {
-      ours.announceEarly(CacheKey.of(key).change());
+  private static List<Eviction> both(List<Eviction> some, List<Eviction> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
+  }
+
+  private static Class<?> typeOf(MethodInvocation call) {
+    return AopProxyUtils.ultimateTargetClass(requireNonNull(call.getThis()));
+  }
+
+  private List<CacheOperation> operationsOf(MethodInvocation call) {
+    return requireNonNullElse(
+            annotations.getCacheOperations(call.getMethod(), typeOf(call)),
+            List.<CacheOperation>of())
+        .stream()
+        .filter(EarlyEvictions::evicts)
+        .toList();
+  }
+
+  private List<Eviction> evaluate(
+      MethodInvocation call,
+      List<CacheOperation> operations,
+      Function<Evaluation, List<Eviction>> how) {
+    List<Eviction> evictions = new ArrayList<>();
+    for (CacheOperation operation : operations) {
+      try {
+        var metadata = getCacheOperationMetadata(operation, call.getMethod(), typeOf(call));
+        evictions.addAll(how.apply(new Evaluation(metadata, call)));
+      } catch (RuntimeException noCaches) {
+        // Once the app has started, Spring's own interceptor meets and reports the same.
+        caches.clearAtStart(operation.getCacheNames());
+      }
     }
+    return evictions;
   }
 
-  @Override
-  protected void doClear(Cache cache, boolean immediate) {
-    if (cache instanceof TailblameCache ours) {
-      ours.announceEarly(CacheKey.EVERY_KEY);
+  /** One annotation in one call. */
+  private final class Evaluation extends CacheOperationContext {
+    Evaluation(CacheOperationMetadata metadata, MethodInvocation call) {
+      super(metadata, call.getArguments(), requireNonNull(call.getThis()));
+    }
+
+    /** An operation prints its key and its conditions. */
+    List<Eviction> withNoResult() {
+      return getOperation().toString().contains("#result") ? of(CacheKey.EVERY_KEY) : with(null);
+    }
+
+    List<Eviction> with(@Nullable Object returned) {
+      CacheEvictOperation evict = getOperation() instanceof CacheEvictOperation it ? it : null;
+      try {
+        Object result = evict == null ? ObjectUtils.unwrapOptional(returned) : returned;
+        if (!isConditionPassing(result) || !canPutToCache(result)) {
+          return List.of();
+        }
+        Object key = evict != null && evict.isCacheWide() ? null : generateKey(result);
+        return of(key == null ? CacheKey.EVERY_KEY : CacheKey.of(key).change());
+      } catch (RuntimeException notYet) {
+        return of(CacheKey.EVERY_KEY);
+      }
+    }
+
+    private List<Eviction> of(String change) {
+      List<Eviction> evictions = new ArrayList<>();
+      for (Cache cache : getCaches()) {
+        if (cache instanceof TailblameCache ours) {
+          evictions.add(new Eviction(ours, change));
+        }
+      }
+      return evictions;
     }
   }
 }

@@ -11,6 +11,10 @@ record Eviction(TailblameCache cache, String change) {
     return prefixOf(cache.getName()) + change;
   }
 
+  Eviction ofWholeCache() {
+    return new Eviction(cache, CacheKey.EVERY_KEY);
+  }
+
   void dropHere() {
     cache.getNativeCache().drop(change);
   }

@@ -20,6 +20,8 @@ final class OpenLoad {
   private long asOfNanos;
 
   private @Nullable String builtFrom;
+  private byte @Nullable [] result;
+  private boolean failed;
 
   OpenLoad(TailblameCache cache, CacheKey key, long asOfNanos) {
     this.cache = cache;
@@ -44,6 +46,23 @@ final class OpenLoad {
   /** Returns something cached that it read, whose changes its own feed does not name. */
   @Nullable String builtFrom() {
     return builtFrom;
+  }
+
+  void succeed(byte[] encoded) {
+    result = encoded;
+  }
+
+  /** Returns its encoded value, if it has one. Another thread may ask once it has ended. */
+  byte @Nullable [] result() {
+    return result;
+  }
+
+  void fail() {
+    failed = true;
+  }
+
+  boolean failed() {
+    return failed;
   }
 
   void onEnd(Runnable task) {

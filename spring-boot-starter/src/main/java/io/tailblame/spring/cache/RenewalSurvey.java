@@ -12,12 +12,16 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.cache.CacheManager;
 import org.springframework.cache.interceptor.CacheOperation;
 import org.springframework.cache.interceptor.CacheOperationSource;
+import org.springframework.cache.interceptor.CacheResolver;
 import org.springframework.core.MethodIntrospector;
 import org.springframework.core.MethodIntrospector.MetadataLookup;
 import org.springframework.core.ReactiveAdapterRegistry;
@@ -39,6 +43,10 @@ final class RenewalSurvey {
   private final Set<String> named = new TreeSet<>();
   private final Set<String> evicted = new HashSet<>();
 
+  private final Set<String> annotatedBeans = new HashSet<>();
+  private final Set<String> namedManagers = new HashSet<>();
+  private final @Nullable String rivalManager;
+
   /** For each cache that has one, a method that may evict with no transaction. */
   private final Map<String, String> unsafeMethods = new HashMap<>();
 
@@ -50,13 +58,40 @@ final class RenewalSurvey {
         Class<?> type = ClassUtils.getUserClass(target);
         MetadataLookup<Collection<CacheOperation>> operationsOf =
             method -> annotations.getCacheOperations(method, type);
-        MethodIntrospector.selectMethods(type, operationsOf)
-            .forEach((method, operations) -> operations.forEach(it -> note(type, method, it)));
+        var methods = MethodIntrospector.selectMethods(type, operationsOf);
+        methods.forEach((method, operations) -> operations.forEach(it -> note(type, method, it)));
+        if (!methods.isEmpty()) {
+          annotatedBeans.add(bean);
+        }
       }
     }
+    rivalManager = findRival(beans, namedManagers);
+  }
+
+  /** Spring's own beans, as for metrics, hold every manager and evict through none. */
+  private static @Nullable String findRival(
+      ConfigurableListableBeanFactory beans, Set<String> inUse) {
+    for (String manager : beans.getBeanNamesForType(CacheManager.class)) {
+      if (beans.isTypeMatch(manager, TailblameCacheManager.class)
+          || inUse.contains(manager)
+          || Stream.of(beans.getAliases(manager)).anyMatch(inUse::contains)) {
+        continue;
+      }
+      for (String holder : beans.getDependentBeans(manager)) {
+        Class<?> type = beans.containsBean(holder) ? beans.getType(holder) : null;
+        if (type != null
+            && !type.getName().startsWith("org.springframework.")
+            && !CacheResolver.class.isAssignableFrom(type)) {
+          return "the bean %s holds the CacheManager %s, whose evictions reach no annotated cache. Inject a plain CacheManager there"
+              .formatted(holder, manager);
+        }
+      }
+    }
+    return null;
   }
 
   private void note(Class<?> type, Method method, CacheOperation operation) {
+    namedManagers.add(operation.getCacheManager());
     if (!operation.getCacheManager().isEmpty() || !operation.getCacheResolver().isEmpty()) {
       return;
     }
@@ -76,7 +111,8 @@ final class RenewalSurvey {
   }
 
   private static boolean isAsync(Method method) {
-    return CompletableFuture.class.isAssignableFrom(method.getReturnType())
+    return Future.class.isAssignableFrom(method.getReturnType())
+        || CompletionStage.class.isAssignableFrom(method.getReturnType())
         || ReactiveAdapterRegistry.getSharedInstance().getAdapter(method.getReturnType()) != null;
   }
 
@@ -96,6 +132,17 @@ final class RenewalSurvey {
   /** Returns the caches that annotations name. */
   Set<String> cacheNames() {
     return named;
+  }
+
+  Set<String> annotatedBeans() {
+    return annotatedBeans;
+  }
+
+  /**
+   * Returns how the app's own evictions may go to a manager that is no longer read, if they may.
+   */
+  @Nullable String rivalManager() {
+    return rivalManager;
   }
 
   /** Returns why its evictions cannot keep a cache fresh, or null if they can. */

@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,9 @@ final class TailblameCache implements Cache {
   /** The same with {@code sync = true}, in a thread for which no other can be waiting. */
   private static final long SYNC_PATIENCE_NANOS = SECONDS.toNanos(30);
 
+  /** After this many loads that were too old for it, a waiter runs the method itself. */
+  private static final int MAX_USELESS_LOADS = 2;
+
   /**
    * An entry with no span would count as changed, and lose a longer bound. This one is well inside
    * the deadline that each hit has to spare.
@@ -50,31 +54,36 @@ final class TailblameCache implements Cache {
   private final String name;
   private final AsideCache entries;
   private final EntryCodec codec;
-  private final Announcer announcer;
+  private final @Nullable AppChangeTables changeTables;
   private final Map<String, OpenLoad> running = new ConcurrentHashMap<>();
   private final Set<String> explained = ConcurrentHashMap.newKeySet();
 
   /** How long the change table may renew an entry. */
   private volatile long spanNanos;
 
-  private volatile boolean renewsOnlyIds;
+  /** Which ids its triggers can name, if it watches a column. */
+  private volatile @Nullable Predicate<Object> watchedIds;
 
   TailblameCache(
       String name,
       AsideCache entries,
       Function<Consumer<String>, EntryCodec> codec,
-      Announcer announcer) {
+      @Nullable AppChangeTables changeTables) {
     this.name = name;
     this.entries = entries;
-    this.announcer = announcer;
+    this.changeTables = changeTables;
     this.codec =
         codec.apply(why -> explain("keeps some values on the heap, outside its capacity", why));
   }
 
   /** Lets the change table keep entries: all of them, or those whose key begins with an id. */
-  void renew(long spanNanos, boolean onlyIds) {
-    this.renewsOnlyIds = onlyIds;
+  void renew(long spanNanos, @Nullable Predicate<Object> onlyIds) {
+    this.watchedIds = onlyIds;
     this.spanNanos = spanNanos;
+  }
+
+  @Nullable AppChangeTables changeTables() {
+    return changeTables;
   }
 
   /** Logs why the cache does less than it might, once for each effect. */
@@ -123,15 +132,14 @@ final class TailblameCache implements Cache {
     if (load == null) {
       return found.value() == null ? null : (T) found.value().get();
     }
+    T value;
     try {
-      T value = CallScope.load(load, loader);
-      store(load, value);
-      return value;
+      value = CallScope.load(load, loader);
     } catch (Exception e) {
       throw new ValueRetrievalException(key, loader, e);
-    } finally {
-      load.end();
     }
+    finish(load, value);
+    return value;
   }
 
   /**
@@ -141,15 +149,19 @@ final class TailblameCache implements Cache {
    *     it
    */
   private Found find(CacheKey key, boolean willEnd, boolean sync) {
-    boolean changing = announcer.isChanging(this);
+    boolean mustLoad = TransactionEvictions.isChanging(this) || AsideCache.isInLoader();
     AsideLookup lookup = entries.open(key.text());
-    FreshEntry entry = changing ? null : lookup.read();
+    FreshEntry entry = mustLoad ? null : lookup.read();
     ValueWrapper value = use(key, entry);
     if (entry != null && value != null) {
       lookup.hit(entry);
     }
-    long untilNanos = Clock.SYSTEM.nanos() + (sync ? SYNC_PATIENCE_NANOS : PATIENCE_NANOS);
-    for (boolean patient = !changing; value == null; patient = sync) {
+    long askedNanos = Clock.SYSTEM.nanos();
+    long untilNanos = askedNanos + (sync ? SYNC_PATIENCE_NANOS : PATIENCE_NANOS);
+    int uselessLoads = 0;
+    for (boolean patient = !mustLoad;
+        value == null;
+        patient = sync && uselessLoads < MAX_USELESS_LOADS) {
       OpenLoad load = new OpenLoad(this, key, snapshotNanos(lookup));
       if (!willEnd) {
         lookup.close();
@@ -162,11 +174,23 @@ final class TailblameCache implements Cache {
         load.onEnd(
             () -> {
               running.remove(key.text(), load);
+              if (load.failed()) {
+                lookup.fail();
+              }
               lookup.close();
             });
         return new Found(null, load);
       }
       value = use(key, lookup.read());
+      // The store may have refused the value, as for its size or for an eviction since.
+      byte[] loaded = other.result();
+      if (value == null && loaded != null) {
+        if (other.asOfNanos() >= askedNanos) {
+          CallScope.noteRead(name, other.asOfNanos());
+          value = codec.decode(key, loaded);
+        }
+        uselessLoads++;
+      }
     }
     lookup.close();
     return new Found(value, null);
@@ -184,7 +208,7 @@ final class TailblameCache implements Cache {
   private long snapshotNanos(AsideLookup lookup) {
     OptionalLong transaction = SpringTransactions.beganNanos();
     boolean inOne = transaction.isPresent() || isActualTransactionActive();
-    if (inOne && !isCurrentTransactionReadOnly()) {
+    if (inOne && !isCurrentTransactionReadOnly() && callThatMustCommit() == null) {
       explain(
           "stores nothing that is loaded in a writing transaction",
           "it may never commit. Mark the caller's transaction readOnly, if it is");
@@ -194,7 +218,7 @@ final class TailblameCache implements Cache {
       return Clock.SYSTEM.nanos();
     }
     Long pageNanos = lookup.pageBeganNanos();
-    if (pageNanos == null && transaction.isEmpty()) {
+    if (pageNanos == null && (transaction.isEmpty() || SpringTransactions.beganInSession())) {
       explain(
           "stores nothing that is loaded in a session of unknown age",
           "open it in a request, or in a transaction whose manager is a bean");
@@ -202,6 +226,17 @@ final class TailblameCache implements Cache {
     }
     return Math.min(
         transaction.orElse(Long.MAX_VALUE), pageNanos == null ? Long.MAX_VALUE : pageNanos);
+  }
+
+  /** Returns the annotated call, if it has begun a writing transaction outside the interceptor. */
+  private static @Nullable CallScope callThatMustCommit() {
+    CallScope scope = CallScope.ofAnnotation();
+    return scope != null
+            && scope.ownsItsTransaction()
+            && isActualTransactionActive()
+            && !isCurrentTransactionReadOnly()
+        ? scope
+        : null;
   }
 
   @Override
@@ -212,21 +247,29 @@ final class TailblameCache implements Cache {
       evict(key);
       return;
     }
+    finish(load, value);
+  }
+
+  /** Ends a load, and stores its value once the call's own transaction has committed. */
+  private void finish(OpenLoad load, @Nullable Object value) {
+    long span = Math.max(LEAST_SPAN_NANOS, spanOf(load));
+    CallScope uncommitted = callThatMustCommit();
+    if (uncommitted != null) {
+      uncommitted.storeAtEnd(load, () -> store(load, value, span));
+      return;
+    }
     try {
-      store(load, value);
+      store(load, value, span);
     } finally {
       load.end();
     }
   }
 
-  private void store(OpenLoad load, @Nullable Object value) {
-    long span = spanOf(load);
+  private void store(OpenLoad load, @Nullable Object value, long span) {
     if (load.asOfNanos() != OpenLoad.UNDATED) {
-      entries.store(
-          load.key.text(),
-          codec.encode(load.key, value),
-          load.asOfNanos(),
-          Math.max(LEAST_SPAN_NANOS, span));
+      byte[] encoded = codec.encode(load.key, value);
+      load.succeed(encoded);
+      entries.store(load.key.text(), encoded, load.asOfNanos(), span);
     }
   }
 
@@ -237,13 +280,23 @@ final class TailblameCache implements Cache {
           "one read " + load.builtFrom() + ". Cache only the inner method, or read the database");
       return 0;
     }
-    if (renewsOnlyIds && !CallScope.beginsWithArgument(load.key)) {
+    long span = spanNanos; // It is set last, so it is read first.
+    Predicate<Object> ids = watchedIds;
+    if (ids != null && !CallScope.beginsWithArgument(load.key)) {
       explain(
           "does not renew keys that do not begin with an id that is their method's first argument",
           "its watched column cannot name them. Give them a cache that watches *");
       return 0;
     }
-    return spanNanos;
+    Object id = load.key.id();
+    if (ids != null && id != null && !ids.test(id)) {
+      explain(
+          "does not renew ids that are not spelt as its watched column is",
+          "a trigger cannot name this %s. Pass the column's own value, or watch *"
+              .formatted(id.getClass().getSimpleName()));
+      return 0;
+    }
+    return span;
   }
 
   @Override
@@ -259,18 +312,10 @@ final class TailblameCache implements Cache {
   private void announce(String change) {
     Eviction eviction = new Eviction(this, change);
     CallScope scope = CallScope.ofAnnotation();
-    if (scope == null || !scope.hasAnnounced(eviction)) {
-      announcer.announce(eviction, /* onlyAtCommit= */ false);
-    }
-  }
-
-  /** Announces an eviction that Spring's own interceptor will make again later. */
-  void announceEarly(String change) {
-    Eviction eviction = new Eviction(this, change);
-    CallScope scope = CallScope.ofAnnotation();
-    announcer.announce(eviction, /* onlyAtCommit= */ scope != null && scope.threw());
-    if (scope != null) {
-      scope.noteAnnounced(eviction);
+    if (scope != null && scope.hasJustAnnounced(eviction)) {
+      eviction.dropHere();
+    } else {
+      TransactionEvictions.announce(eviction, /* onlyAtCommit= */ false);
     }
   }
 }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import io.tailblame.AsideCache;
 import io.tailblame.Tailblame;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -24,7 +25,6 @@ final class TailblameCacheManager implements CacheManager {
   private final Tailblame tailblame;
   private final CacheableProperties properties;
   private final @Nullable AppChangeTables table;
-  private final Announcer announcer;
   private final Duration timeToLive;
   private final long maxOnHeap;
   private final PlainData plain = new PlainData();
@@ -42,7 +42,6 @@ final class TailblameCacheManager implements CacheManager {
     this.tailblame = tailblame;
     this.properties = properties;
     this.table = table;
-    this.announcer = new Announcer(table);
     this.maxOnHeap = before.eviction().map(Policy.Eviction::getMaximum).orElse(DEFAULT_MAX_ON_HEAP);
     this.timeToLive =
         requireNonNullElse(
@@ -53,7 +52,10 @@ final class TailblameCacheManager implements CacheManager {
   }
 
   /** Takes the app's annotations, once all its beans are known. Until then nothing is renewed. */
-  synchronized void start(RenewalSurvey found) {
+  synchronized void start(RenewalSurvey found) throws SQLException {
+    if (table != null) {
+      table.watch();
+    }
     survey = found;
     caches.values().forEach(cache -> judge(cache, found));
     found.cacheNames().forEach(this::getCache);
@@ -81,7 +83,7 @@ final class TailblameCacheManager implements CacheManager {
               name,
               new AsideCache(tailblame, name, table == null ? null : table.feedOf(name), bound),
               whyOnHeap -> new EntryCodec(plain, maxOnHeap, timeToLive.plus(bound), whyOnHeap),
-              announcer);
+              table);
       if (survey != null) {
         judge(cache, survey);
       }
@@ -94,7 +96,9 @@ final class TailblameCacheManager implements CacheManager {
     String name = cache.getName();
     String flaw = flawOf(name, found);
     if (flaw == null) {
-      cache.renew(timeToLive.toNanos(), properties.of(name).watchesAColumn());
+      cache.renew(
+          timeToLive.toNanos(),
+          table != null && properties.of(name).watchesAColumn() ? table.watchedIdsOf(name) : null);
     } else if (properties.of(name).maxStaleness() == null) {
       cache.explain("keeps each value for under 2 s", flaw);
     }
@@ -103,6 +107,13 @@ final class TailblameCacheManager implements CacheManager {
   private @Nullable String flawOf(String name, RenewalSurvey found) {
     if (table == null) {
       return "nothing tells it of other instances' writes. Set " + PREFIX + ".change-table";
+    }
+    if (table.isRouted()) {
+      return "the DataSource routes to several databases, and only one has the change table";
+    }
+    String rival = found.rivalManager();
+    if (rival != null) {
+      return rival;
     }
     String flaw =
         table.isInEveryTransaction()

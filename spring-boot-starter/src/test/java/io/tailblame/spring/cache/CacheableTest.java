@@ -140,7 +140,7 @@ class CacheableTest {
     assertNewAfterTwoSeconds(() -> reader.find(id));
     assertThat(
             postgres.sql(
-                "SELECT array_agg(e.xmin = p.xmin) FROM tailblame.evictions e, products p"
+                "SELECT array_agg(e.xid::xid = p.xmin) FROM tailblame.evictions e, products p"
                     + " WHERE key = 'products::{%1$d}' AND id = %1$d".formatted(id)))
         .isEqualTo("{t}");
   }

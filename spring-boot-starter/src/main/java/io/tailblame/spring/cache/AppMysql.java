@@ -1,0 +1,126 @@
+package io.tailblame.spring.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.sources.mysql.MysqlChangeTable;
+import io.tailblame.sources.support.sql.ChangeTable;
+import io.tailblame.sources.support.sql.Jdbc;
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** An app's MySQL or MariaDB. The feed uses MariaDB's driver, whichever the app uses. */
+final class AppMysql implements AppDatabase {
+  /** The TLS options of MySQL's driver, and their names in MariaDB's. */
+  private static final Map<String, String> RENAMED =
+      Map.of(
+          "trustCertificateKeyStoreUrl", "trustStore",
+          "trustCertificateKeyStorePassword", "trustStorePassword",
+          "trustCertificateKeyStoreType", "trustStoreType",
+          "clientCertificateKeyStoreUrl", "keyStore",
+          "clientCertificateKeyStorePassword", "keyStorePassword",
+          "clientCertificateKeyStoreType", "keyStoreType",
+          "tlsVersions", "enabledSslProtocolSuites",
+          "enabledTLSProtocols", "enabledSslProtocolSuites",
+          "tlsCiphersuites", "enabledSslCipherSuites",
+          "enabledSSLCipherSuites", "enabledSslCipherSuites");
+
+  /** Each of the two databases takes the other's limit on the wait for a comment. */
+  private static final String BRIEF_INSERT =
+      "/*M! SET STATEMENT lock_wait_timeout = 1 FOR */"
+          + " INSERT /*+ SET_VAR(lock_wait_timeout = 1) */ INTO `%s`.";
+
+  private final String database;
+  private final String url;
+
+  AppMysql(JdbcUrl apps, Map<String, String> poolsOptions, Connection connection)
+      throws SQLException {
+    Map<String, String> options = new LinkedHashMap<>(apps.options());
+    if (connection.getMetaData().getDriverName().startsWith("MySQL")) {
+      // Only MySQL's driver decodes its URL, and lets the pool's options outrank it.
+      options.replaceAll((name, value) -> URLDecoder.decode(value, UTF_8));
+      options.putAll(poolsOptions);
+      options = translate(options, isEncrypted(connection));
+    } else {
+      poolsOptions.forEach(options::putIfAbsent);
+    }
+    options.forEach(
+        (name, value) -> {
+          if (value.contains("&")) {
+            throw new IllegalStateException(
+                "the change table's reader cannot be given the pool's option %s; take the & out of its value"
+                    .formatted(name));
+          }
+        });
+    database = Jdbc.ask(connection, "SELECT DATABASE()");
+    String server = apps.address().replaceFirst("(//[^/]*).*", "$1/");
+    url = new JdbcUrl(server + database, options).text();
+  }
+
+  private static boolean isEncrypted(Connection connection) throws SQLException {
+    return Jdbc.rows(connection, "SHOW SESSION STATUS LIKE 'Ssl_cipher'").stream()
+        .anyMatch(row -> !row.get(1).isEmpty());
+  }
+
+  /**
+   * Returns options of MySQL's driver as MariaDB's takes them.
+   *
+   * @param encrypted whether the app got TLS, since MariaDB's driver cannot merely prefer it
+   */
+  static Map<String, String> translate(Map<String, String> mysqls, boolean encrypted) {
+    Map<String, String> options = new LinkedHashMap<>();
+    mysqls.forEach((name, value) -> options.put(RENAMED.getOrDefault(name, name), value));
+    List.of("useSSL", "requireSSL", "verifyServerCertificate").forEach(options::remove);
+    String mode = mysqls.getOrDefault("sslMode", olderMode(mysqls));
+    options.put(
+        "sslMode",
+        switch (mode.toUpperCase(Locale.ROOT)) {
+          case "DISABLED" -> "disable";
+          case "PREFERRED" -> encrypted ? "trust" : "disable";
+          case "REQUIRED" -> "trust";
+          case "VERIFY_CA" -> "verify-ca";
+          default -> "verify-full";
+        });
+    return options;
+  }
+
+  /** Returns the mode that MySQL's driver takes from its older options. */
+  private static String olderMode(Map<String, String> options) {
+    if (!isYes(options.getOrDefault("useSSL", "true"))) {
+      return "DISABLED";
+    }
+    if (isYes(options.getOrDefault("verifyServerCertificate", "false"))) {
+      return "VERIFY_CA";
+    }
+    return isYes(options.getOrDefault("requireSSL", "false")) ? "REQUIRED" : "PREFERRED";
+  }
+
+  private static boolean isYes(String value) {
+    return value.matches("(?i)true|yes");
+  }
+
+  @Override
+  public ChangeTable changeTable(String name) {
+    return MysqlChangeTable.at(url, name);
+  }
+
+  @Override
+  public String resolve(Connection apps, String table) {
+    return table; // The feed's URL names the database of the app's sessions.
+  }
+
+  @Override
+  public String insertSql(ChangeTable table, int keys) {
+    return AppDatabase.plainInsert(table, keys)
+        .replace("INSERT INTO ", BRIEF_INSERT.formatted(database.replace("`", "``")));
+  }
+
+  @Override
+  public boolean isLockTimeout(SQLException failure) {
+    return failure.getErrorCode() == 1205;
+  }
+}

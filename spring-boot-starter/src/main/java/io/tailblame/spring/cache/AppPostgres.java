@@ -1,0 +1,62 @@
+package io.tailblame.spring.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.sources.postgres.PostgresChangeTable;
+import io.tailblame.sources.support.sql.ChangeTable;
+import io.tailblame.sources.support.sql.Jdbc;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** An app's PostgreSQL. */
+final class AppPostgres implements AppDatabase {
+  /** The default role is the one that the session had as it logged in. */
+  private static final String AS_AT_LOGIN =
+      """
+      SELECT set_config('tailblame.apps_role', current_setting('role'), true),
+        set_config('tailblame.apps_wait', current_setting('lock_timeout'), true);
+      SET LOCAL role TO DEFAULT;
+      SET LOCAL lock_timeout = '100ms';
+      %s;
+      SELECT set_config('role', current_setting('tailblame.apps_role'), true),
+        set_config('lock_timeout', current_setting('tailblame.apps_wait'), true)
+      """;
+
+  private static final String FULL_NAME =
+      """
+      SELECT coalesce((SELECT format('%s.%I', relnamespace::regnamespace, relname)
+        FROM pg_class WHERE oid = to_regclass(?)), ?)
+      """;
+
+  private final String url;
+
+  AppPostgres(JdbcUrl apps, Map<String, String> poolsOptions) {
+    Map<String, String> options = new LinkedHashMap<>(apps.options());
+    poolsOptions.forEach(
+        (name, value) -> options.putIfAbsent(name, URLEncoder.encode(value, UTF_8)));
+    url = new JdbcUrl(apps.address(), options).text();
+  }
+
+  @Override
+  public ChangeTable changeTable(String name) {
+    return PostgresChangeTable.at(url, name);
+  }
+
+  @Override
+  public String resolve(Connection apps, String table) throws SQLException {
+    return Jdbc.ask(apps, FULL_NAME, table, table);
+  }
+
+  @Override
+  public String insertSql(ChangeTable table, int keys) {
+    return AS_AT_LOGIN.formatted(AppDatabase.plainInsert(table, keys));
+  }
+
+  @Override
+  public boolean isLockTimeout(SQLException failure) {
+    return "55P03".equals(failure.getSQLState());
+  }
+}

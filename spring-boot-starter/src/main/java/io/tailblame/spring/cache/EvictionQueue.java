@@ -1,0 +1,107 @@
+package io.tailblame.spring.cache;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.time.Tasks;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The evictions that no transaction carries. One thread sends them, and retries until they are
+ * sent, so that the app never waits or fails for them. Thread-safe.
+ */
+final class EvictionQueue implements AutoCloseable {
+  /** Past this many, each cache's evictions become one of the whole cache. */
+  static final int MAX_WAITING = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(EvictionQueue.class);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long IDLE_SECONDS = 5;
+  private static final long CLOSING_SECONDS = 2;
+
+  /** Commits the rows of evictions. */
+  interface Sender {
+    void send(Collection<Eviction> evictions) throws SQLException;
+  }
+
+  private final Sender sender;
+  private final Executor thread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          IDLE_SECONDS,
+          SECONDS,
+          new LinkedBlockingQueue<>(),
+          Tasks.daemons("tailblame-evictions"));
+  private volatile boolean closed;
+
+  // Guarded by this object's lock.
+  private final Set<Eviction> waiting = new LinkedHashSet<>();
+  private boolean draining;
+
+  EvictionQueue(Sender sender) {
+    this.sender = sender;
+  }
+
+  synchronized void add(Collection<Eviction> evictions) {
+    waiting.addAll(evictions);
+    if (waiting.size() > MAX_WAITING) {
+      List<Eviction> wholes = waiting.stream().map(Eviction::ofWholeCache).toList();
+      waiting.clear();
+      waiting.addAll(wholes);
+    }
+    if (!draining && !waiting.isEmpty()) {
+      thread.execute(this::drain);
+      draining = true;
+    }
+  }
+
+  private synchronized List<Eviction> take() {
+    List<Eviction> taken = List.copyOf(waiting);
+    waiting.clear();
+    draining = !taken.isEmpty();
+    return taken;
+  }
+
+  private void drain() {
+    boolean failing = false;
+    for (List<Eviction> batch = take(); !batch.isEmpty(); batch = take()) {
+      try {
+        sender.send(batch);
+        failing = false;
+      } catch (SQLException | RuntimeException e) {
+        if (closed) {
+          LOG.warn("The app stopped before {} evictions were sent: {}", batch.size(), e.toString());
+          continue;
+        }
+        if (!failing) {
+          LOG.warn(
+              "Evictions cannot reach the change table, and will be retried: {}", e.toString());
+        }
+        failing = true;
+        add(batch);
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    }
+  }
+
+  /** Waits briefly for what is queued. Each later eviction is tried once. */
+  @Override
+  public void close() {
+    closed =
+        CompletableFuture.supplyAsync(() -> true, thread)
+            .completeOnTimeout(true, CLOSING_SECONDS, SECONDS)
+            .join();
+  }
+}

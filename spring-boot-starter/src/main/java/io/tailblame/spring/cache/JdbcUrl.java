@@ -1,0 +1,38 @@
+package io.tailblame.spring.cache;
+
+import com.zaxxer.hikari.HikariDataSource;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.springframework.util.StringUtils;
+
+/** A JDBC URL, and its options as they are written there. Those may hold secrets. */
+record JdbcUrl(String address, Map<String, String> options) {
+  static JdbcUrl parse(String url) {
+    String[] parts = url.split("\\?", 2);
+    Map<String, String> options = new LinkedHashMap<>();
+    if (parts.length > 1) {
+      for (String option : StringUtils.tokenizeToStringArray(parts[1], "&")) {
+        String[] pair = option.split("=", 2);
+        options.put(pair[0], pair.length > 1 ? pair[1] : "");
+      }
+    }
+    return new JdbcUrl(parts[0], options);
+  }
+
+  /** Returns the options that a pool gives its driver beside the URL, but for the credentials. */
+  static Map<String, String> optionsOf(HikariDataSource pool) {
+    Map<String, String> options = new LinkedHashMap<>();
+    pool.getDataSourceProperties()
+        .forEach((name, value) -> options.put(name.toString(), value.toString()));
+    options.remove("user");
+    options.remove("password");
+    return options;
+  }
+
+  String text() {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    options.forEach((name, value) -> query.add(name + '=' + value));
+    return address + query;
+  }
+}

@@ -1,0 +1,150 @@
+package io.tailblame.spring.cache;
+
+import static java.util.Objects.requireNonNull;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.getResource;
+
+import io.tailblame.sources.support.sql.ChangeTable;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.sql.DataSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.jdbc.UncategorizedSQLException;
+import org.springframework.jdbc.datasource.ConnectionHolder;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
+import org.springframework.jdbc.support.SQLExceptionSubclassTranslator;
+
+/** Inserts rows in change tables, on the app's own connections. Thread-safe. */
+final class RowWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(RowWriter.class);
+  private static final int ROWS_PER_STATEMENT = 500;
+  private static final String TASK = "inserting evictions in the change table";
+
+  /** PostgreSQL's answer to any statement after one that failed. */
+  private static final String ALREADY_ABORTED = "25P02";
+
+  /** What Spring binds a transaction's connection to. */
+  private final DataSource transacted;
+
+  private final DataSource pool;
+  private final AppDatabase database;
+  private final String address;
+  private final Set<String> loggedStates = ConcurrentHashMap.newKeySet();
+
+  RowWriter(DataSource appsSource, DataSource pool, AppDatabase database, Connection sample)
+      throws SQLException {
+    this.transacted =
+        appsSource instanceof TransactionAwareDataSourceProxy proxy
+            ? requireNonNull(proxy.getTargetDataSource())
+            : appsSource;
+    this.pool = pool;
+    this.database = database;
+    this.address = addressOf(sample);
+  }
+
+  private static String addressOf(Connection connection) throws SQLException {
+    return JdbcUrl.parse(connection.getMetaData().getURL()).address();
+  }
+
+  /** Inserts a row that names no cache. Another instance's set-up may hold the table meanwhile. */
+  void checkMayInsert(ChangeTable table) throws SQLException {
+    for (int triesLeft = 30; ; triesLeft--) {
+      try {
+        commitApart(Map.of(table, List.of(Eviction.prefixOf(""))));
+        return;
+      } catch (SQLException e) {
+        if (triesLeft == 0 || !database.isLockTimeout(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Commits the rows by themselves. The pool undoes what this sets, and rolls back a failure. */
+  void commitApart(Map<ChangeTable, List<String>> rows) throws SQLException {
+    try (Connection connection = pool.getConnection()) {
+      if (connection.isReadOnly()) {
+        connection.setReadOnly(false);
+      }
+      connection.setAutoCommit(false);
+      insert(connection, rows);
+      connection.commit();
+    }
+  }
+
+  /**
+   * Inserts the rows in the thread's transaction. If that cannot be done, it returns false, and the
+   * transaction will end just as it would have.
+   *
+   * <p>It throws only if the attempt cost the transaction, as a deadlock does on MySQL. The commit
+   * would then return normally, with the app's write lost.
+   */
+  boolean join(Map<ChangeTable, List<String>> rows) {
+    if (!(getResource(transacted) instanceof ConnectionHolder holder)) {
+      return false;
+    }
+    Connection connection = holder.getConnection();
+    // Drivers skip JDBC's own rollback to a savepoint once the transaction is gone.
+    try (Statement marks = connection.createStatement()) {
+      if (connection.getAutoCommit() || !address.equals(addressOf(connection))) {
+        return false;
+      }
+      try {
+        marks.execute("SAVEPOINT tailblame");
+        insert(connection, rows);
+        marks.execute("RELEASE SAVEPOINT tailblame");
+        return true;
+      } catch (SQLException e) {
+        if (!ALREADY_ABORTED.equals(e.getSQLState()) && !connection.isClosed()) {
+          undo(marks, e);
+          explain(e);
+        }
+      }
+    } catch (SQLException noConnection) {
+      explain(noConnection);
+    }
+    return false;
+  }
+
+  private static void undo(Statement marks, SQLException failure) {
+    try {
+      marks.execute("ROLLBACK TO SAVEPOINT tailblame");
+      marks.execute("RELEASE SAVEPOINT tailblame");
+    } catch (SQLException gone) {
+      failure.addSuppressed(gone);
+      RuntimeException known = new SQLExceptionSubclassTranslator().translate(TASK, null, failure);
+      throw known != null ? known : new UncategorizedSQLException(TASK, null, failure);
+    }
+  }
+
+  private void explain(SQLException failure) {
+    if (loggedStates.add(String.valueOf(failure.getSQLState()))) {
+      LOG.warn(
+          "A transaction could not carry its evictions, so they follow its commit: {}",
+          failure.toString());
+    }
+  }
+
+  private void insert(Connection connection, Map<ChangeTable, List<String>> rows)
+      throws SQLException {
+    for (Map.Entry<ChangeTable, List<String>> table : rows.entrySet()) {
+      List<String> keys = table.getValue();
+      for (int first = 0; first < keys.size(); first += ROWS_PER_STATEMENT) {
+        int count = Math.min(ROWS_PER_STATEMENT, keys.size() - first);
+        try (PreparedStatement insert =
+            connection.prepareStatement(database.insertSql(table.getKey(), count))) {
+          for (int i = 0; i < count; i++) {
+            insert.setString(i + 1, keys.get(first + i));
+          }
+          insert.execute();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.tailblame.spring.cache;
+
+import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isCurrentTransactionReadOnly;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isSynchronizationActive;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.registerSynchronization;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.support.TransactionSynchronization;
+
+/**
+ * The evictions of one transaction. Their rows commit with its write, so no crash can part the two.
+ * Any that it cannot carry are queued when it ends. It belongs to the transaction's thread.
+ */
+final class TransactionEvictions implements TransactionSynchronization {
+  /** Spring tells a listener of a commit only after all the app's hooks, which may evict too. */
+  static final TransactionExecutionListener LISTENER =
+      new TransactionExecutionListener() {
+        @Override
+        public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
+          TransactionEvictions begun =
+              failure == null && transaction.isNewTransaction() ? hook() : null;
+          if (begun != null) {
+            begun.hasListener = true;
+          }
+        }
+
+        @Override
+        public void beforeCommit(TransactionExecution transaction) {
+          TransactionEvictions ending = transaction.isNewTransaction() ? current() : null;
+          if (ending != null) {
+            ending.beginCommit();
+          }
+        }
+      };
+
+  private enum Phase {
+    OPEN,
+    /** JPA flushes during the commit, and its callbacks may evict. */
+    COMMITTING,
+    COMMITTED
+  }
+
+  private final Set<TailblameCache> caches = new HashSet<>();
+  private final Set<Eviction> all = new LinkedHashSet<>();
+  private final Set<Eviction> evenAtRollback = new LinkedHashSet<>();
+  private final Set<Eviction> unsent = new LinkedHashSet<>();
+  private Phase phase = Phase.OPEN;
+  private boolean hasListener;
+
+  /** Makes an eviction known: here at once, and to other instances through the change table. */
+  static void announce(Eviction eviction, boolean onlyAtCommit) {
+    eviction.dropHere();
+    TransactionEvictions transaction = hook();
+    if (transaction != null && transaction.phase != Phase.COMMITTED) {
+      transaction.add(eviction, onlyAtCommit);
+    } else {
+      // A hook that runs after a commit can still write on its connection, which commits later.
+      var unused = insert(List.of(eviction));
+      queue(List.of(eviction));
+    }
+  }
+
+  /** Returns whether the thread's transaction has evicted from a cache, and so must not read it. */
+  static boolean isChanging(TailblameCache cache) {
+    TransactionEvictions transaction = current();
+    return transaction != null && transaction.caches.contains(cache);
+  }
+
+  private static @Nullable TransactionEvictions current() {
+    if (isSynchronizationActive()) {
+      for (TransactionSynchronization hook : getSynchronizations()) {
+        if (hook instanceof TransactionEvictions found) {
+          return found;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable TransactionEvictions hook() {
+    TransactionEvictions transaction = current();
+    if (transaction == null && isSynchronizationActive() && isActualTransactionActive()) {
+      transaction = new TransactionEvictions();
+      registerSynchronization(transaction);
+    }
+    return transaction;
+  }
+
+  private void add(Eviction eviction, boolean onlyAtCommit) {
+    caches.add(eviction.cache());
+    all.add(eviction);
+    if (!onlyAtCommit) {
+      evenAtRollback.add(eviction);
+    }
+    unsent.add(eviction);
+    if (phase == Phase.COMMITTING) {
+      insert(List.of(eviction)).forEach(unsent::remove);
+    }
+  }
+
+  /** A transaction that commits during an evicting call may hold part of that call's write. */
+  private void beginCommit() {
+    if (!isCurrentTransactionReadOnly()) {
+      CallScope.evictionsOfOpenCalls().forEach(eviction -> add(eviction, true));
+    }
+    phase = Phase.COMMITTING;
+    insert(unsent).forEach(unsent::remove);
+  }
+
+  /** Returns those whose rows are now in the thread's transaction. */
+  private static List<Eviction> insert(Collection<Eviction> evictions) {
+    List<Eviction> inserted = new ArrayList<>();
+    if (!isCurrentTransactionReadOnly()) {
+      byApp(evictions)
+          .forEach(
+              (tables, own) -> {
+                if (tables.insertInTransaction(own)) {
+                  inserted.addAll(own);
+                }
+              });
+    }
+    return inserted;
+  }
+
+  private static void queue(Collection<Eviction> evictions) {
+    byApp(evictions).forEach((tables, own) -> tables.insertLater(own));
+  }
+
+  /** One thread may call the beans of several application contexts. */
+  private static Map<AppChangeTables, List<Eviction>> byApp(Collection<Eviction> evictions) {
+    Map<AppChangeTables, List<Eviction>> groups = new HashMap<>();
+    for (Eviction eviction : evictions) {
+      AppChangeTables tables = eviction.cache().changeTables();
+      if (tables != null) {
+        groups.computeIfAbsent(tables, first -> new ArrayList<>()).add(eviction);
+      }
+    }
+    return groups;
+  }
+
+  /** Runs before the app's own hooks, which may be slow or may read the cache. */
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+
+  @Override
+  public void beforeCommit(boolean readOnly) {
+    if (!hasListener) {
+      beginCommit();
+    }
+  }
+
+  @Override
+  public void afterCommit() {
+    all.forEach(Eviction::dropHere);
+    queue(unsent);
+    if (hasListener) { // Otherwise Spring may only have joined it, and the real commit is to come.
+      phase = Phase.COMMITTED;
+      unsent.clear();
+    }
+  }
+
+  /** After a rollback the rows are gone, but a write outside the transaction may have stayed. */
+  @Override
+  public void afterCompletion(int status) {
+    all.forEach(Eviction::dropHere);
+    queue(
+        switch (status) {
+          case STATUS_COMMITTED -> unsent;
+          case STATUS_ROLLED_BACK -> evenAtRollback;
+          default -> all;
+        });
+  }
+}

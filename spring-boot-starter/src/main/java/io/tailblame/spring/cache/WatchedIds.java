@@ -1,0 +1,65 @@
+package io.tailblame.spring.cache;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Tells which ids a trigger can name. It prints its column, so it never names a UUID that is stored
+ * as bytes, or an enum that is stored as a number.
+ */
+final class WatchedIds {
+  private static final String INTEGER = "-?(0|[1-9]\\d*)";
+
+  private WatchedIds() {}
+
+  /** Returns the test of whether an id is spelt as each of these tables' columns can print. */
+  static Predicate<Object> of(Connection connection, Map<String, String> watch)
+      throws SQLException {
+    // MySQL's triggers quote every name, so a name there may be a reserved word.
+    String quote = connection.getMetaData().getIdentifierQuoteString().replace("\"", "");
+    Predicate<Object> named = id -> true;
+    for (Map.Entry<String, String> table : watch.entrySet()) {
+      String column = table.getValue().strip().replaceFirst("^exact +", "");
+      if (!column.equals("*")) {
+        String query =
+            "SELECT t.%s FROM %s t LIMIT 0"
+                .formatted(column, table.getKey().replaceFirst("^\\w+$", quote + "$0" + quote));
+        try (Statement statement = connection.createStatement();
+            ResultSet none = statement.executeQuery(query)) {
+          named = named.and(printedBy(none.getMetaData()));
+        }
+      }
+    }
+    return named;
+  }
+
+  private static Predicate<Object> printedBy(ResultSetMetaData column) throws SQLException {
+    if (column.getColumnTypeName(1).equalsIgnoreCase("uuid")) {
+      return spelt("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+    }
+    if (column.getColumnTypeName(1).equals("bool")) {
+      return spelt("true|false");
+    }
+    int scale = column.getScale(1);
+    return switch (column.getColumnType(1)) {
+      case Types.TINYINT, Types.SMALLINT, Types.INTEGER, Types.BIGINT -> spelt(INTEGER);
+      case Types.NUMERIC, Types.DECIMAL ->
+          spelt(scale > 0 ? INTEGER + "\\.\\d{" + scale + "}" : INTEGER);
+      case Types.DATE -> spelt("\\d{4}-\\d\\d-\\d\\d");
+      case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR -> id -> !(id instanceof Boolean);
+      default -> id -> false;
+    };
+  }
+
+  private static Predicate<Object> spelt(String regex) {
+    Pattern pattern = Pattern.compile(regex);
+    return id -> pattern.matcher(CacheKey.spellPlain(id)).matches();
+  }
+}
