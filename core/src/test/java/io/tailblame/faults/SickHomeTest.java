@@ -63,6 +63,20 @@ class SickHomeTest {
   }
 
   @Test
+  void aLargePageIsServedWhenTheHomeIsFirstRefused() {
+    start("b").refused = 1;
+    cell.join();
+    asker.fetchReplies.delay(60 * MS, 0);
+
+    List<Read> reads =
+        asker.send(
+            origin, IntStream.range(0, 600).mapToObj(rank -> "k" + rank).toArray(String[]::new));
+    time.pass(SECOND);
+
+    assertThat(reads).allMatch(this::served);
+  }
+
+  @Test
   void lookupsAreServedWhenTheHomeIsRefusedLongAfterManyKeysFailed() {
     Server home = start("b");
     cell.servers.values().forEach(server -> server.badKeys = key -> key.startsWith("bad"));

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A retry takes a ticket for its key, and gives the ticket back if it brings a value in time. So
  * retries go on for as long as the trouble is one home's. Other tickets come back at one a second,
  * oldest first. So a backend that fails for everyone soon gets one retry a second from each server,
- * and a bad key holds one ticket however hot it is.
+ * and a bad key holds one ticket however hot it is. An error needs no ticket while few retries have
+ * failed, since a home can fail a whole page at once.
  */
 final class RetryBudget {
   private static final int TICKETS = 64;
@@ -35,14 +36,16 @@ final class RetryBudget {
 
   private long refilledNanos;
 
-  /** Returns what should wait for the retry in a waiter's place, or null if there is no ticket. */
+  /** Returns what should wait for the retry in a waiter's place, or null if there may be none. */
   synchronized @Nullable Waiter spend(Waiter waiter, boolean afterError, long nowNanos) {
     refill(nowNanos);
-    if (taken.size() < TICKETS
-        && !(afterError && Collections.frequency(taken.values(), true) >= MOST_FAILED)) {
+    boolean spare = taken.size() < TICKETS;
+    boolean allowed =
+        afterError ? Collections.frequency(taken.values(), true) < MOST_FAILED : spare;
+    if (allowed && spare) {
       taken.putIfAbsent(waiter.key, false);
     }
-    return taken.getOrDefault(waiter.key, true) ? null : new Retry(waiter);
+    return taken.getOrDefault(waiter.key, !allowed) ? null : new Retry(waiter);
   }
 
   private void refill(long nowNanos) {
