@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which entries outlast a server's clean stop and start. */
 class DeployTest {
@@ -83,6 +84,27 @@ class DeployTest {
       long now = read(NAMES.get(i), hot);
       assertThat(10 * now).isGreaterThanOrEqualTo(9 * before[i]);
     }
+  }
+
+  @Test
+  @ExpectedToFail("only a backend with a feed is handed over")
+  void aBackendWithALongerBoundAndNoFeedIsHandedOver() {
+    NAMES.forEach(
+        name ->
+            cell.start(
+                name, settings -> settings.withFeed(null).withMaxStalenessNanos(3600 * SECOND)));
+    cell.join();
+    List<String> keys = keys("k", 1000);
+    read("b", keys);
+    time.pass(3 * SECOND);
+
+    stop("b");
+    int before = cell.servers.values().stream().mapToInt(server -> server.fetches).sum();
+    read("a", keys);
+    time.pass(SECOND);
+
+    assertThat(cell.servers.values().stream().mapToInt(server -> server.fetches).sum() - before)
+        .isLessThan(keys.size() / 10);
   }
 
   @Test

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparing;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.peer.DropLog.Cause;
 import io.tailblame.internal.peer.DropLog.Cursor;
 import io.tailblame.internal.peer.DropLog.Drop;
 import io.tailblame.internal.peer.DropLog.Section;
+import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,7 @@ import java.util.function.Predicate;
  * Guarded by the pool's lock.
  *
  * <p>Deputies are a second way, and the dropping server goes on trying. So what is lodged is not
- * acknowledged, and a deputy whose log has wrapped passes on what is left.
+ * acknowledged.
  */
 final class Deputies {
   private static final int COUNT = 2;
@@ -49,6 +51,9 @@ final class Deputies {
             && (isOutOfReach(peer) || due.test(cursor))
             && Math.max(cursor.heard, cursor.lodged) < section.newest) {
           behind.add(peer);
+          if (Math.max(cursor.madeBeforeMet, cursor.lodged) < section.lost) {
+            cursor.skipped = section.lost;
+          }
           after = Math.min(after, Math.max(cursor.heard, cursor.lodged));
         }
       }
@@ -61,6 +66,33 @@ final class Deputies {
           deputies.forEach(deputy -> network.send(deputy.name, frame));
         }
         behind.forEach(peer -> peer.drops.computeIfPresent(section, Deputies::markLodged));
+      }
+    }
+    lodgeLosses(log, this::isOutOfReach, nowNanos);
+  }
+
+  /** Lodges all that any peer has yet to hear, as this server stops. */
+  void lodgeAll(DropLog log, long nowNanos) {
+    lodge(log, cursor -> true, nowNanos);
+    lodgeLosses(log, peer -> true, nowNanos);
+  }
+
+  /**
+   * Lodges a drop of every key in place of the drops that were lost. A peer that is only slow is
+   * spared, since those drops may be on their way to it.
+   */
+  private void lodgeLosses(DropLog log, Predicate<Peer> givenUp, long nowNanos) {
+    for (Section section : log.sections()) {
+      for (Peer peer : members.known()) {
+        Cursor cursor = peer.drops.get(section);
+        if (cursor != null && cursor.skipped > cursor.heard && givenUp.test(peer)) {
+          Drop all = new Drop(Wildcards.EVERYTHING, section.lostNanos, Cause.REPEATED);
+          write(section.backendId, List.of(peer), List.of(all), nowNanos);
+          for (Peer deputy : choose(section)) {
+            network.send(deputy.name, frame);
+            cursor.skipped = 0;
+          }
+        }
       }
     }
   }

@@ -67,6 +67,9 @@ final class DropLog {
     /** Those up to here have been lodged with {@link Deputies}, if the peer had not heard them. */
     long lodged;
 
+    /** Those up to here were lost before they could be lodged, and no deputy has been told so. */
+    long skipped;
+
     long waitingSinceNanos;
     boolean silent;
 
@@ -79,10 +82,26 @@ final class DropLog {
     /** The peer's entries that have heard, or 0 before its first answer. */
     long cacheId;
 
+    /** The ranges past {@link #heard} whose frames overtook an earlier frame. */
+    private final NavigableMap<Long, Long> heardEarly = new TreeMap<>();
+
     Cursor(long start) {
       sent = start;
       heard = start;
       madeBeforeMet = start;
+    }
+
+    /** Takes the peer's word that it has heard a range, and returns whether that is progress. */
+    boolean acknowledge(long after, long through) {
+      long before = heard;
+      if (after < through && through <= sent) {
+        heardEarly.merge(after, through, Math::max);
+      }
+      while (!heardEarly.isEmpty() && heardEarly.firstKey() <= heard) {
+        heard = Math.max(heard, heardEarly.pollFirstEntry().getValue());
+      }
+      sent = Math.max(sent, heard);
+      return heard > before;
     }
   }
 

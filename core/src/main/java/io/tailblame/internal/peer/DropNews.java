@@ -132,8 +132,8 @@ final class DropNews {
   /** Leaves with others, and with its next process, whatever any peer has yet to hear. */
   void close(BackendTable backends, long nowNanos) {
     flush(nowNanos);
-    deputies.lodge(log, cursor -> true, nowNanos);
-    deputies.lodge(deputies.held, cursor -> true, nowNanos);
+    deputies.lodgeAll(log, nowNanos);
+    deputies.lodgeAll(deputies.held, nowNanos);
     backends.all.forEach(backend -> kept.save(backend, nowNanos));
   }
 
@@ -219,14 +219,10 @@ final class DropNews {
   }
 
   private byte lossOf(Section section, Cursor cursor) {
-    if (cursor.sent >= section.lost || !isOwn(section)) {
+    if (cursor.sent >= section.lost) {
       return NONE_LOST;
     }
     return section.lost > cursor.madeBeforeMet ? LOST : LOST_BEFORE_MET;
-  }
-
-  private boolean isOwn(Section section) {
-    return section == log.section(section.backendId);
   }
 
   private ByteBuffer begin(MessageKind kind, long backendId, long after, long through) {
@@ -356,13 +352,13 @@ final class DropNews {
       Frame.checkCount(handedOut.size());
       handedOut.add(in.getLong());
     }
-    if (after <= cursor.heard && cursor.heard < through && through <= cursor.sent) {
+    long heardBefore = cursor.heard;
+    if (cursor.acknowledge(after, through)) {
       if (peer.isCell()) {
         // Any of its servers may have held any of them.
-        LongStream.rangeClosed(Math.max(cursor.heard, section.lost) + 1, through)
+        LongStream.rangeClosed(Math.max(heardBefore, section.lost) + 1, cursor.heard)
             .forEach(handedOut::add);
       }
-      cursor.heard = through;
       cursor.waitingSinceNanos = nowNanos;
     }
     if (after == through && cursor.silent) {

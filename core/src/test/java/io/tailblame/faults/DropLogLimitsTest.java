@@ -1,0 +1,98 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.internal.store.ArenaStore;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** More drops than a server's log holds, and drops that stay in the log for long. */
+class DropLogLimitsTest {
+  private static final String[] KEYS =
+      IntStream.range(0, 50).mapToObj(rank -> "k" + rank).toArray(String[]::new);
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("prices");
+  private final Server dropper = cell.start("a", settings -> settings);
+
+  @BeforeEach
+  void fillEveryServer() {
+    List.of("b", "c", "d").forEach(name -> cell.start(name, settings -> settings));
+    cell.join();
+    cell.servers.values().forEach(this::read);
+  }
+
+  /** A burst overruns the dropper's log before any is lodged. A stream overruns the deputies'. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void anAbsentServerHearsOfLostDropsThoughTheDropperHasGone(int millisPerThousand) {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    cell.join();
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      dropper.drop(origin, key);
+    }
+    dropOthers(50, millisPerThousand);
+    time.pass(SECOND);
+    cell.servers.remove("a").stop();
+    cell.join();
+
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(SECOND);
+
+    assertThat(read(back)).containsOnly("v1");
+  }
+
+  @Test
+  void aBulkOfDropsWhoseFramesOvertakeEachOtherCostsNoOtherEntry() {
+    cell.peerWire("a", "b").delay(0, 5 * MS);
+
+    dropOthers(200, 4);
+    time.pass(3 * SECOND);
+
+    assertThat(cell.servers.get("b").send(origin, KEYS)).allMatch(read -> read.hit);
+  }
+
+  @Test
+  @ExpectedToFail("a newcomer's late hearing of a drop makes the fleet repeat it")
+  void anOldFlushIsNotRepeatedForAServerThatJoinsWhileTheDropperIsHeldUp() {
+    dropper.drop(origin, "{}*");
+    time.pass(60 * SECOND);
+    cell.servers.values().forEach(this::read);
+    cell.peerWire("a", "e").lose(1);
+    Server newcomer = cell.start("e", settings -> settings);
+    cell.join();
+    time.pass(30 * SECOND);
+    read(newcomer);
+    assertThat(cell.servers.get("b").peek(origin, KEYS)).hasSameSizeAs(KEYS);
+
+    cell.peerWire("a", "e").heal();
+    time.pass(4 * SECOND);
+
+    assertThat(cell.servers.get("b").send(origin, KEYS)).allMatch(read -> read.hit);
+  }
+
+  private void dropOthers(int thousands, int millisPerThousand) {
+    for (int key = 1; key <= 1000 * thousands; key++) {
+      dropper.drop(origin, "other" + key);
+      if (key % 1000 == 0) {
+        time.pass(millisPerThousand * MS);
+      }
+    }
+  }
+
+  private List<String> read(Server server) {
+    List<Server.Read> reads = server.send(origin, KEYS);
+    time.pass(500 * MS);
+    return reads.stream().map(read -> read.content).toList();
+  }
+}
