@@ -4,10 +4,10 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. The
 
 **Cause.** Any close by a proxy within 100 ms was taken to mean that it had not read the request.
 
-**Fix.** Only a reset counts, at once or just after the close. That is what a kernel sends for unread bytes. A proxy that resets within 100 ms of passing a request on still gets it twice, since those are the same packets as an nginx reload's.
+**Fix.** Only a reset counts, at once or just after the close. That is what a kernel sends for unread bytes. A proxy's TLS `close_notify` counts too, since one that is killed sends none. A proxy that does either within 100 ms of passing a request on still gets it twice, since those are the same packets as an nginx reload's.
 
-**Rejected.** Sending nothing again, which fails lookups at each reload of nginx.
+**Rejected.** Sending nothing again, which fails lookups at each reload of nginx. Counting resets alone, which failed 28 of 10,704 lookups in 20 reloads behind such a balancer.
 
 **Test.** `CrossedCloseTest.aRequestThatAServiceOrProxyHasReadIsNotSentAgain`.
 
-**Cost.** Behind a TCP balancer that swallows resets, a request that crosses a proxy's reload now fails.
+**Cost.** With no TLS, behind a TCP balancer that swallows resets, a request that crosses a proxy's reload now fails.

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.tailblame.sources.http.Addresses.Destination;
 import io.tailblame.sources.http.Dialer.Dialled;
@@ -262,7 +263,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext unused, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
+    if (event instanceof SslCloseCompletionEvent closure
+        && closure.isSuccess()
+        && proxyEndedAtOnce()) {
+      sendAgain(); // A proxy that ends TLS in order is alive, and answers what it has taken.
+    } else if (event instanceof ChannelInputShutdownEvent) {
       onEndOfInput();
     }
   }
@@ -280,12 +285,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** A kernel resets a connection that is closed with a request unread, as in a proxy's reload. */
-  private boolean proxyResetAtOnce(Throwable cause) {
-
+  private boolean proxyEndedAtOnce() {
     Exchange sent = exchange;
-    return cause instanceof IOException
-        && sent != null
+    return sent != null
         && !heard
         && hasIdled
         && destination().isProxy
@@ -331,8 +333,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
-    if (proxyResetAtOnce(cause)) {
-      sendAgain();
+    if (cause instanceof IOException && proxyEndedAtOnce()) {
+      sendAgain(); // A kernel resets a connection that is closed with a request unread.
     } else {
       end(cause);
     }

@@ -8,17 +8,22 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.SelfSigned;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,7 +120,10 @@ class CrossedCloseTest {
   }
 
   private Socket answer(String serverName) throws IOException {
-    Socket socket = server.accept();
+    return answerOn(server.accept(), serverName);
+  }
+
+  private static Socket answerOn(Socket socket, String serverName) throws IOException {
     readRequest(socket);
     String response = "HTTP/1.1 200 OK\r\nServer: " + serverName + "\r\nContent-Length: 1\r\n\r\nv";
     socket.getOutputStream().write(response.getBytes(UTF_8));
@@ -125,5 +133,33 @@ class CrossedCloseTest {
   private static void readRequest(Socket socket) throws IOException {
     var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
     assertThat(request.lines().anyMatch(String::isEmpty)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overTlsARequestIsSentAgainOnlyIfTheProxyClosedInOrder(boolean inOrder, @TempDir Path folder)
+      throws Exception {
+    SelfSigned certificate = new SelfSigned("IP:127.0.0.1");
+    certificate.writePem(folder.resolve("proxy.pem"), folder.resolve("proxy.key"));
+    SSLSocketFactory tls = certificate.context().getSocketFactory();
+    try (OpenSource secure =
+        HttpBackend.at("https://127.0.0.1:" + server.getLocalPort() + "/{key}")
+            .connections(1)
+            .cacheBuster(CacheBuster.NEVER)
+            .tls(ClientTls.of(folder.resolve("proxy.pem"), null, null))
+            .openSource()) {
+      secure.fetch(Outcomes.of("first"));
+      try (Socket plain = server.accept()) {
+        Socket kept = answerOn(tls.createSocket(plain, null, true), "nginx");
+        secure.fetch(second);
+        readRequest(kept); // As a TCP balancer in front of the proxy would.
+        (inOrder ? kept : plain).shutdownOutput();
+
+        try (Socket fresh =
+            inOrder ? answerOn(tls.createSocket(server.accept(), null, true), "nginx") : null) {
+          assertThat(second.await()).containsExactly(inOrder ? "v" : LOST);
+        }
+      }
+    }
   }
 }
