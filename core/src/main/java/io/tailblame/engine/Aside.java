@@ -32,11 +32,9 @@ public final class Aside {
     HeapSink sink = new HeapSink();
     HitSink hit = new HitSink(sink);
     Reading entry = backend.freshness.read(key, hit);
-    long oldestNanos =
-        askedNanos
-            + backend.settings.deadlineNanos()
-            - backend.freshness.leaseNanos(entry, askedNanos);
-    return entry.satisfies(Math.max(oldestNanos, backend.scheduler.wokeNanos()))
+    long untilNanos = askedNanos + backend.settings.deadlineNanos();
+    long oldestNanos = untilNanos - backend.freshness.leaseNanos();
+    return entry.satisfies(Math.max(oldestNanos, backend.scheduler.wokeNanos()), untilNanos)
             && hit.deliver(backend.packer, key, Tier.HOME)
         ? new FreshEntry(sink.value(), hit.sizeBytes, entry.evidenceNanos())
         : null;

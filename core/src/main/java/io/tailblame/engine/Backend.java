@@ -10,7 +10,7 @@ import io.tailblame.internal.freshness.KeptEntries;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.lookup.CatchUp;
-import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.peer.PooledBackend;
@@ -61,14 +61,16 @@ public final class Backend {
       Store store,
       Repacker repacker,
       BackendRecorder recorder,
-      LogWindow recentChanges,
+      MemoryBudget memory,
       Scheduler scheduler,
       long seed) {
     this.settings = settings;
     Source source = ImmutableSource.ifNeeded(settings.source(), settings.feed());
     String dataset = source.dataset();
     this.identity = settings.name() + '\n' + dataset;
-    this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
+    KeptEntries.Opened opened =
+        KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
+    this.partition = opened.partition();
     this.recorder = recorder;
     this.scheduler = scheduler;
     this.packer = new Packer(repacker, partition, recorder);
@@ -77,13 +79,14 @@ public final class Backend {
     this.freshness =
         new Freshness(
             source,
+            settings.feed() != null,
             partition,
             packer,
             keys -> warm(store, keys),
             recorder,
             refetcher,
             checks,
-            recentChanges,
+            memory,
             scheduler);
 
     this.pooled =
@@ -108,7 +111,7 @@ public final class Backend {
     long addedNanos = scheduler.nanos();
     this.vouchedNanos = new AtomicLong(addedNanos);
     this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
-    pooled.keepDrops(kept.takeDrops());
+    pooled.keepDrops(opened.drops());
     ChangeFeed feed = settings.feed();
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
@@ -216,12 +219,19 @@ public final class Backend {
   }
 
   private void tickFetches() {
-    freshness.forgetOldDrops();
+    freshness.trim();
     pooled.refreshes.tick(scheduler.nanos());
     pooled.lapseReach(scheduler.nanos());
     refetcher.tick();
     Dispatch.after(fetcher::tick);
     pooled.shareSpotChecks();
+  }
+
+  /** Leaves its entries in the store for the next process, or at least the drops that it took. */
+  void keep(Store store) {
+    if (!kept.keep(pooled.keptDrops(), scheduler.nanos()) && pooled.hasDropsToTell()) {
+      KeptEntries.keepOnlyDrops(store.open(name()), pooled.keptDrops());
+    }
   }
 
   /** Leaves to the dispatch whatever may run a caller's code. */
@@ -239,6 +249,7 @@ public final class Backend {
     }
     dispatch.later(catchUp::release);
     partition.close();
+    freshness.close();
     recorder.close();
   }
 

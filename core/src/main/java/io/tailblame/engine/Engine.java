@@ -6,7 +6,7 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Freshness;
-import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Compressor;
 import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.pack.ZstdCompressor;
@@ -48,7 +48,12 @@ public final class Engine implements AutoCloseable {
   /** How much of their feeds' last few seconds all the backends may remember between them. */
   private static final long RECENT_CHANGES_BYTES = 32 << 20;
 
-  private final LogWindow recentChanges = new LogWindow(RECENT_CHANGES_BYTES);
+  /** How much they may remember of drops, and of changes to groups. */
+  private static final long DROPS_AND_GROUPS_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  private final MemoryBudget memory =
+      new MemoryBudget(DROPS_AND_GROUPS_BYTES, RECENT_CHANGES_BYTES);
   private final Store store;
   private final Repacker repacker;
   private final Scheduler scheduler;
@@ -114,8 +119,7 @@ public final class Engine implements AutoCloseable {
     String name = settings.name();
     BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
     Backend backend =
-        new Backend(
-            settings, store, repacker, counts, recentChanges, scheduler, seed + name.hashCode());
+        new Backend(settings, store, repacker, counts, memory, scheduler, seed + name.hashCode());
     Remains earlier = remains.remove(backend.identity);
     if (earlier != null) {
       backend.inherit(earlier);
@@ -378,9 +382,7 @@ public final class Engine implements AutoCloseable {
   private synchronized void close(Dispatch dispatch) {
     closed = true;
     leaveCell(dispatch);
-    backends
-        .values()
-        .forEach(backend -> backend.kept.keep(backend.pooled.keptDrops(), scheduler.nanos()));
+    backends.values().forEach(backend -> backend.keep(store));
     backends.keySet().forEach(name -> removeBackend(name, dispatch));
   }
 }

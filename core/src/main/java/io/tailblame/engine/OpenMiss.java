@@ -138,7 +138,10 @@ final class OpenMiss extends Search implements Miss {
       return;
     }
     long nowNanos = backend.scheduler.nanos();
-    long untilNanos = answer.evidenceNanos() + backend.freshness.leaseNanos();
+    // A change that was heard of while it waited does not take its deadline from it.
+    long untilNanos =
+        Math.max(
+            round.endsNanos, answer.evidenceNanos() + backend.freshness.leaseNanos(key, answer));
     if (nowNanos > untilNanos) {
       fail(Round.tooLate(backend));
     } else if (STATE.compareAndSet(this, OPEN, ENDING)) {

@@ -37,7 +37,7 @@ public final class Round {
   private final PageTrace trace;
   final @Nullable TraceParent traceParent;
   private final long beganNanos;
-  private final long endsNanos;
+  final long endsNanos;
   private final long wokeNanos;
   private final List<OpenMiss> misses = new ArrayList<>();
   private @Nullable HitSink lastSink;
@@ -98,12 +98,13 @@ public final class Round {
     }
     Tier tier = backend.pooled.tierOf(key);
     Reading entry = backend.freshness.read(key, hit);
-    long leaseNanos = backend.freshness.leaseNanos(entry, beganNanos);
-    long oldestNanos = Math.max(endsNanos - leaseNanos, wokeNanos);
-    if (entry.satisfies(oldestNanos) && hit.deliver(backend.packer, key, tier)) {
-      hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, entry.evidenceNanos() + leaseNanos);
+    long oldestNanos = Math.max(endsNanos - backend.freshness.leaseNanos(), wokeNanos);
+    if (entry.satisfies(oldestNanos, endsNanos) && hit.deliver(backend.packer, key, tier)) {
+      long untilNanos = entry.evidenceNanos() + backend.freshness.leaseNanos(entry);
+      hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, untilNanos);
       trace.lookup(backend.recorder, key.hash(), tier, hit.sizeBytes);
-      backend.pooled.refreshes.hit(key, entry, oldestNanos, beganNanos);
+      backend.pooled.refreshes.hit(
+          key, entry, entry.neededNanos(oldestNanos, endsNanos), beganNanos);
       return null;
     }
     if (entry.present()) {
@@ -115,7 +116,8 @@ public final class Round {
             backend,
             key,
             tier,
-            Math.max(droppedNanos, oldestNanos),
+            Math.max(
+                droppedNanos, backend.freshness.neededNanos(key, entry, oldestNanos, endsNanos)),
             droppedNanos != Long.MIN_VALUE);
     miss.revivable = entry.renewed();
     miss.newCopy = tier == Tier.COPY && !entry.present();

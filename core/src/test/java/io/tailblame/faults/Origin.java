@@ -7,12 +7,15 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Dating;
 import io.tailblame.source.NamedLogs;
+import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /** A backend's data of record. A key starts at {@code v0}, and each write adds one. */
@@ -93,8 +96,28 @@ final class Origin {
     put(key, NOT_FOUND);
   }
 
+  /**
+   * Returns a source that reads a lagging replica if that is recent enough, or else the primary.
+   */
+  Source replica(LongSupplier lagNanos) {
+    return batch -> {
+      long behindNanos = lagNanos.getAsLong() <= batch.maxAgeNanos() ? lagNanos.getAsLong() : 0;
+      for (int index = 0; index < batch.keys().size(); index++) {
+        String key = batch.keys().get(index).toString();
+        List<Write> replayed =
+            history(key).stream()
+                .filter(it -> it.acknowledgedNanos <= time.now() - behindNanos)
+                .toList();
+        batch.answer(index, value(key, replayed), Dating.behind(behindNanos, null));
+      }
+    };
+  }
+
   Value value(String key) {
-    List<Write> history = history(key);
+    return value(key, history(key));
+  }
+
+  private Value value(String key, List<Write> history) {
     String content = history.get(history.size() - 1).content();
     return content.equals(NOT_FOUND)
         ? Value.NOT_FOUND

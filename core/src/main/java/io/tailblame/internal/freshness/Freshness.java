@@ -4,8 +4,8 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
-import io.tailblame.internal.freshness.GroupChanges.GroupChange;
-import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A change to a group touches no entry. It is published in {@link GroupChanges} instead, and
  * every stamp that is read from the store passes through {@link #underGroups}. A change that
  * carries its value may leave its entry renewed, by putting that value in place.
+ *
+ * <p>An entry that is named or dropped is stamped as {@linkplain Lease#replacedAfter replaced}, and
+ * {@link Reading#satisfies} then gives it only the usual lease, whatever the reader's bound. {@link
+ * #unchallengedFrom} does as much for a miss, whose value comes from a peer or a replica.
  *
  * <p>Of two values for a key, the one that was fetched later stays, whichever arrives last. That
  * and drops are judged without the feed's word, since they are the cure for a change that it omits.
@@ -63,10 +68,15 @@ public final class Freshness {
   private final EntryListener listener;
   private final SpotChecks checks;
   private final Clock clock;
+  private final long openedNanos;
   private final RecentChanges changes;
-  private final RecentDrops drops = new RecentDrops(this::leaseNanos);
-  private final RecentDrops peersDrops = new RecentDrops(this::leaseNanos);
+  private final RecentDrops drops;
+  private final RecentDrops peersDrops;
+  private final GroupChanges groups;
   private final Refill refill;
+
+  /** How long after a drop a peer's feed may still be renewing the old value. */
+  private final long unheardNanos;
 
   /** Guards the writing of {@link #feed}. It is taken before this object's lock. */
   private final Object applying = new Object();
@@ -76,9 +86,6 @@ public final class Freshness {
 
   private volatile FeedState feed = FeedState.NONE;
   private volatile long leaseNanos = Lease.NANOS;
-
-  /** Is made at the first change to a group, so that a backend with none pays nothing. */
-  private volatile @Nullable GroupChanges groups;
 
   /** The feed's evidence stops here. It is written under {@link #applying}. */
   private volatile long uncheckedSinceNanos = Long.MAX_VALUE;
@@ -94,19 +101,25 @@ public final class Freshness {
    * Starts with no feed position.
    *
    * @param warm is told of keys that are about to be looked for in the partition
-   * @param window bounds what all the server's backends remember of their feeds
+   * @param memory bounds what all the server's backends remember of changes and drops
    */
   public Freshness(
       Source source,
+      boolean hasFeed,
       Partition partition,
       Packer packer,
       Consumer<Key[]> warm,
       BackendRecorder recorder,
       EntryListener listener,
       SpotChecks checks,
-      LogWindow window,
+      MemoryBudget memory,
       Clock clock) {
-    this.changes = new RecentChanges(window);
+    this.changes = new RecentChanges(memory.logs());
+    Allowance allowance = new Allowance(memory);
+    this.drops = new RecentDrops(allowance);
+    this.peersDrops = new RecentDrops(allowance);
+    this.groups = new GroupChanges(allowance);
+    this.unheardNanos = hasFeed ? RecentDrops.HEARD_NANOS : 0;
     this.source = source;
     this.listener = listener;
     this.checks = checks;
@@ -116,6 +129,7 @@ public final class Freshness {
     this.recorder = recorder;
     this.refill = new Refill(recorder);
     this.clock = clock;
+    this.openedNanos = clock.nanos();
   }
 
   Source source() {
@@ -148,18 +162,56 @@ public final class Freshness {
     return leaseNanos;
   }
 
-  /**
-   * Returns the lease for a lookup that found this. A longer bound is for want of knowing, so with
-   * a feed it covers only entries that the feed still renews, and misses while the feed is silent.
-   */
-  public long leaseNanos(Reading entry, long nowNanos) {
+  /** Returns how long after its evidence this entry may be served. */
+  public long leaseNanos(Reading entry) {
+    return entry.unchallenged() ? leaseNanos : Lease.NANOS;
+  }
+
+  /** Does the same for the value that a miss was given. */
+  public long leaseNanos(Key key, Evidenced answer) {
     long longestNanos = leaseNanos;
-    if (longestNanos == Lease.NANOS || entry.feed().first() == null) {
-      return longestNanos;
+    long evidenceNanos = answer.evidenceNanos();
+    return longestNanos == Lease.NANOS || unchallengedFrom(key, evidenceNanos) > evidenceNanos
+        ? Lease.NANOS
+        : longestNanos;
+  }
+
+  /**
+   * Returns the evidence that a miss needs. It is never more than the usual bound demands, or the
+   * lookups of a key that changes often would queue for one fetch after another.
+   *
+   * @param oldestNanos the oldest that the lookup's own bound allows
+   * @param untilNanos how long the value must stay fresh
+   */
+  public long neededNanos(Key key, Reading entry, long oldestNanos, long untilNanos) {
+    long usualNanos = untilNanos - Lease.NANOS;
+    if (oldestNanos >= usualNanos) {
+      return oldestNanos;
     }
-    boolean unknown =
-        entry.present() ? entry.renewed() : entry.feed().isSilent(nowNanos, Lease.NANOS);
-    return unknown ? longestNanos : Lease.NANOS;
+    FeedState state = entry.feed();
+    boolean inTheDark =
+        state.trust() == Trust.BELIEVED
+            && (state.first() == null || state.isSilent(clock.nanos(), Lease.NANOS));
+    return inTheDark ? Math.min(usualNanos, unchallengedFrom(key, entry, oldestNanos)) : usualNanos;
+  }
+
+  /**
+   * Returns the least evidence, from {@code nanos} on, that shows a value to be newer than every
+   * change and drop of its key that this server has heard of.
+   */
+  public long unchallengedFrom(Key key, Reading entry, long nanos) {
+    boolean challenged = entry.present() && !entry.unchallenged();
+    return unchallengedFrom(key, challenged ? Math.max(nanos, entry.evidenceNanos() + 1) : nanos);
+  }
+
+  private long unchallengedFrom(Key key, long nanos) {
+    long fromNanos = peersDrops.latest(key, drops.latest(key, nanos - unheardNanos)) + unheardNanos;
+    if (feed.first() == null) {
+      return fromNanos;
+    }
+    synchronized (this) {
+      return changes.latest(key, fromNanos);
+    }
   }
 
   public FeedState feed() {
@@ -236,7 +288,9 @@ public final class Freshness {
 
   private synchronized Evidenced admit(
       Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
-    if (drops.bars(key, arrival)) {
+    long safeNanos =
+        arrival.isFromCache() ? arrival.evidenceNanos() - unheardNanos : arrival.fetchedNanos();
+    if (drops.latest(key, safeNanos) > safeNanos) {
       return arrival.unrenewable();
     }
     if (!tookPeersValue && arrival.isFromCache()) {
@@ -245,12 +299,14 @@ public final class Freshness {
     FeedState before = feed;
     boolean mayHaveEnded =
         spanNanos != Lease.FOREVER && isFromBeforeWaking(arrival.evidenceNanos());
-    boolean dropped = peersDrops.bars(key, arrival);
+    long droppedNanos = peersDrops.latest(key, safeNanos);
+    boolean dropped = droppedNanos > safeNanos;
     boolean current = !dropped && missedNoChange(key, arrival, before);
     boolean overtaken = dropped || (!current && arrival.goodAt() != null && before.first() != null);
     long stamp =
         (overtaken || spanNanos == 0)
-            ? replacedAfter(arrival.evidenceNanos())
+            ? Lease.replacedAfter(
+                Math.min(arrival.evidenceNanos(), dropped ? droppedNanos : Long.MAX_VALUE))
             : Lease.stamp(arrival.evidenceNanos(), current && !mayHaveEnded ? spanNanos : 0);
     Evidenced best = arrival.with(new Reading(before, stamp).vouchFor(arrival.value()));
     Reading held = new Reading(before, underGroups(key, before, partition.stamp(key)));
@@ -368,40 +424,29 @@ public final class Freshness {
 
   /** Returns the stamp that an entry would have, had each change to its group named it. */
   private long underGroups(Key key, FeedState before, long stamp) {
-    GroupChanges changed = groups;
-    if (changed == null
-        || stamp == Partition.ABSENT
-        || (!Lease.renewable(stamp) && leaseNanos == Lease.NANOS)) {
+    if (!mayHaveMissedGroup(stamp)) {
       return stamp;
     }
-    long limitNanos = changed.limitNanos(key, Lease.evidenceNanos(stamp));
+    long limitNanos = groups.limitNanos(key, Lease.evidenceNanos(stamp));
     return limitNanos == Lease.FOREVER
         ? stamp
-        : replacedAfter(Math.min(limitNanos, before.evidenceFor(stamp)));
+        : Lease.replacedAfter(Math.min(limitNanos, before.evidenceFor(stamp)));
   }
 
-  /**
-   * Returns the stamp of a value that is known to have changed since this evidence. With no feed
-   * nothing else marks it out, so it is backdated to last only the usual lease.
-   */
-  private long replacedAfter(long evidenceNanos) {
-    long extraNanos = feed.first() == null ? leaseNanos - Lease.NANOS : 0;
-    return Lease.stamp(evidenceNanos - extraNanos, 0);
+  private boolean mayHaveMissedGroup(long stamp) {
+    return stamp != Partition.ABSENT && groups.anySince(Lease.evidenceNanos(stamp));
   }
 
   /** Writes the changes to groups into their entries, for a process that will not know of them. */
   void settleGroups(FeedState state) {
-    if (groups != null) {
+    if (groups.anySince(Lease.NO_EVIDENCE)) {
       partition.restampAll((key, stamp) -> underGroups(key, state, stamp));
     }
   }
 
   /** Every hit passes here, so the rare cases are kept in other methods. */
   private Reading reading(Key key, FeedState before, long stored) {
-    long stamp =
-        (groups == null || stored == Partition.ABSENT)
-            ? stored
-            : underWildcards(key, before, stored);
+    long stamp = mayHaveMissedGroup(stored) ? underWildcards(key, before, stored) : stored;
     long evidenceNanos = before.evidenceFor(stamp);
     boolean vouchedForGood =
         evidenceNanos > Lease.evidenceNanos(stamp)
@@ -414,9 +459,13 @@ public final class Freshness {
   }
 
   private long underWildcards(Key key, FeedState before, long stamp) {
-    return drops.lateWildcardBars(key, Lease.evidenceNanos(stamp))
-        ? Partition.ABSENT
-        : underGroups(key, before, stamp);
+    long changed = underGroups(key, before, stamp);
+    if (!Lease.replaced(changed)) {
+      return changed;
+    }
+    // On the server that took a drop, the entry does not serve out its lease.
+    long sinceNanos = Math.max(Lease.evidenceNanos(stamp), clock.nanos() - 2 * Lease.NANOS);
+    return drops.latestWildcard(key, sinceNanos) > sinceNanos ? Partition.ABSENT : changed;
   }
 
   private long underDoubts(FeedState before, long stamp) {
@@ -563,7 +612,7 @@ public final class Freshness {
         key,
         stamp -> {
           listener.changed(key);
-          return replacedAfter(before.evidenceFor(underGroups(key, before, stamp)));
+          return Lease.replacedAfter(before.evidenceFor(underGroups(key, before, stamp)));
         });
     listener.named(key);
   }
@@ -582,9 +631,9 @@ public final class Freshness {
     }
   }
 
-  void whileFeedStandsStill(Consumer<FeedState> action) {
+  boolean whileFeedStandsStill(Predicate<FeedState> action) {
     synchronized (applying) {
-      action.accept(feed);
+      return action.test(feed);
     }
   }
 
@@ -596,10 +645,8 @@ public final class Freshness {
   }
 
   private synchronized void changeGroups(List<Key> wildcards, long evidenceNanos) {
-    GroupChanges changed = Objects.requireNonNullElseGet(groups, GroupChanges::new);
-    GroupChange change = new GroupChange(clock.nanos(), evidenceNanos);
-    wildcards.forEach(wildcard -> changed.add(wildcard, change));
-    groups = changed;
+    long nowNanos = clock.nanos();
+    wildcards.forEach(wildcard -> groups.add(wildcard, nowNanos, evidenceNanos));
     if (wildcards.contains(Wildcards.EVERYTHING)) {
       wasReset("a change or a drop named every key");
     }
@@ -694,14 +741,15 @@ public final class Freshness {
         key,
         stamp -> {
           listener.changed(key);
-          return replacedAfter(
+          return Lease.replacedAfter(
               Math.min(before.evidenceFor(underGroups(key, before, stamp)), droppedNanos));
         });
   }
 
-  /** Renews no entry from before now, nor any that a peer that missed them too may hand over. */
+  /** Ends every entry from before now, and any that a peer that missed them too may hand over. */
   public void missedDrops() {
     if (feed.position() == null) {
+      droppedByPeer(Wildcards.EVERYTHING, Lease.NO_EVIDENCE);
       return;
     }
     synchronized (applying) {
@@ -717,24 +765,35 @@ public final class Freshness {
 
   /** Is {@link #mayHoldValuesFrom}, for the values that it fetched itself or kept. */
   public boolean mayHoldOwnValuesFrom(long nanos) {
-    long firstNanos = feed.firstNanos();
+    FeedState state = feed;
+    // With no feed, even an entry that is past its lease would serve under a longer bound.
+    long firstNanos = state.first() == null ? openedNanos : state.firstNanos();
     return firstNanos == Lease.NO_EVIDENCE
         || nanos > Math.min(firstNanos, clock.nanos()) - leaseNanos;
   }
 
   /**
    * Returns when the key was dropped here, if a peer may yet hold a value from before then that is
-   * within its lease. Otherwise it returns the least long.
+   * within the usual lease. Otherwise it returns the least long.
    */
   public long droppedLately(Key key, long nowNanos) {
-    long sinceNanos = nowNanos - leaseNanos - RecentDrops.HEARD_NANOS;
+    long sinceNanos = nowNanos - Lease.NANOS - RecentDrops.HEARD_NANOS;
     long nanos = drops.latest(key, sinceNanos);
     return nanos > sinceNanos ? nanos : Long.MIN_VALUE;
   }
 
-  /** Lets go of the drops that no longer bear on any value. */
-  public void forgetOldDrops() {
-    drops.trim(clock.nanos());
-    peersDrops.trim(clock.nanos());
+  /** Lets go of the drops and changes to groups that no longer bear on any value. */
+  public synchronized void trim() {
+    long nowNanos = clock.nanos();
+    drops.trim(leaseNanos, nowNanos);
+    peersDrops.trim(leaseNanos, nowNanos);
+    groups.trim(nowNanos);
+  }
+
+  /** Gives its part of the server's memory back. Lookups that are under way may still call it. */
+  public synchronized void close() {
+    drops.close();
+    peersDrops.close();
+    groups.close();
   }
 }

@@ -1,61 +1,60 @@
 package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
-import io.tailblame.source.Wildcards;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * When each group of keys last changed. A group's entries are not sought out: each is compared with
- * this table when it is read. It may wrongly say that a group changed, but never that it did not.
- * One thread at a time may add to it, and any thread may read it, with no lock.
- *
- * <p>Nothing is ever forgotten. Instead each group has two slots, which it shares with others, and
- * an entry counts as changed only if both have changed since its fetch. After n groups have
- * changed, that is wrongly so for a share (1 - e^(-2n / slots))² of older entries: 0.1% at 10,000,
- * and 3% at 50,000.
+ * this when it is read. It may wrongly say that a group changed, as {@link LatestTimes} does, but
+ * never that it did not. One thread at a time may change it, and any thread may read it, with no
+ * lock.
  */
 final class GroupChanges {
-  /** With two references each, they take 4 MB. */
-  private static final int SLOTS = 1 << 19;
-
-  private static final int SLOT_OF_EVERYTHING = SLOTS;
-  private static final int SLOT_OF_FIRST_SLICE = SLOTS + 1;
+  /** What a change takes of the heap while it is recent. */
+  private static final int RECENT_BYTES = 112;
 
   /**
-   * One change, to any number of groups.
+   * A group's last change.
    *
    * @param notedNanos an entry with evidence of its own from then or earlier may have missed it
    * @param evidenceNanos it was not acknowledged before this
+   * @param earlierNanos when the group's change before it was noted
    */
-  record GroupChange(long notedNanos, long evidenceNanos) {}
+  private record Change(long notedNanos, long evidenceNanos, long earlierNanos) {}
 
-  /** For each slot, its last change and the one before. */
-  private final AtomicReferenceArray<@Nullable GroupChange> changes =
-      new AtomicReferenceArray<>(2 * (SLOT_OF_FIRST_SLICE + Wildcards.SLICES));
+  private final LatestTimes noted;
+  private final Tally charged;
 
-  void add(Key wildcard, GroupChange change) {
-    Key group = Wildcards.hashTagOf(wildcard);
-    if (group == null) {
-      add(SLOT_OF_EVERYTHING, change);
-    } else {
-      add(slot(group.hash()), change);
-      add(slot(group.hash() >>> Integer.SIZE), change);
-    }
-    int slice = Wildcards.sliceNamedBy(wildcard);
-    if (slice >= 0) {
-      add(SLOT_OF_FIRST_SLICE + slice, change);
-    }
+  /**
+   * Lets an entry that has missed only one change serve out its lease, and be refreshed in time.
+   */
+  private volatile Map<Long, Change> recent = new ConcurrentHashMap<>();
+
+  private boolean closed;
+
+  GroupChanges(Allowance allowance) {
+    this.noted = new LatestTimes(allowance);
+    this.charged = new Tally(allowance);
   }
 
-  /** A reader that comes between the two writes sees one change as two, which is safe. */
-  @SuppressWarnings("ReferenceEquality") // Groups that change together share the object.
-  private void add(int slot, GroupChange change) {
-    GroupChange last = changes.get(2 * slot);
-    if (last != change) {
-      changes.set(2 * slot + 1, last);
-      changes.set(2 * slot, change);
+  void add(Key wildcard, long notedNanos, long evidenceNanos) {
+    long hash = WildcardHashes.of(wildcard);
+    Change last = recent.get(hash);
+    if (last != null && last.notedNanos == notedNanos && last.evidenceNanos == evidenceNanos) {
+      return; // One answer has named it twice.
     }
+    if (last != null || (!closed && charged.tryAdd(RECENT_BYTES))) {
+      recent.put(hash, new Change(notedNanos, evidenceNanos, noted.get(hash)));
+    }
+    noted.put(hash, notedNanos);
+  }
+
+  /** Returns whether an entry with this evidence of its own may have missed any change. */
+  boolean anySince(long ownNanos) {
+    return noted.newestNanos() >= ownNanos;
   }
 
   /**
@@ -63,30 +62,38 @@ final class GroupChanges {
    * missed no change.
    */
   long limitNanos(Key key, long ownNanos) {
-    long limitNanos =
+    return Math.min(
+        limitNanos(WildcardHashes.EVERYTHING, ownNanos),
         Math.min(
-            limitNanos(SLOT_OF_EVERYTHING, ownNanos),
-            limitNanos(SLOT_OF_FIRST_SLICE + Wildcards.sliceOf(key), ownNanos));
-    Key group = Wildcards.hashTagOf(key);
-    long byFirstNanos = group == null ? Lease.FOREVER : limitNanos(slot(group.hash()), ownNanos);
-    if (group == null || byFirstNanos == Lease.FOREVER) {
-      return limitNanos;
-    }
-    long bySecondNanos = limitNanos(slot(group.hash() >>> Integer.SIZE), ownNanos);
-    return Math.min(limitNanos, Math.max(byFirstNanos, bySecondNanos));
+            limitNanos(WildcardHashes.ofSliceOf(key), ownNanos),
+            limitNanos(WildcardHashes.of(key), ownNanos)));
   }
 
-  private long limitNanos(int slot, long ownNanos) {
-    GroupChange last = changes.get(2 * slot);
-    if (last == null || last.notedNanos() < ownNanos) {
+  private long limitNanos(long hash, long ownNanos) {
+    long notedNanos = noted.get(hash);
+    if (notedNanos < ownNanos) {
       return Lease.FOREVER;
     }
-    GroupChange earlier = changes.get(2 * slot + 1);
-    boolean missedOnlyTheLast = earlier == null || earlier.notedNanos() < ownNanos;
-    return missedOnlyTheLast ? Math.max(ownNanos, last.evidenceNanos()) : ownNanos;
+    Change last = recent.get(hash);
+    if (last == null || last.notedNanos != notedNanos || last.earlierNanos >= ownNanos) {
+      return ownNanos; // It may have missed more than the last change.
+    }
+    return Math.max(ownNanos, last.evidenceNanos);
   }
 
-  private static int slot(long hash) {
-    return (int) hash & (SLOTS - 1);
+  /** Lets go of the changes whose entries have served out their leases. */
+  void trim(long nowNanos) {
+    int before = recent.size();
+    if (recent.values().removeIf(change -> nowNanos - change.notedNanos > Lease.NANOS)) {
+      charged.remove((long) RECENT_BYTES * (before - recent.size()));
+      recent = new ConcurrentHashMap<>(recent); // A map never shrinks its own table.
+    }
+  }
+
+  void close() {
+    closed = true;
+    recent = new ConcurrentHashMap<>();
+    charged.clear();
+    noted.close();
   }
 }

@@ -3,13 +3,11 @@ package io.tailblame.internal.freshness;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tailblame.data.Key;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.source.Position;
-import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -23,22 +21,14 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>The samples behind its miss curves go with them. They remember keys that were evicted too, and
  * without those every backend would seem to have all the space that it can use.
  *
- * <p>Nothing is kept of a source that names no dataset, such as an app's loader with no version:
- * the next process may be a deploy that changes what it gives.
+ * <p>No entry is kept of a source that names no dataset, such as an app's loader with no version:
+ * the next process may be a deploy that changes what it gives. Drops are carried over even where
+ * entries are not, since peers may have yet to hear them.
  */
 public final class KeptEntries {
   private static final long GOOD =
       Lease.stamp(Lease.NO_EVIDENCE + MILLISECONDS.toNanos(1), Lease.FOREVER);
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
-
-  /**
-   * A hash of the dataset, the feed's epoch, count of logs and their offsets, the count of good
-   * entries, and the {@link Verdict} on the feed. The length and bytes of its drops follow, and
-   * then samples.
-   */
-  private static final int NOTE_BYTES = 5 * Long.BYTES + 2 * Integer.BYTES;
-
-  private static final int NOTE_FORMAT = 6;
 
   /** A feed that takes longer than this to replay is not waited for. */
   private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);
@@ -49,18 +39,27 @@ public final class KeptEntries {
   private final BackendRecorder recorder;
   private final long openedNanos;
   private final boolean resumed;
-  private byte[] drops = {};
+
+  /** A backend's partition, and the drops that the last process kept. */
+  @SuppressWarnings("ArrayRecordComponent") // It is only handed over.
+  public record Opened(Partition partition, byte[] drops) {}
 
   /**
    * Opens a backend's partition, with the last process's entries if they came from this dataset.
    */
-  public static Partition open(Store store, String backend, String dataset, boolean hasFeed) {
-    return store.reopen(
-        backend,
-        note ->
-            hasFeed
-                && note.length >= NOTE_BYTES
-                && ByteBuffer.wrap(note).getLong() == hash(dataset));
+  public static Opened open(Store store, String backend, String dataset, boolean hasFeed) {
+    byte[][] drops = {{}};
+    Partition partition =
+        store.reopen(
+            backend,
+            note -> {
+              boolean same = KeptNote.isOf(dataset, note);
+              if (same || KeptNote.isReadable(note)) {
+                drops[0] = KeptNote.read(note).drops();
+              }
+              return hasFeed && same;
+            });
+    return new Opened(partition, drops[0]);
   }
 
   /** Puts the feed back where the partition's last process left it, before it is first asked. */
@@ -75,24 +74,15 @@ public final class KeptEntries {
     this.dataset = dataset;
     this.recorder = recorder;
     this.openedNanos = nowNanos;
-    ByteBuffer note = ByteBuffer.wrap(partition.note());
-    resumed = note.hasRemaining();
+    byte[] written = partition.note();
+    resumed = written.length > 0;
     if (resumed) {
-      note.position(Long.BYTES);
-      freshness.resumeAt(Position.of(note.getLong(), note.getInt(), log -> note.getLong()));
-      recorder.add(Counter.REATTACHED, note.getLong());
-      freshness.checks().resume(new Verdict(note.getLong(), note.getLong()), nowNanos);
-      drops = new byte[note.getInt()];
-      note.get(drops);
-      recorder.loadSamples(note);
+      KeptNote note = KeptNote.read(written);
+      freshness.resumeAt(note.position());
+      recorder.add(Counter.REATTACHED, note.goodEntries());
+      freshness.checks().resume(note.verdict(), nowNanos);
+      recorder.loadSamples(note.samples());
     }
-  }
-
-  /** Returns, once, the drops that the last process gave to {@link #keep}. */
-  public byte[] takeDrops() {
-    byte[] taken = drops;
-    drops = new byte[0];
-    return taken;
   }
 
   /** Returns whether entries are waiting for a replay that should soon end. */
@@ -102,15 +92,19 @@ public final class KeptEntries {
         && nowNanos - openedNanos < REPLAY_WAIT_NANOS;
   }
 
-  /** Closes the partition, and leaves in it what the next process could prove fresh. */
-  public void keep(byte[] savedDrops, long nowNanos) {
+  /**
+   * Closes the partition, and leaves in it what the next process could prove fresh.
+   *
+   * @return false if nothing could be kept, not even the drops
+   */
+  public boolean keep(byte[] savedDrops, long nowNanos) {
     Verdict verdict = freshness.checks().verdict(nowNanos);
-    freshness.whileFeedStandsStill(
+    return freshness.whileFeedStandsStill(
         feed -> {
           Position position = feed.position();
           if (position == null || dataset.isEmpty()) {
             partition.close();
-            return;
+            return false;
           }
           boolean believed =
               feed.trust() == Trust.BELIEVED
@@ -128,32 +122,15 @@ public final class KeptEntries {
                 good.increment();
                 return GOOD;
               },
-              () -> note(position, good.sum(), verdict, savedDrops));
+              () ->
+                  new KeptNote(position, good.sum(), verdict, savedDrops, recorder.saveSamples())
+                      .write(dataset));
+          return true;
         });
   }
 
-  /** A note in any other format is passed over, as if it were of another dataset. */
-  private static long hash(String dataset) {
-    return Key.of(NOTE_FORMAT + "\n" + dataset).hash();
-  }
-
-  private byte[] note(Position position, long entries, Verdict verdict, byte[] savedDrops) {
-    ByteBuffer samples = recorder.saveSamples();
-    ByteBuffer note =
-        ByteBuffer.allocate(
-                NOTE_BYTES + Long.BYTES * position.logs() + savedDrops.length + samples.remaining())
-            .putLong(hash(dataset))
-            .putLong(position.epoch())
-            .putInt(position.logs());
-    for (int log = 0; log < position.logs(); log++) {
-      note.putLong(position.offsetIn(log));
-    }
-    return note.putLong(entries)
-        .putLong(verdict.mark())
-        .putLong(verdict.leftNanos())
-        .putInt(savedDrops.length)
-        .put(savedDrops)
-        .put(samples)
-        .array();
+  /** Leaves drops with an empty partition, which no process will reopen. */
+  public static void keepOnlyDrops(Partition empty, byte[] savedDrops) {
+    empty.keep(stamp -> SPENT, () -> KeptNote.ofDropsAlone(savedDrops));
   }
 }

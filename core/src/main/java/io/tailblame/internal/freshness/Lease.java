@@ -12,7 +12,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * <p>An entry's stamp in the store packs its own evidence (56 bits, in steps of 16 ns: 36 years)
  * and how far past that a feed may renew it (7 bits, as a small floating-point number). Both round
- * down, which errs on the safe side.
+ * down, which errs on the safe side. One code of the span marks a value as <em>replaced</em>: this
+ * server has heard that it may have changed, so no longer bound applies to it.
  */
 public final class Lease {
   /** The bound on staleness of a backend that sets none, and the shortest. */
@@ -34,6 +35,7 @@ public final class Lease {
   private static final int EVIDENCE_SHIFT = 4;
   private static final int SPAN_BITS = 7;
   private static final int FOREVER_CODE = (1 << SPAN_BITS) - 1;
+  private static final int REPLACED_CODE = FOREVER_CODE - 1;
   private static final int SPAN_UNIT_SHIFT = 24;
 
   private Lease() {}
@@ -49,12 +51,21 @@ public final class Lease {
     return steps << SPAN_BITS | spanCode(spanNanos);
   }
 
+  /** Packs the stamp of a replaced value, which is never renewed. */
+  static long replacedAfter(long evidenceNanos) {
+    return stamp(evidenceNanos, 0) | REPLACED_CODE;
+  }
+
+  static boolean replaced(long stamp) {
+    return (stamp & FOREVER_CODE) == REPLACED_CODE;
+  }
+
   public static long evidenceNanos(long stamp) {
     return (stamp >>> SPAN_BITS << EVIDENCE_SHIFT) + NO_EVIDENCE;
   }
 
   static boolean renewable(long stamp) {
-    return (stamp & FOREVER_CODE) != 0;
+    return (stamp & FOREVER_CODE) != 0 && !replaced(stamp);
   }
 
   /** Returns the latest evidence that a feed may give a renewable entry, or {@link #FOREVER}. */
@@ -77,6 +88,6 @@ public final class Lease {
       return 0;
     }
     int exponent = Long.SIZE - 3 - Long.numberOfLeadingZeros(units);
-    return Math.min(FOREVER_CODE - 1, exponent << 2 | ((int) (units >>> exponent) & 3));
+    return Math.min(REPLACED_CODE - 1, exponent << 2 | ((int) (units >>> exponent) & 3));
   }
 }

@@ -20,9 +20,29 @@ public record Reading(FeedState feed, long stamp, long evidenceNanos) {
     return stamp != Partition.ABSENT;
   }
 
-  /** Returns whether there is an entry, and its evidence is no older than this. */
-  public boolean satisfies(long oldestNanos) {
-    return present() && evidenceNanos >= oldestNanos;
+  /**
+   * Returns whether there is an entry that a reader may use. Every reader of an entry asks this.
+   *
+   * @param oldestNanos the oldest evidence that the reader's own bound allows
+   * @param untilNanos how long the value must stay fresh
+   */
+  public boolean satisfies(long oldestNanos, long untilNanos) {
+    return present() && evidenceNanos >= neededNanos(oldestNanos, untilNanos);
+  }
+
+  /** Returns the evidence with which this entry {@link #satisfies} a reader. */
+  public long neededNanos(long oldestNanos, long untilNanos) {
+    long usualNanos = untilNanos - Lease.NANOS;
+    return oldestNanos >= usualNanos || unchallenged() ? oldestNanos : usualNanos;
+  }
+
+  /**
+   * Returns whether nothing that this server has heard speaks against the entry. A longer bound is
+   * for want of knowing, so it covers only such entries.
+   */
+  public boolean unchallenged() {
+    return feed.trust() == Trust.BELIEVED
+        && (feed.first() == null ? !Lease.replaced(stamp) : feed.renews(stamp));
   }
 
   /** Returns whether there is an entry, and the feed's next answer would renew it. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last few seconds of a feed, to tell whether a change overtook a value on its way here. It may
@@ -124,15 +125,25 @@ final class RecentChanges {
     return changedIn(key, answer -> answer.notedNanos() >= nanos);
   }
 
+  /** Returns when a change to the key was last noted, or {@code nanos} if that is later. */
+  long latest(Key key, long nanos) {
+    Answer last = lastNaming(key, answer -> answer.notedNanos() > nanos);
+    return last == null ? nanos : last.notedNanos();
+  }
+
   private boolean changedIn(Key key, Predicate<Answer> isLater) {
+    return lastNaming(key, isLater) != null;
+  }
+
+  private @Nullable Answer lastNaming(Key key, Predicate<Answer> isLater) {
     for (Answer answer : newestFirst) {
       if (!isLater.test(answer)) {
-        return false;
+        return null;
       }
       if (answer.keys().mayContain(key)) {
-        return true;
+        return answer;
       }
     }
-    return isLater.test(forgotten);
+    return isLater.test(forgotten) ? forgotten : null;
   }
 }

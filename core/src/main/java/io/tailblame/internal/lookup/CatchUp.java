@@ -104,7 +104,7 @@ public final class CatchUp {
     HeapSink sink = new HeapSink();
     for (Search search : released) {
       Reading entry = backend.freshness.read(search.key, sink);
-      if (entry.satisfies(search.oldestNanos)) {
+      if (entry.satisfies(search.oldestNanos, search.expiresNanos)) {
         search.answer(entry.vouchFor(sink.value()), 0);
       } else {
         router.viaHome(backend, search);

@@ -46,7 +46,8 @@ final class KeptDrops {
     List<Peer> peers = members.latestKnown();
     out.room(Integer.BYTES).putInt(peers.size());
     peers.forEach(peer -> out.putKey(Key.of(peer.name)));
-    if (own.section(backend.id) != null || held.section(backend.id) != null) {
+    backend.hasDropsToTell = own.section(backend.id) != null || held.section(backend.id) != null;
+    if (backend.hasDropsToTell) {
       save(own.open(backend.id), peers, /* whole= */ true, out, nowNanos + DOWNTIME_NANOS);
       save(held.open(backend.id), peers, /* whole= */ false, out, nowNanos + DOWNTIME_NANOS);
     }

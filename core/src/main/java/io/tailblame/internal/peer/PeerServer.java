@@ -2,10 +2,12 @@ package io.tailblame.internal.peer;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
+import io.tailblame.data.ValueSink;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.source.Position;
@@ -97,10 +99,23 @@ final class PeerServer {
       } else if (kind == MessageKind.PULL) {
         answerPull(request, backend, key, oldestNanos);
       } else {
-        answer(request, index, backend, key, need, oldestNanos, dispatch);
+        long neededNanos = neededNanos(backend.freshness, key, oldestNanos, nowNanos);
+        answer(request, index, backend, key, need, neededNanos, dispatch);
       }
     }
     network.send(from, frame);
+  }
+
+  /**
+   * An asker that goes by a longer bound may keep its answer for that long, and may not have heard
+   * what this server has. So it gets no value that is known here to have been replaced.
+   */
+  private static long neededNanos(Freshness freshness, Key key, long oldestNanos, long nowNanos) {
+    return oldestNanos >= nowNanos - Lease.NANOS
+        ? oldestNanos
+        : Math.min(
+            nowNanos,
+            freshness.unchallengedFrom(key, freshness.peek(key, ValueSink.DISCARD), oldestNanos));
   }
 
   private void answer(
@@ -154,7 +169,7 @@ final class PeerServer {
     boolean overlooked = cellCopy && backend.overlooksUse();
     Reading entry =
         overlooked ? backend.freshness.peek(key, out) : backend.freshness.read(key, out);
-    boolean hit = request.kind() == MessageKind.ASK && entry.satisfies(oldestNanos);
+    boolean hit = request.kind() == MessageKind.ASK && entry.satisfies(oldestNanos, nowNanos);
     if (overlooked) {
       backend.recorder.unsampledPeerLookup(hit);
     } else {
@@ -183,7 +198,7 @@ final class PeerServer {
    */
   private void answerPull(Request request, PooledBackend backend, Key key, long oldestNanos) {
     Reading entry = backend.freshness.peek(key, out);
-    if (entry.renewed() && entry.satisfies(oldestNanos)) {
+    if (entry.renewed() && entry.satisfies(oldestNanos, request.arrivedNanos())) {
       found(request, backend, key, entry.evidenceNanos(), entry.goodAt());
     } else {
       out.declined();

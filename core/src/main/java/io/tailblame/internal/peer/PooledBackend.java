@@ -62,6 +62,7 @@ public final class PooledBackend implements KeyHomes {
   private volatile long reachSetNanos;
 
   private volatile byte[] keptDrops = {};
+  volatile boolean hasDropsToTell;
 
   /** Takes what makes the backend's fetcher, which needs to know of this object in turn. */
   public PooledBackend(
@@ -176,6 +177,11 @@ public final class PooledBackend implements KeyHomes {
   /** Returns its drops as the last pool left them, until another has taken them up. */
   public byte[] keptDrops() {
     return keptDrops;
+  }
+
+  /** Returns whether {@link #keptDrops} has any drop, and not only the names of servers. */
+  public boolean hasDropsToTell() {
+    return hasDropsToTell;
   }
 
   public void keepDrops(byte[] saved) {

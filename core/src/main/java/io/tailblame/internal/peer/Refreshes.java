@@ -149,7 +149,7 @@ public final class Refreshes {
     boolean isNeeded() {
       return hitsLacking <= 0
           && waiting(scheduler.nanos())
-          && !backend.freshness.peek(key, ValueSink.DISCARD).satisfies(oldestNanos);
+          && !backend.freshness.peek(key, ValueSink.DISCARD).satisfies(oldestNanos, expiresNanos);
     }
 
     @Override

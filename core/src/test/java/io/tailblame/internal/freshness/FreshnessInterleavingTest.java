@@ -8,7 +8,7 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
-import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.pack.ZstdCompressor;
@@ -105,13 +105,14 @@ class FreshnessInterleavingTest {
     final Freshness freshness =
         new Freshness(
             batch -> {},
+            /* hasFeed= */ true,
             new OneEntry(),
             PACKER,
             keys -> {},
             RECORDER,
             new EntryListener() {},
             new SpotChecks("stock", RECORDER, 1),
-            new LogWindow(1 << 20),
+            new MemoryBudget(1 << 20, 1 << 20),
             () -> nowNanos);
 
     Cache() {
@@ -142,7 +143,9 @@ class FreshnessInterleavingTest {
       HeapSink sink = new HeapSink();
       Reading entry = freshness.read(KEY, sink);
       int version = entry.present() ? sink.value().bytes()[0] : -1;
-      require(version != 0 || !entry.satisfies(WRITTEN_NANOS), "a stale value was a hit");
+      require(
+          version != 0 || !entry.satisfies(WRITTEN_NANOS, WRITTEN_NANOS),
+          "a stale value was a hit");
       return version;
     }
   }

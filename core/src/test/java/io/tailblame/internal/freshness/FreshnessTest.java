@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.pack.ZstdCompressor;
@@ -34,13 +34,14 @@ class FreshnessTest {
   private final Freshness freshness =
       new Freshness(
           batch -> {},
+          /* hasFeed= */ true,
           interruptedAtTheLastChange(),
           new Packer(new Repacker(ZstdCompressor.INSTANCE, null), partition, recorder),
           keys -> {},
           recorder,
           new EntryListener() {},
           new SpotChecks("stock", recorder, 1),
-          new LogWindow(1 << 20),
+          new MemoryBudget(1 << 20, 1 << 20),
           () -> 0);
 
   @Test

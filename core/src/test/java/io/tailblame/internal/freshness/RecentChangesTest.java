@@ -3,7 +3,9 @@ package io.tailblame.internal.freshness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.Position;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +85,7 @@ class RecentChangesTest {
 
   @Test
   void aDropThatIsPushedOutStillBarsOlderValues() {
-    RecentDrops drops = new RecentDrops(() -> Lease.NANOS);
+    RecentDrops drops = new RecentDrops(new Allowance(new MemoryBudget(32 << 20, 0)));
     IntStream.rangeClosed(1, 70_000).forEach(i -> drops.add(Key.of("k" + i), i));
 
     assertThat(drops.latest(Key.of("k10"), 0)).isGreaterThanOrEqualTo(10);
