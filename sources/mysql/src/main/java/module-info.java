@@ -6,6 +6,8 @@ module tailblame.source.mysql {
   requires static org.jspecify;
 
   exports io.tailblame.sources.mysql;
+  exports io.tailblame.sources.mysql.internal to
+      org.mariadb.jdbc;
 
   provides io.tailblame.plugin.SourcePlugin with
       io.tailblame.sources.mysql.MysqlPlugin;

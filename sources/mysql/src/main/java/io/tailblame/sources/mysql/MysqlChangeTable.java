@@ -3,7 +3,6 @@ package io.tailblame.sources.mysql;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.sql.ChangeTable;
-import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -85,21 +84,13 @@ public final class MysqlChangeTable implements ChangeTable {
 
   @Override
   public String sql() {
-    return schema().script(user);
+    return new SealSetup(schema()).script(user);
   }
 
   @Override
   public void install() throws SQLException {
-    SealSchema schema = schema();
     try (Connection connection = new MysqlLogin(url, user, password).connect()) {
-      if (!Jdbc.ask(connection, "SELECT GET_LOCK(?, 10)", schema.table()).equals("1")) {
-        throw new SQLException("another process is still making " + schema.table());
-      }
-      if (!SealCatalog.isInstalled(connection, schema)) {
-        for (String statement : schema.statements()) {
-          Jdbc.execute(connection, statement);
-        }
-      }
+      new SealSetup(schema()).install(connection);
     }
   }
 

@@ -8,10 +8,18 @@ import io.tailblame.sources.support.sql.Heartbeat;
 import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a process's {@link Heartbeat} to a MySQL primary. For one thread. */
+/**
+ * Writes a process's {@link Heartbeat} to a MySQL primary. For one thread.
+ *
+ * <p>The primary may have been restored, and be about to replay its binary log. That log inserts,
+ * updates and deletes heartbeats too, and must find each row as it expects. So a process never
+ * inserts the same id twice, but draws it from a range of its own.
+ */
 record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer {
   static final String TABLE = "tailblame__heartbeat";
 
@@ -25,11 +33,25 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
       """
           .formatted(TABLE);
 
-  private static final String SWEEP =
-      "DELETE FROM " + TABLE + " WHERE written_at < NOW() - INTERVAL 1 DAY";
+  /** The bits in which the ids of one process differ. */
+  private static final long OWN_BITS = (1 << 20) - 1;
 
-  private static final String WRITE =
-      "INSERT INTO %s VALUES (%s, %s, NOW()) ON DUPLICATE KEY UPDATE nanos = %3$s, written_at = NOW()";
+  /** The age of a row counts only from the server's start, and from the table's restoration. */
+  private static final String SWEEP =
+      """
+      DELETE FROM %1$s WHERE NOW() - INTERVAL 1 DAY > GREATEST(written_at, FROM_UNIXTIME(%2$s),
+        (SELECT CREATE_TIME FROM information_schema.TABLES WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = '%1$s'))
+      """;
+
+  /** The time is odd if the primary has several GTID domains, which a replica may not yet know. */
+  private static final String UPDATE =
+      "UPDATE %s h SET nanos = %s /*M! - (@@gtid_binlog_pos LIKE '%%,%%') */, written_at = NOW() WHERE %s AND NOT %s";
+
+  private static final String INSERT = "INSERT INTO %s SELECT %s, %s, NOW() FROM DUAL WHERE NOT %s";
+
+  /** A replay of row events raises none of these counts. */
+  private static final String CLIENTS_WRITES =
+      "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(insert|update|delete|replace|load)' AND Value > 0";
 
   /** Something without which a heartbeat would prove nothing about a replica's other rows. */
   private record ReplicaNeed(String test, String otherwise) {}
@@ -57,16 +79,20 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
     return SCRIPT + MysqlText.grants(user, List.of("SELECT, INSERT, UPDATE, DELETE ON " + TABLE));
   }
 
-  /** Returns the query for the time that a replica shows. */
+  /**
+   * Returns the query for the time that a replica shows. Its settings can change while it runs, so
+   * each reading checks them.
+   */
   static String query(Heartbeat heartbeat) {
-    return "SELECT nanos FROM " + TABLE + " h" + where(heartbeat);
+    return "SELECT nanos FROM %s h WHERE %s%s /*M! AND (@@slave_parallel_threads = 0 OR nanos %% 2 = 0) */ ORDER BY nanos DESC LIMIT 1"
+        .formatted(
+            TABLE,
+            isOf(heartbeat.id()),
+            NEEDS.stream().map(need -> " AND (" + need.test() + ")").collect(joining()));
   }
 
-  /** A replica's settings can change while it runs, so each reading of the row checks them. */
-  static String where(Heartbeat heartbeat) {
-    return " WHERE h.id = "
-        + heartbeat.id()
-        + NEEDS.stream().map(need -> " AND (" + need.test() + ")").collect(joining());
+  private static String isOf(long process) {
+    return "h.id BETWEEN " + (process & ~OWN_BITS) + " AND " + (process | OWN_BITS);
   }
 
   /** Connects, and throws with the reason if the replica will show no heartbeat. */
@@ -88,7 +114,12 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
   static MysqlHeartbeat open(MysqlPrimary primary) throws SQLException, Refusal {
     MysqlPrimary.Reached reached = primary.connect();
     try {
-      Jdbc.execute(reached.connection, SWEEP);
+      if (Jdbc.rows(reached.connection, CLIENTS_WRITES).isEmpty()) {
+        // A heartbeat would take the GTID of a transaction that a recovery has yet to replay.
+        Jdbc.closeQuietly(reached.connection);
+        throw new Refusal("no client has written to the primary since it started");
+      }
+      Jdbc.execute(reached.connection, SWEEP.formatted(TABLE, reached.startedSeconds()));
       return new MysqlHeartbeat(reached);
     } catch (SQLException e) {
       Jdbc.closeQuietly(reached.connection);
@@ -106,7 +137,15 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
     if (primary.checkMoved(Job.NO_FRESH_READ)) {
       throw new Refusal("new connections now reach another primary");
     }
-    Jdbc.execute(primary.connection, WRITE.formatted(TABLE, id, nanos));
+    // The server would let a user with SUPER write while it is read-only.
+    String update = UPDATE.formatted(TABLE, nanos & ~1L, isOf(id), MysqlPrimary.READ_ONLY);
+    try (Statement statement = primary.connection.createStatement()) {
+      if (statement.executeUpdate(update) == 0) {
+        long rowId = id ^ ThreadLocalRandom.current().nextLong(OWN_BITS);
+        statement.execute(INSERT.formatted(TABLE, rowId, Heartbeat.NEVER, MysqlPrimary.READ_ONLY));
+        statement.execute(update);
+      }
+    }
     return "";
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.sources.mysql;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.source.Fault;
+import io.tailblame.sources.mysql.internal.LoginSockets;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
@@ -40,7 +41,7 @@ final class MysqlLogin {
           """
           SET time_zone = '+00:00', sql_mode = 'STRICT_ALL_TABLES', sql_select_limit = 4294967295,
             sql_big_selects = 1, sql_safe_updates = 0, completion_type = 0, lock_wait_timeout = 10,
-            innodb_lock_wait_timeout = 10
+            innodb_lock_wait_timeout = 10, autocommit = 1
           """);
 
   /** The wait for each reply until a connection is ready, during which it holds a thread. */
@@ -62,6 +63,7 @@ final class MysqlLogin {
   private final String afterHost;
   private final @Nullable String user;
   private final Password password;
+  private final LoginGate gate;
 
   MysqlLogin(String url, @Nullable String user, @Nullable Supplier<String> password) {
     Matcher parts = parse(url);
@@ -71,6 +73,7 @@ final class MysqlLogin {
     host = parts.group(1);
     afterHost = parts.group(2) + (parts.group(3) == null ? "?" : "&") + FIXED_OPTIONS;
     name = new NameWatch(host);
+    gate = LoginGate.of(host + afterHost.substring(0, afterHost.indexOf('/')));
   }
 
   /** Returns the URL, or throws without quoting it, since it may hold a password. */
@@ -123,11 +126,13 @@ final class MysqlLogin {
     return password.use(
         text -> {
           Properties options = new Properties();
-          options.setProperty("connectTimeout", LOGIN_MILLIS);
+          // With this limit the driver would break off a late handshake. The socket has its own.
+          options.setProperty("connectTimeout", "0");
           options.setProperty("socketTimeout", LOGIN_MILLIS);
           options.setProperty("user", requireNonNullElse(user, System.getProperty("user.name")));
           options.setProperty("password", requireNonNullElse(text, ""));
-          return new Driver().connect(dialled, options);
+          options.setProperty("socketFactory", LoginSockets.class.getName());
+          return gate.pass(() -> new Driver().connect(dialled, options));
         },
         failure -> failure instanceof SQLException error && "28000".equals(error.getSQLState()));
   }

@@ -52,6 +52,11 @@ final class MysqlPrimary implements PrimaryWatch.Login<String> {
       return watch.checkMovedFrom(run, freshNanos, this::hearsKnock);
     }
 
+    /** Returns when the server started, in seconds since 1970 by its own clock. */
+    long startedSeconds() {
+      return Long.parseLong(run.substring(run.lastIndexOf(' ') + 1));
+    }
+
     boolean isLeftBehind() {
       return watch.hasMovedFrom(run);
     }

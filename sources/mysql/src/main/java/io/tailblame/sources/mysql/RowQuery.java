@@ -51,7 +51,6 @@ final class RowQuery {
   private final boolean dated;
   private final String beforeKeys;
   private final String beforeSize;
-  private final String beforeLimit;
 
   /** Takes the heartbeat that dates the values, if they are read from a replica. */
   RowQuery(TableColumns table, @Nullable Heartbeat heartbeat) {
@@ -69,16 +68,15 @@ final class RowQuery {
         columns.stream().map(each -> "IFNULL(LENGTH(k." + each + "), 0)").collect(joining(" + "));
     String values = columns.stream().map(each -> "v." + each).collect(joining(", "));
     beforeKeys =
-        "h.nanos, %s, %s, k.%6$s, %s FROM %s h LEFT JOIN %s k ON k.%s IN (?"
+        "h.nanos, %s, %s, k.%6$s, %s FROM (%s) h LEFT JOIN %s k ON k.%s IN (?"
             .formatted(
                 MysqlText.bytesOf("k." + key),
                 size,
                 values,
-                dated ? MysqlHeartbeat.TABLE : "(SELECT 0 AS nanos)",
+                heartbeat == null ? "SELECT 0 AS nanos" : MysqlHeartbeat.query(heartbeat),
                 name,
                 key);
     beforeSize = ") LEFT JOIN %s v ON v.%s = k.%2$s AND %s <= ".formatted(name, key, size);
-    beforeLimit = (heartbeat == null ? "" : MysqlHeartbeat.where(heartbeat)) + " LIMIT ";
   }
 
   /** Returns at most one row more than there are keys, since a whole table could fill the heap. */
@@ -94,7 +92,7 @@ final class RowQuery {
             + ",?".repeat(keys.size() - 1)
             + beforeSize
             + maxValueBytes
-            + beforeLimit
+            + " LIMIT "
             + (keys.size() + 1);
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       int parameter = 1;

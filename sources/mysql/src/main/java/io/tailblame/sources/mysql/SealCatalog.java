@@ -27,22 +27,37 @@ final class SealCatalog {
   private static final String FIX = ChangeTable.RUN_THE_SQL;
   private static final Set<Integer> MISSING = Set.of(1146, 1305);
 
-  /** InnoDB gives a table or a partition a new id whenever it is emptied or rebuilt. */
+  private static final String HARMFUL =
+      "the change table was set up by tailblame 0.7.0 or earlier, whose SQL can stop replicas and lose imported rows; as an administrator, "
+          + FIX;
+
+  /**
+   * InnoDB gives a table or a partition a new id whenever it is emptied or rebuilt, and so it does
+   * a file. To list the tables' ids, MySQL opens every table on the server. So the files' ids are
+   * used there, if each table has a file of its own.
+   */
   private static final String PROCEDURE =
       """
-      CREATE PROCEDURE %1$s_catalog() SQL SECURITY DEFINER
       BEGIN
-        SELECT 'losses', '', losses FROM %1$s_head;
-        SET @tailblame_ids = REPLACE('%2$s',
-          '.INNODB_SYS_TABLES', IF(VERSION() LIKE '%%MariaDB%%', '.INNODB_SYS_TABLES', '.INNODB_TABLES'));
+        SELECT 'losses', '', COUNT(*), SUM(losses) FROM %1$s_head;
+        SELECT 'procedure', ROUTINE_NAME, SECURITY_TYPE, ROUTINE_DEFINITION, CONCAT(CREATED) FROM information_schema.ROUTINES
+        WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_NAME IN ('%1$s_seal', '%1$s_log');
+        SET @tailblame_ids = '%2$s';
+        IF VERSION() NOT LIKE '%%MariaDB%%' THEN
+          SET @tailblame_files = REPLACE(REPLACE(@tailblame_ids, '.INNODB_SYS_TABLES', '.INNODB_TABLESPACES_BRIEF'), ' TABLE_ID,', '');
+          SET @tailblame_count = CONCAT('SELECT COUNT(DISTINCT owner) INTO @tailblame_count FROM (', @tailblame_files, ') files');
+          PREPARE ids FROM @tailblame_count;
+          EXECUTE ids;
+          SET @tailblame_ids = IF(@tailblame_count = %3$s, @tailblame_files, REPLACE(@tailblame_ids, '.INNODB_SYS_TABLES', '.INNODB_TABLES'));
+        END IF;
         PREPARE ids FROM @tailblame_ids;
         EXECUTE ids;
         DEALLOCATE PREPARE ids;
-      %3$sEND""";
+      %4$sEND""";
 
   private static final String IDS =
       """
-      SELECT 'id', SUBSTRING_INDEX(SUBSTRING_INDEX(NAME, '/', -1), '#', 1), NAME, TABLE_ID, SPACE
+      SELECT 'id', SUBSTRING_INDEX(SUBSTRING_INDEX(NAME, '/', -1), '#', 1) AS owner, NAME, TABLE_ID, SPACE
           FROM information_schema.INNODB_SYS_TABLES
           WHERE REPLACE(SUBSTRING_INDEX(NAME, '/', 1), '@002d', '-') = DATABASE()
             AND SUBSTRING_INDEX(SUBSTRING_INDEX(NAME, '/', -1), '#', 1) IN ('%s')""";
@@ -50,7 +65,7 @@ final class SealCatalog {
   private static final String TRIGGERS =
       """
         SELECT 'trigger', '%1$s', TRIGGER_NAME, ACTION_TIMING, EVENT_MANIPULATION, ACTION_STATEMENT,
-          CONCAT(CREATED)
+          SQL_MODE, CONCAT(CREATED)
         FROM information_schema.TRIGGERS WHERE EVENT_OBJECT_SCHEMA = DATABASE() AND EVENT_OBJECT_TABLE = '%1$s';
       """;
 
@@ -82,12 +97,14 @@ final class SealCatalog {
           "\\b(current_timestamp|cur(date|time)|sysdate|utc_\\w+|rand(om_bytes)?|uuid(_short|_v\\d)?|sys_guid)\\(|unix_timestamp\\(\\)");
 
   private final SealSchema schema;
+  private final boolean isMariaDb;
 
   /** Each begins with its kind and its table. */
   private final List<List<String>> rows = new ArrayList<>();
 
   private SealCatalog(Connection connection, SealSchema schema) throws SQLException {
     this.schema = schema;
+    isMariaDb = MysqlPrimary.isMariaDb(connection);
     try (Statement call = connection.createStatement()) {
       for (boolean more = call.execute("CALL " + schema.table() + "_catalog()");
           more;
@@ -97,14 +114,16 @@ final class SealCatalog {
     }
   }
 
-  static String procedure(SealSchema schema) {
+  static SealSchema.Procedure procedure(SealSchema schema) {
     String tables = String.join("', '", tablesOf(schema));
     String queries =
         TRIGGERS.formatted(schema.table())
             + schema.watched().keySet().stream()
                 .map((TRIGGERS + DEFINITION)::formatted)
                 .collect(joining());
-    return PROCEDURE.formatted(schema.table(), IDS.formatted(tables).replace("'", "''"), queries);
+    String ids = IDS.formatted(tables).replace("'", "''");
+    String body = PROCEDURE.formatted(schema.table(), ids, tablesOf(schema).size(), queries);
+    return new SealSchema.Procedure(schema.table() + "_catalog", "", "DEFINER", body);
   }
 
   private static List<String> tablesOf(SealSchema schema) {
@@ -122,7 +141,10 @@ final class SealCatalog {
 
   static boolean isInstalled(Connection connection, SealSchema schema) throws SQLException {
     try {
-      return schema.triggers().stream().allMatch(new SealCatalog(connection, schema)::has);
+      new SealCatalog(connection, schema).requireInstalled();
+      return true;
+    } catch (Refusal e) {
+      return false;
     } catch (SQLException e) {
       if (MISSING.contains(e.getErrorCode())) {
         return false;
@@ -144,7 +166,7 @@ final class SealCatalog {
     // view that is replaced shows in the same way.
     boolean partitioned =
         catalog.rows.stream().anyMatch(row -> row.get(0).equals("id") && row.get(2).contains("#"));
-    boolean hidesSwaps = partitioned || !MysqlPrimary.isMariaDb(connection);
+    boolean hidesSwaps = partitioned || !catalog.isMariaDb;
     catalog.rows.addAll(
         Jdbc.rows(
             connection,
@@ -152,22 +174,38 @@ final class SealCatalog {
     return catalog.rows.stream().map(List::toString).sorted().collect(joining());
   }
 
-  private void requireSound() throws Refusal {
+  private void requireInstalled() throws Refusal {
+    if (rowsOf("losses", "").stream().anyMatch(row -> row.size() == 1)) {
+      throw new Refusal(HARMFUL);
+    }
     for (SealSchema.Trigger trigger : schema.triggers()) {
       if (!has(trigger)) {
         throw new Refusal(
             "the table " + trigger.table() + " or a trigger on it is missing or outdated; " + FIX);
       }
     }
+    for (SealSchema.Procedure procedure : schema.procedures()) {
+      if (rowsOf("procedure", procedure.name()).stream()
+          .noneMatch(
+              row ->
+                  row.get(0).equals(procedure.security())
+                      && isSame(row.get(1), procedure.body()))) {
+        throw new Refusal("the procedure " + procedure.name() + " is missing or outdated; " + FIX);
+      }
+    }
+    if (Integer.parseInt(rowsOf("losses", "").get(0).get(0)) < SealSetup.HEAD_ROWS) {
+      throw new Refusal(schema.table() + "_head has lost rows; " + FIX);
+    }
+  }
+
+  private void requireSound() throws Refusal {
+    requireInstalled();
     for (String table : tablesOf(schema)) {
       if (rowsOf("id", table).isEmpty()) {
         throw new Refusal(
             table
                 + " must be an InnoDB table, in a database whose name has only ASCII letters, digits, _ and -");
       }
-    }
-    if (rowsOf("losses", "").isEmpty()) {
-      throw new Refusal(schema.table() + "_head is empty; " + FIX);
     }
     for (Map.Entry<String, WatchedKey> each : schema.watched().entrySet()) {
       requireOneSpelling(each.getKey(), each.getValue());
@@ -177,20 +215,31 @@ final class SealCatalog {
   }
 
   private boolean has(SealSchema.Trigger trigger) {
-    List<String> wanted = List.of(trigger.name(), "AFTER", trigger.event());
+    List<String> wanted = List.of(trigger.name(), trigger.timing(), trigger.event());
     return rowsOf("trigger", trigger.table()).stream()
         .anyMatch(
             row ->
                 row.subList(0, 3).equals(wanted)
-                    && squeezed(row.get(3)).equals(squeezed(trigger.body())));
+                    && isSame(row.get(3), trigger.body())
+                    && !row.get(4).contains("PAD_CHAR_TO_FULL_LENGTH"));
+  }
+
+  private boolean isSame(String body, String other) {
+    return asRun(body).equals(asRun(other));
   }
 
   /** A migration's file may be indented, or saved with other line ends. */
-  private static String squeezed(String body) {
-    return body.replaceAll("\\s+", " ");
+  private String asRun(String body) {
+    return body.replaceAll("/\\*M!(.*?)\\*/", isMariaDb ? "$1" : "").replaceAll("\\s+", " ");
   }
 
   private void requireOneSpelling(String table, WatchedKey key) throws Refusal {
+    if (!rowsOf("column", table).stream()
+        .map(row -> row.get(0))
+        .toList()
+        .containsAll(key.columns())) {
+      throw new Refusal(table + " has lost a column of its key; change watch, and " + FIX);
+    }
     for (List<String> column : rowsOf("column", table)) {
       if (!key.columns().contains(column.get(0))) {
         continue;

@@ -36,6 +36,7 @@ final class SealReader implements Follower.Session {
   private final Duration settling;
   private MysqlPrimary.@Nullable Reached reached;
   private String catalog = "";
+  private String strays = "";
 
   /** The position before any batch. */
   private Position origin = new Position(0, 0);
@@ -55,15 +56,20 @@ final class SealReader implements Follower.Session {
     Connection connection = reached.connection;
     try {
       catalog = SealCatalog.check(connection, schema);
-      origin = new ServerRun(KIND, reached.run).position(Key.of(reached.run + catalog).hash(), 0);
+      strays = sealExcessStrays().strays();
+      long history = Key.of(reached.run + catalog + strays).hash();
+      origin = new ServerRun(KIND, reached.run).position(history, 0);
       Position head = log.head();
       if (head == null || head.epoch() != origin.epoch()) {
         Thread.sleep(settling.toMillis());
+        long latest = seal(false).latest();
         String oldest =
             Jdbc.ask(
                 connection,
-                "SELECT IFNULL(MIN(previous), ?) FROM " + schema.table() + "_batches",
-                seal(connection).latest());
+                "SELECT IFNULL(MIN(previous), ?) FROM %s_batches WHERE batch >= ?"
+                    .formatted(schema.table()),
+                latest,
+                latest - SealSchema.KEPT_MICROS);
         log.restartAt(
             position(Long.parseLong(oldest)),
             "the feed is new, MySQL restarted or failed over, or a table was altered or emptied");
@@ -81,9 +87,12 @@ final class SealReader implements Follower.Session {
     try {
       Seal seal;
       do {
-        seal = seal(server.connection);
+        seal = seal(false);
         if (!SealCatalog.check(server.connection, schema).equals(catalog)) {
-          throw new Refusal("a table was altered or emptied");
+          throw new Refusal("a table was altered or emptied, or a write was not logged as rows");
+        }
+        if (!seal.strays().equals(strays)) {
+          throw new Refusal("a change was replayed, replicated or not logged as a row");
         }
         readUpTo(server.connection, seal.latest());
       } while (seal.leftRows());
@@ -101,13 +110,41 @@ final class SealReader implements Follower.Session {
   }
 
   /**
-   * What a seal did: the last batch after it, and whether it may have left rows that had committed.
+   * What a seal did.
+   *
+   * @param latest the last batch after it
+   * @param leftRows whether it may have left rows that had committed
+   * @param strays text that changes with the {@linkplain SealSchema strays}
    */
-  private record Seal(long latest, boolean leftRows) {}
+  private record Seal(long latest, boolean leftRows, int strayCount, String strays) {}
 
-  private Seal seal(Connection connection) throws SQLException {
-    List<String> row = Jdbc.rows(connection, "CALL " + schema.table() + "_seal()").get(0);
-    return new Seal(Long.parseLong(row.get(0)), row.get(1).equals("1"));
+  private Seal seal(boolean trimsStrays) throws SQLException, Refusal {
+    MysqlPrimary.Reached server = requireNonNull(reached);
+    String call = "CALL " + schema.table() + "_seal(?, ?)";
+    List<String> row =
+        Jdbc.rows(server.connection, call, server.startedSeconds(), trimsStrays).get(0);
+    if (row.get(0).isEmpty()) {
+      throw new Refusal(schema.table() + "_head was altered or emptied");
+    }
+    return new Seal(
+        Long.parseLong(row.get(0)),
+        row.get(1).equals("1"),
+        Integer.parseInt(row.get(2)),
+        row.subList(2, 4).toString());
+  }
+
+  /** Returns a seal that has counted every stray. */
+  private Seal sealExcessStrays() throws SQLException, Refusal {
+    Seal seal;
+    do {
+      seal = seal(true);
+    } while (seal.strayCount() == SealSchema.MOST_STRAYS && seal.leftRows());
+    if (seal.strayCount() == SealSchema.MOST_STRAYS) {
+      throw new Refusal(
+          "%s has over %s rows that this server has not logged since it started. The next write clears those that any server logged; otherwise TRUNCATE it"
+              .formatted(schema.table(), SealSchema.MOST_STRAYS));
+    }
+    return seal;
   }
 
   private void readUpTo(Connection connection, long latest) throws SQLException {

@@ -159,6 +159,18 @@ class RowFetchTest extends EachFlavour {
   }
 
   @Test
+  void aFetchKeepsNoLockThoughTheServerTurnsAutocommitOff() {
+    db.sql("SET GLOBAL init_connect = 'SET autocommit = 0'");
+    try (OpenSource source = backendAt(db.url()).openSource()) {
+      assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+
+      assertThat(db.sql("SET lock_wait_timeout = 5; ALTER TABLE p ADD w INT")).isEmpty();
+    } finally {
+      db.sql("SET GLOBAL init_connect = ''");
+    }
+  }
+
+  @Test
   void theServerEndsAFetchThatWaitsForALock() throws Exception {
     try (Connection migration = db.connect();
         OpenSource source = backendAt(db.url()).openSource()) {

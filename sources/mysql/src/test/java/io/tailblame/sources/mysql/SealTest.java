@@ -5,16 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
-import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import io.tailblame.sources.support.Follower;
-import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchMysql;
-import io.tailblame.time.Clock;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,33 +34,6 @@ class SealTest extends EachFlavour {
     changes = installChangeTable();
   }
 
-  /** A reader that is paused, except while a test has it do a round. */
-  private final class Sealer implements AutoCloseable {
-    final ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 64 << 20);
-    private final Follower.Session session = changes.sessions(Duration.ZERO).create(log);
-
-    Sealer() throws Exception {
-      try {
-        session.start();
-        session.catchUp();
-      } catch (Refusal e) {
-        close();
-        throw e;
-      }
-    }
-
-    Changes round() throws Exception {
-      Position before = log.head();
-      session.catchUp();
-      return log.read(before);
-    }
-
-    @Override
-    public void close() {
-      session.close();
-    }
-  }
-
   /**
    * One thread plays them all, so a writer that waited for a seal, or a seal for a writer, would
    * time out.
@@ -81,7 +49,8 @@ class SealTest extends EachFlavour {
       writers.get(i).setAutoCommit(false);
       pending.add(new HashSet<>());
     }
-    List<Sealer> readers = new ArrayList<>(List.of(new Sealer(), new Sealer(), new Sealer()));
+    List<Sealer> readers =
+        new ArrayList<>(List.of(new Sealer(changes), new Sealer(changes), new Sealer(changes)));
     Position server = readers.get(0).log.head();
     Set<String> committed = new HashSet<>();
     Set<String> named = new HashSet<>();
@@ -99,7 +68,7 @@ class SealTest extends EachFlavour {
         writers.get(w).rollback();
         pending.get(w).clear();
       } else if (choice < 30) {
-        readers.set(r, new Sealer()).close();
+        readers.set(r, new Sealer(changes)).close();
       } else {
         readers.get(r).round();
         Changes news = readers.get(r).log.read(server);
@@ -116,14 +85,14 @@ class SealTest extends EachFlavour {
 
   @Test
   void aSealThatIsStuckAfterTakingItsRowsHoldsUpNoWriter() throws Exception {
-    try (Sealer reader = new Sealer();
+    try (Sealer reader = new Sealer(changes);
         Connection blocker = db.connect()) {
       db.sql("UPDATE p SET v = 'new'");
       Jdbc.execute(blocker, "BEGIN; SELECT * FROM tailblame_changes_batches FOR UPDATE");
       FutureTask<Changes> round = new FutureTask<>(reader::round);
       new Thread(round).start();
       String unsealed =
-          "SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED; SELECT COUNT(*) FROM tailblame_changes";
+          "SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED; SELECT COUNT(*) FROM tailblame_changes WHERE cache_key <> ''";
       eventually().until(() -> db.sql(unsealed).equals("0"));
 
       db.sql("SET innodb_lock_wait_timeout = 1; DELETE FROM p; INSERT INTO p VALUES (4, '')");
@@ -150,7 +119,7 @@ class SealTest extends EachFlavour {
           """)
   void aWriteIsNamedAsItsKeyIsSpelt(String key, String write, String named) throws Exception {
     db.sql(changes.watch("p", key).sql().replace("\n", "\r\n  "));
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql(write);
 
       assertThat(reader.round().keys()).map(Key::toString).containsOnly(named.split(" "));
@@ -162,7 +131,7 @@ class SealTest extends EachFlavour {
     db.sql(
         "CREATE TABLE a (k VARBINARY(2)); CREATE TABLE b (k CHAR(2) CHARACTER SET latin1 COLLATE latin1_bin)");
     db.sql(changes.watch("a", "k").watch("b", "k").sql());
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql("INSERT INTO a VALUES (x'ff00'); INSERT INTO b VALUES ('é')");
 
       assertThat(reader.round().keys()).containsOnly(Key.wrap(new byte[] {-1, 0}), Key.of("é"));
@@ -180,11 +149,11 @@ class SealTest extends EachFlavour {
         "UPDATE p SET v = 'new'; DELETE FROM tailblame_changes"
       })
   void aChangeThatFiresNoTriggerStartsAnEpoch(String change) throws Exception {
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql(change); // A real feed has waited longer than the second that MariaDB's times need.
 
       assertThatThrownBy(reader::round).hasMessageContaining("altered");
-      try (Sealer next = new Sealer()) {
+      try (Sealer next = new Sealer(changes)) {
         assertThat(next.log.read(reader.log.head()).from()).isNull();
       }
     }
@@ -194,7 +163,7 @@ class SealTest extends EachFlavour {
   @ValueSource(strings = {"TRUNCATE PARTITION p1", "EXCHANGE PARTITION p1 WITH TABLE q"})
   void aPartitionThatIsEmptiedOrExchangedAndBackEndsTheEpoch(String change) throws Exception {
     db.sql("CREATE TABLE q LIKE p; ALTER TABLE p PARTITION BY HASH (id) PARTITIONS 2");
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql(("ALTER TABLE p " + change + ";").repeat(2));
 
       assertThatThrownBy(reader::round).hasMessageContaining("altered");
@@ -203,7 +172,7 @@ class SealTest extends EachFlavour {
 
   @Test
   void aTriggerThatWasAwayBetweenTwoRoundsEndsTheEpoch() throws Exception {
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql(changes.sql());
 
       assertThatThrownBy(reader::round).hasMessageContaining("altered");
@@ -212,7 +181,7 @@ class SealTest extends EachFlavour {
 
   @Test
   void upkeepAndOtherTablesResetNothing() throws Exception {
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql(
           "ANALYZE TABLE p; FLUSH TABLES; CREATE TABLE q LIKE p; TRUNCATE q; DROP TABLE q; DELETE FROM p WHERE id = 1");
 
@@ -225,7 +194,6 @@ class SealTest extends EachFlavour {
       delimiter = '#',
       textBlock =
           """
-          (k INT) ENGINE = MyISAM # must be an InnoDB table
           (k VARCHAR(9))          # finds sku17 for SKU17
           (k TIMESTAMP)           # t.k is a timestamp
           (k INT, id INT, FOREIGN KEY (id) REFERENCES p (id) ON DELETE CASCADE) # changes t with no trigger
@@ -235,7 +203,7 @@ class SealTest extends EachFlavour {
     db.sql("CREATE TABLE t " + definition);
     db.sql(changes.watch("t", "k").sql());
 
-    assertThatThrownBy(Sealer::new).hasMessageContaining(words);
+    assertThatThrownBy(() -> new Sealer(changes)).hasMessageContaining(words);
   }
 
   @ParameterizedTest
@@ -245,7 +213,7 @@ class SealTest extends EachFlavour {
     db.sql(
         "CREATE TABLE t (k INT, n INT, FOREIGN KEY (k) REFERENCES p (id) ON DELETE CASCADE); INSERT INTO t VALUES (1, 5)");
     db.sql(changes.watch("p", parent).watch("t", child).sql());
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql("DELETE FROM p WHERE id = 1");
 
       assertThat(reader.round().keys()).containsExactly(Key.of(named));
@@ -253,22 +221,41 @@ class SealTest extends EachFlavour {
   }
 
   @Test
+  void aTableThatIsNoLongerInnoDbIsRefused() {
+    db.sql("ALTER TABLE p ENGINE = MyISAM");
+
+    assertThatThrownBy(() -> new Sealer(changes)).hasMessageContaining("must be an InnoDB table");
+  }
+
+  @Test
+  void aVirtualKeyColumnIsNamed() throws Exception {
+    db.sql("ALTER TABLE p ADD k INT AS (id + 100) VIRTUAL");
+    db.sql(changes.watch("p", "k").sql());
+    try (Sealer reader = new Sealer(changes)) {
+      db.sql("UPDATE p SET id = 7 WHERE id = 1; DELETE FROM p WHERE id = 2");
+
+      assertThat(reader.dropped()).containsOnly("101", "107", "102");
+    }
+  }
+
+  @Test
   void aGeneratedColumnIsRefusedOnlyIfItCanChangeWithNoWrite() throws Exception {
     db.sql("ALTER TABLE p ADD rand INT, ADD twice INT AS (2 * rand) VIRTUAL");
-    new Sealer().close();
+    new Sealer(changes).close();
     if (flavour == ScratchMysql.Flavour.MARIADB) { // MySQL allows no such column.
       db.sql("ALTER TABLE p ADD age INT AS (DATEDIFF(NOW(), '2020-01-01')) VIRTUAL");
 
-      assertThatThrownBy(Sealer::new).hasMessageContaining("p.age can change with no write");
+      assertThatThrownBy(() -> new Sealer(changes))
+          .hasMessageContaining("p.age can change with no write");
     }
   }
 
   @Test
   void aMissingTableOrAnOutdatedTriggerIsRefusedWithTheFix() {
     changes.watch("p", "exact v");
-    assertThatThrownBy(Sealer::new).hasMessageContaining("outdated; run the SQL");
+    assertThatThrownBy(() -> new Sealer(changes)).hasMessageContaining("outdated; run the SQL");
     changes = backendAt(db.url()).changeTable("absent");
-    assertThatThrownBy(Sealer::new).hasMessageContaining("run the SQL");
+    assertThatThrownBy(() -> new Sealer(changes)).hasMessageContaining("run the SQL");
     assertThatThrownBy(() -> db.sql(changes.watch("p", "typo").sql())).hasMessageContaining("typo");
     assertThatThrownBy(() -> changes.watch("p'; DROP TABLE p", "id"))
         .hasMessageContaining("name a table");
@@ -288,7 +275,7 @@ class SealTest extends EachFlavour {
       changes = started.get();
     }
     apps.shutdown();
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       db.sql(start.call().insertSql().replace("?", "'named'"));
 
       assertThat(reader.round().keys()).containsExactly(Key.of("named"));
@@ -298,7 +285,7 @@ class SealTest extends EachFlavour {
   @Test
   void aBacklogIsNamedWholeAndAKeyThatIsTooLongResets() throws Exception {
     db.sql("INSERT INTO p SELECT id + (SELECT MAX(id) FROM p), v FROM p;".repeat(13));
-    try (Sealer reader = new Sealer()) {
+    try (Sealer reader = new Sealer(changes)) {
       Changes news = Changes.startAt(reader.log.head());
       db.sql("DELETE FROM p");
       reader.round();
@@ -311,18 +298,18 @@ class SealTest extends EachFlavour {
 
       db.sql(changes.insertSql().replace("?", "REPEAT('k', 100000)"));
       assertThat(reader.round().reason()).contains("over 1024 bytes");
-      assertThat(db.sql("SELECT COUNT(*) FROM tailblame_changes")).isEqualTo("0");
+      assertThat(db.sql("SELECT COUNT(*) FROM tailblame_changes WHERE cache_key <> ''"))
+          .isEqualTo("0");
     }
   }
 
   @Test
   void oldBatchesAreDeletedWhichResetsOnlyAReaderThatMissedThem() throws Exception {
-    try (Sealer awake = new Sealer();
-        Sealer paused = new Sealer()) {
-      db.sql(
-          "INSERT INTO tailblame_changes_batches VALUES (2, 0, 1, x'000161'); UPDATE tailblame_changes_head SET batch = 2");
+    try (Sealer awake = new Sealer(changes);
+        Sealer paused = new Sealer(changes)) {
+      db.sql(changes.insertSql().replace("?", "'a'"));
       assertThat(awake.round().keys()).containsExactly(Key.of("a"));
-      db.sql("DELETE FROM p WHERE id = 1");
+      db.sql("DELETE FROM p WHERE id = 1; SET timestamp = UNIX_TIMESTAMP() + 62;" + sealSql());
 
       assertThat(awake.round().keys()).containsExactly(Key.of("1"));
       assertThat(paused.round().reason()).contains("stopped for over a minute");
@@ -334,13 +321,13 @@ class SealTest extends EachFlavour {
   /** The tables that go back play a machine that is restored with its memory. */
   @Test
   void aPositionFromAHistoryThatWasUndoneIsResetByEveryReader() throws Exception {
-    try (Sealer running = new Sealer()) {
+    try (Sealer running = new Sealer(changes)) {
       db.sql("UPDATE p SET v = 'undone'");
       Position undone = running.round().to();
       db.sql(
           "DELETE FROM tailblame_changes_batches; UPDATE tailblame_changes_head SET batch = 0; DELETE FROM p");
 
-      try (Sealer started = new Sealer()) {
+      try (Sealer started = new Sealer(changes)) {
         assertThat(started.log.read(undone).reason()).contains("snapshot");
       }
       assertThat(running.round().reason()).contains("back in time");
@@ -357,22 +344,30 @@ class SealTest extends EachFlavour {
         db.sql(
             "INSERT INTO tailblame_changes (cache_key) VALUES ('k')"
                 + ", (REPEAT('k', 500))".repeat(2000));
-        db.sql("CALL tailblame_changes_seal()");
+        db.sql(sealSql());
       }
 
       assertThat(pagesReadByAQuietSeal()).isLessThan(usualPages + 100);
     }
   }
 
+  private String sealSql() throws Exception {
+    MysqlPrimary.Reached server =
+        new MysqlPrimary(new MysqlLogin(db.url(), "follower", null)).connect();
+    server.connection.close();
+    return "CALL tailblame_changes_seal(" + server.startedSeconds() + ", FALSE)";
+  }
+
   /** The count is the whole server's, so this takes the least of several. */
   private long pagesReadByAQuietSeal() throws Exception {
     long leastPages = Long.MAX_VALUE;
+    String call = sealSql();
     try (Connection connection = db.connect()) {
       String count = "SHOW GLOBAL STATUS LIKE 'Innodb_buffer_pool_read_requests'";
       Callable<Long> pages = () -> Long.valueOf(Jdbc.rows(connection, count).get(0).get(1));
       for (int seal = 0; seal < 5; seal++) {
         long before = pages.call();
-        Jdbc.execute(connection, "CALL tailblame_changes_seal()");
+        Jdbc.execute(connection, call);
         leastPages = Math.min(leastPages, pages.call() - before);
       }
     }

@@ -1,0 +1,104 @@
+package io.tailblame.sources.mysql.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.Callable;
+import javax.net.SocketFactory;
+
+/** The driver's sockets, which report how a login is going. The driver makes this by its name. */
+public final class LoginSockets extends SocketFactory {
+  private static final int CONNECT_MILLIS = 2000;
+  private static final ThreadLocal<Listener> LISTENER = new ThreadLocal<>();
+
+  /** Is called by whichever thread reads the socket. */
+  public interface Listener {
+    /** The server has sent something. */
+    void heard();
+
+    /** Returns whether a read that has timed out should go on waiting. */
+    boolean outwaits(SocketTimeoutException timeout);
+  }
+
+  /** Runs a login on this thread, whose sockets report to the listener. */
+  public static <T> T reportingTo(Listener listener, Callable<T> login) throws Exception {
+    LISTENER.set(listener);
+    try {
+      return login.call();
+    } finally {
+      LISTENER.remove();
+    }
+  }
+
+  @Override
+  public Socket createSocket() {
+    Listener listener = requireNonNull(LISTENER.get());
+    return new Socket() {
+      @Override
+      public void connect(SocketAddress address, int millis) throws IOException {
+        super.connect(address, millis == 0 ? CONNECT_MILLIS : millis);
+      }
+
+      @Override
+      public InputStream getInputStream() throws IOException {
+        return new Replies(super.getInputStream(), listener);
+      }
+    };
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) {
+    throw unused();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
+    throw unused();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) {
+    throw unused();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
+    throw unused();
+  }
+
+  private static UnsupportedOperationException unused() {
+    return new UnsupportedOperationException("the driver connects its sockets itself");
+  }
+
+  private static final class Replies extends FilterInputStream {
+    private final Listener listener;
+
+    Replies(InputStream socket, Listener listener) {
+      super(socket);
+      this.listener = listener;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      while (true) {
+        try {
+          int count = in.read(into, offset, length);
+          if (count > 0) {
+            listener.heard();
+          }
+          return count;
+        } catch (SocketTimeoutException e) {
+          if (!listener.outwaits(e)) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.tailblame.sources.mysql;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.testkit.ScratchMysql;
+import io.tailblame.sources.testkit.ScratchMysql.Flavour;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SealSetupTest extends EachFlavour {
+  private MysqlChangeTable changes() {
+    return backendAt(db.url()).changeTable("changes");
+  }
+
+  private void runTheSqlOfRelease7() throws Exception {
+    try (InputStream sql = getClass().getResourceAsStream("/set-up-0.7.0.sql")) {
+      db.sql(new String(sql.readAllBytes(), UTF_8));
+    }
+  }
+
+  @Test
+  void anOldSetUpIsReportedAndMigratesWithWritesBetweenAnyTwoStatements() throws Exception {
+    SealSchema schema =
+        new SealSchema("tailblame_changes", new TreeMap<>(Map.of("p", WatchedKey.parse("id"))));
+    runTheSqlOfRelease7();
+    assertThatThrownBy(() -> new Sealer(changes())).hasMessageContainingAll("0.7.0", "run the SQL");
+
+    try (Connection administrator = db.connect();
+        Connection app = db.connect()) {
+      for (String statement : new SealSetup(schema).statements()) {
+        assertThatThrownBy(() -> new Sealer(changes().user(ScratchMysql.USER)))
+            .hasMessageContaining("run the SQL");
+        Jdbc.execute(administrator, statement);
+        Jdbc.execute(app, "INSERT INTO p VALUES (4, ''); UPDATE p SET v = UUID()");
+        Jdbc.execute(app, "DELETE FROM p WHERE id = 4;" + changes().insertSql().replace("?", "5"));
+      }
+    }
+    try (Sealer reader = new Sealer(changes().user(ScratchMysql.USER))) {
+      db.sql("DELETE FROM p WHERE id = 1");
+      assertThat(reader.dropped()).containsExactly("1");
+    }
+  }
+
+  @Test
+  void anOldAppThatPutsItsSetUpBackWorksAndNewReadersSaySo() throws Exception {
+    try (Sealer reader = new Sealer(installChangeTable())) {
+      runTheSqlOfRelease7();
+      db.sql("DELETE FROM p WHERE id = 1; CALL tailblame_changes_seal()");
+      assertThat(db.sql("SELECT HEX(cache_keys) FROM tailblame_changes_batches"))
+          .contains("000131");
+      assertThatThrownBy(reader::dropped).hasMessageContaining("0.7.0");
+    }
+    try (Sealer reader = new Sealer(installChangeTable())) {
+      db.sql("DELETE FROM p WHERE id = 2");
+      assertThat(reader.dropped()).containsExactly("2");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE t (k INT) ENGINE = MyISAM, t must be an InnoDB table",
+    "VIEW t AS SELECT 1 AS k, t must be an InnoDB table",
+    "TABLE typo (k INT), t must be an InnoDB table",
+    "TABLE t (typo INT), t has no column k"
+  })
+  void aTableThatCannotBeWatchedIsRefusedBeforeAnythingIsMade(String definition, String words) {
+    db.sql("CREATE " + definition);
+    MysqlChangeTable changes = changes().watch("t", "k");
+
+    assertThatThrownBy(() -> db.sql(changes.sql())).hasMessageContaining(words);
+    assertThatThrownBy(changes.user(ScratchMysql.USER)::install).hasMessageContaining(words);
+    assertThat(db.sql("SHOW TRIGGERS; SHOW TABLES LIKE 'tailblame%'")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aTableThatLeavesWatchLosesItsTriggers(boolean byScript) throws Exception {
+    db.sql("CREATE TABLE t (k INT)");
+    db.sql(changes().watch("t", "k").sql());
+
+    if (!byScript) {
+      changes().user(ScratchMysql.USER).install();
+    } else if (flavour == Flavour.MYSQL) {
+      String refusal = catchThrowable(this::installChangeTable).getMessage();
+      db.sql(refusal.replaceAll("(?s).*First run(.*)'", "$1"));
+    } else {
+      installChangeTable();
+    }
+    assertThat(db.sql("SHOW TRIGGERS LIKE 't'")).isEmpty();
+  }
+
+  @Test
+  void aSetUpThatMeetsABackupGivesUpAndLeavesTheFeedWorking() throws Exception {
+    installChangeTable();
+    try (Connection backup = db.connect()) {
+      Jdbc.execute(backup, "BEGIN; SELECT * FROM p");
+      FutureTask<?> setUp = new FutureTask<>(this::installChangeTable);
+      new Thread(setUp).start();
+
+      eventually().until(setUp::isDone);
+      assertThatThrownBy(setUp::get).hasMessageContaining("Lock wait timeout");
+      try (Sealer reader = new Sealer(changes())) {
+        db.sql("DELETE FROM p WHERE id = 1");
+        assertThat(reader.dropped()).containsExactly("1");
+      }
+    }
+  }
+
+  @Test
+  void aFixedWidthKeyIsNamedUnpaddedWhateverTheAdministratorsMode() throws Exception {
+    db.sql("CREATE TABLE t (k CHAR(9))");
+    MysqlChangeTable changes = changes().watch("t", "exact k");
+    String padding = "SET sql_mode = 'PAD_CHAR_TO_FULL_LENGTH';\n";
+    assertThat(db.sql(padding + changes.sql() + "SELECT @@sql_mode"))
+        .isEqualTo("PAD_CHAR_TO_FULL_LENGTH");
+
+    try (Sealer reader = new Sealer(changes)) {
+      db.sql(padding + "INSERT INTO t VALUES ('sku')");
+      assertThat(reader.dropped()).containsExactly("sku");
+    }
+  }
+
+  @Test
+  void aRoundDoesNotMakeMysqlOpenEveryTable() throws Exception {
+    assumeTrue(flavour == Flavour.MYSQL);
+    try (Sealer reader = new Sealer(installChangeTable())) {
+      assertThat(reader.dropped()).isEmpty();
+
+      assertThat(db.sql("CALL tailblame_changes_catalog(); SELECT @tailblame_ids"))
+          .contains("information_schema.INNODB_")
+          .doesNotContainPattern("INNODB_TABLES\\b");
+    }
+  }
+
+  @Test
+  void aTableInASharedFileIsSeenToBeEmptied() throws Exception {
+    db.sql("SET GLOBAL innodb_file_per_table = 0; CREATE TABLE t (k INT)");
+    db.sql("SET GLOBAL innodb_file_per_table = 1");
+    MysqlChangeTable changes = changes().watch("t", "k");
+    db.sql(changes.sql());
+    try (Sealer reader = new Sealer(changes)) {
+      db.sql("TRUNCATE t");
+
+      assertThat(reader.dropped()).containsExactly(Sealer.EVERY_KEY);
+    }
+  }
+}
