@@ -1,6 +1,7 @@
 package io.tailblame.sources.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -150,6 +152,8 @@ class CrossedCloseTest {
             .openSource()) {
       secure.fetch(Outcomes.of("first"));
       try (Socket plain = server.accept()) {
+        // "At once" allows for twice the time that opening took, so this leaves slack.
+        LockSupport.parkNanos(MILLISECONDS.toNanos(400));
         Socket kept = answerOn(tls.createSocket(plain, null, true), "nginx");
         secure.fetch(second);
         readRequest(kept); // As a TCP balancer in front of the proxy would.

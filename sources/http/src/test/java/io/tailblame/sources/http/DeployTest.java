@@ -177,7 +177,7 @@ class DeployTest {
     }
     meanwhile.run();
     feed.changesSince(null).join();
-    skippedNanos += MINUTES.toNanos(10);
+    skippedNanos = MINUTES.toNanos(10);
     FeedReader.caughtUp(feed);
     return Set.copyOf(absent.catchUp());
   }
