@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -23,9 +22,6 @@ final class Circuit {
 
   final int port = FreePorts.next();
 
-  /** Is shown each caller's bytes as they pass. */
-  volatile BiConsumer<String, String> watcher = (caller, bytes) -> {};
-
   private final Map<String, Link> links = new HashMap<>();
   private final LongAdder values = new LongAdder();
   private volatile int targetPort;
@@ -33,12 +29,8 @@ final class Circuit {
   /** The first caller gets 127.0.0.1. */
   Circuit(List<String> callers, int firstTargetPort) throws IOException {
     targetPort = firstTargetPort;
+    Consumer<String> tap = bytes -> values.add(bytes.contains(Key.MARK) ? 1 : 0);
     for (String caller : callers) {
-      Consumer<String> tap =
-          bytes -> {
-            values.add(bytes.contains(Key.MARK) ? 1 : 0);
-            watcher.accept(caller, bytes);
-          };
       var at = new InetSocketAddress(addressFor(caller, callers), port);
       links.put(caller, new Link(caller, at, () -> targetPort, tap));
     }

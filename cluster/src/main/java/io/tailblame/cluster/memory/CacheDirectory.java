@@ -42,7 +42,7 @@ final class CacheDirectory {
   /** Opens this user's directory in {@code parent}, which it creates if need be. */
   CacheDirectory(Path parent) throws IOException {
     int user = user();
-    directory = parent.resolve("tailblame-" + Integer.toUnsignedString(user));
+    directory = directoryOf(parent, user);
     try {
       Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(PRIVATE));
     } catch (FileAlreadyExistsException e) {
@@ -57,6 +57,28 @@ final class CacheDirectory {
     }
   }
 
+  /** Deletes the file that a server left in {@code parent}, unless a process is using it. */
+  static void discard(Path parent, String server) {
+    try {
+      if (Files.isDirectory(parent)
+          && Files.exists(directoryOf(parent, user()).resolve(fileNameOf(server)))) {
+        try (SharedFile file = new CacheDirectory(parent).lock(server)) {
+          Files.delete(file.path);
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("The cache that {} kept in {} was not deleted: {}", server, parent, e.toString());
+    }
+  }
+
+  private static Path directoryOf(Path parent, int user) {
+    return parent.resolve("tailblame-" + Integer.toUnsignedString(user));
+  }
+
+  private static String fileNameOf(String server) {
+    return URLEncoder.encode(server, UTF_8) + SUFFIX;
+  }
+
   /** Asks with no native library, so that {@link #lock} can clear up where there is none. */
   static int user() throws IOException {
     try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"), ISO_8859_1)) {
@@ -66,7 +88,7 @@ final class CacheDirectory {
   }
 
   SharedFile lock(String server) throws IOException {
-    Path path = directory.resolve(URLEncoder.encode(server, UTF_8) + SUFFIX);
+    Path path = directory.resolve(fileNameOf(server));
     try {
       return lock(server, path);
     } catch (LinkageError e) {

@@ -24,6 +24,7 @@ public final class CacheMemory implements AutoCloseable {
   /** The environment variable that replaces the usual place. */
   public static final String VARIABLE = "TAILBLAME_SHARED_MEMORY";
 
+  private static final String DEFAULT_PLACE = "/dev/shm";
   private static final Logger LOG = LoggerFactory.getLogger(CacheMemory.class);
 
   /** More than the layout of the largest store. */
@@ -68,8 +69,12 @@ public final class CacheMemory implements AutoCloseable {
    *     #VARIABLE}, or else /dev/shm.
    */
   public static CacheMemory open(@Nullable String place, Owner owner, long capacityBytes) {
-    String chosen = place != null ? place : Objects.toString(System.getenv(VARIABLE), "/dev/shm");
-    if (!chosen.equals(OFF)) {
+    String chosen =
+        place != null ? place : Objects.toString(System.getenv(VARIABLE), DEFAULT_PLACE);
+    if (chosen.equals(OFF)) {
+      // Entries that were kept before this run will not hear of its drops.
+      CacheDirectory.discard(Path.of(usualPlace()), owner.id());
+    } else {
       try {
         return attach(new CacheDirectory(Path.of(chosen)), owner, capacityBytes);
       } catch (IOException e) {
@@ -81,6 +86,12 @@ public final class CacheMemory implements AutoCloseable {
       }
     }
     return new CacheMemory(new ArenaStore(capacityBytes), null);
+  }
+
+  /** Returns where a run that kept its cache would have left it, unless it was told otherwise. */
+  static String usualPlace() {
+    String named = System.getenv(VARIABLE);
+    return named == null || named.equals(OFF) ? DEFAULT_PLACE : named;
   }
 
   private static CacheMemory attach(CacheDirectory directory, Owner owner, long wantedBytes)

@@ -435,4 +435,18 @@ class CacheMemoryTest {
               assertThat(restored.usage().get("stock").heldBytes()).isBetween(0L, 64L << 10);
             });
   }
+
+  @Test
+  void aRunThatKeepsNothingEndsWhatAnEarlierRunKept() {
+    var owner = new Owner(place.getFileName().toString(), "");
+    try (CacheMemory first = CacheMemory.open(CacheMemory.usualPlace(), owner, CAPACITY_BYTES)) {
+      fillAndKeep(first.store());
+    }
+
+    CacheMemory.open(CacheMemory.OFF, owner, CAPACITY_BYTES).close();
+
+    try (CacheMemory third = CacheMemory.open(CacheMemory.usualPlace(), owner, CAPACITY_BYTES)) {
+      assertThat(inherited(third.store())).isZero();
+    }
+  }
 }
