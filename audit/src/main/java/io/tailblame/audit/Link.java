@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -22,6 +23,12 @@ import java.util.function.Predicate;
 public final class Link {
   record Cut(boolean requests, boolean replies) {}
 
+  private interface Barrier {
+    void pass(String bytes) throws InterruptedException;
+  }
+
+  private static final Predicate<String> NO_TRAP = request -> false;
+
   public final String name;
 
   private final List<Cut> cuts = new ArrayList<>();
@@ -29,6 +36,7 @@ public final class Link {
   private final LongAdder bytes = new LongAdder();
   private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closed = new AtomicInteger();
+  private volatile Predicate<String> trap = NO_TRAP;
 
   public Link(String name, int targetPort, Consumer<String> tap) throws IOException {
     this(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> targetPort, tap);
@@ -45,12 +53,13 @@ public final class Link {
             try {
               Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort.getAsInt());
               opened.incrementAndGet();
+              var trapped = new AtomicReference<Predicate<String>>(NO_TRAP);
               Threads.start(
                   () -> {
-                    pump(near, far, Cut::requests, tap);
+                    pump(near, far, request -> admitRequest(request, trapped), tap);
                     closed.incrementAndGet();
                   });
-              Threads.start(() -> pump(far, near, Cut::replies, tap));
+              Threads.start(() -> pump(far, near, reply -> admitReply(trapped), tap));
             } catch (IOException targetIsDead) {
               near.close();
             }
@@ -90,6 +99,33 @@ public final class Link {
     notifyAll();
   }
 
+  /** Holds the replies on each connection that carries such a request, until {@link #release}. */
+  public void holdRepliesTo(Predicate<String> requests) {
+    trap = requests;
+  }
+
+  public synchronized void release() {
+    trap = NO_TRAP;
+    notifyAll();
+  }
+
+  private void admitRequest(String request, AtomicReference<Predicate<String>> trapped)
+      throws InterruptedException {
+    awaitPassage(Cut::requests);
+    Predicate<String> current = trap;
+    if (current.test(request)) {
+      trapped.set(current);
+    }
+  }
+
+  private synchronized void admitReply(AtomicReference<Predicate<String>> trapped)
+      throws InterruptedException {
+    while (trap != NO_TRAP && trap == trapped.get()) {
+      wait();
+    }
+    awaitPassage(Cut::replies);
+  }
+
   /** Thousands of abandoned connections may wait here, and polling would take every core. */
   private synchronized void awaitPassage(Predicate<Cut> stops) throws InterruptedException {
     while (cuts.stream().anyMatch(stops)) {
@@ -97,7 +133,7 @@ public final class Link {
     }
   }
 
-  private void pump(Socket from, Socket to, Predicate<Cut> stops, Consumer<String> tap)
+  private void pump(Socket from, Socket to, Barrier barrier, Consumer<String> tap)
       throws InterruptedException {
     byte[] buffer = new byte[64 * 1024];
     try (from;
@@ -105,13 +141,14 @@ public final class Link {
       to.setTcpNoDelay(true);
       while (true) {
         int length = from.getInputStream().read(buffer);
-        awaitPassage(stops);
+        String text = new String(buffer, 0, Math.max(0, length), ISO_8859_1);
+        barrier.pass(text);
         if (length < 0) {
           return;
         }
         to.getOutputStream().write(buffer, 0, length);
         bytes.add(length);
-        tap.accept(new String(buffer, 0, length, ISO_8859_1));
+        tap.accept(text);
       }
     } catch (IOException expected) {
       // One end was killed or gave up, and closing both tells the other.

@@ -19,10 +19,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
- * Counts the servers' fetches on the wire, whatever the source's protocol. Every reply is held back
- * meanwhile, so each fetch that is seen is still outstanding.
+ * Counts the servers' fetches on the wire, whatever the source's protocol. Their replies are held
+ * back meanwhile, so each fetch that is seen is still outstanding.
  */
 final class HeldFetches {
   private static final int DEFAULT_MAX_FETCHES = 256;
@@ -53,9 +54,10 @@ final class HeldFetches {
 
   /** A server in whose requests no key is recognised gives no case. */
   void judge() throws Exception {
-    requestsFor(page -> List.of(new Key(stage.backend, FIRST_RANK))).forEach(this::judgeOneKey);
+    List<Key> one = Key.range(stage.backend, FIRST_RANK, 1);
+    requestsFor(one, page -> one).forEach(this::judgeOneKey);
     List<Key> keys = Key.range(stage.backend, FIRST_RANK + 1, PAGES_PER_SERVER * PAGE_KEYS);
-    requestsFor(page -> keys.subList(page * PAGE_KEYS, (page + 1) * PAGE_KEYS))
+    requestsFor(keys, page -> keys.subList(page * PAGE_KEYS, (page + 1) * PAGE_KEYS))
         .forEach((server, requests) -> judgeManyKeys(server, String.join("", requests), keys));
   }
 
@@ -71,14 +73,7 @@ final class HeldFetches {
   private void judgeManyKeys(String server, String requests, List<Key> keys) {
     long fetches = 0;
     for (IntFunction<String> spelling : SPELLINGS) {
-      fetches =
-          Math.max(
-              fetches,
-              keys.stream()
-                  .mapToInt(Key::rank)
-                  .mapToObj(spelling)
-                  .filter(requests::contains)
-                  .count());
+      fetches = Math.max(fetches, spell(keys, spelling).filter(requests::contains).count());
     }
     check(Promise.FETCH_CAP, server, fetches, DEFAULT_MAX_FETCHES);
   }
@@ -90,29 +85,34 @@ final class HeldFetches {
     }
   }
 
-  /** Sends each server these pages, one soon after another, and returns what each asked for. */
-  private Map<String, Collection<String>> requestsFor(IntFunction<List<Key>> pages)
+  /**
+   * Sends each server these pages, one soon after another, and returns its requests for the keys.
+   */
+  private Map<String, Collection<String>> requestsFor(List<Key> keys, IntFunction<List<Key>> pages)
       throws Exception {
     Map<String, Collection<String>> requests = new ConcurrentHashMap<>();
-    List<Circuit> circuits = stage.fleet.backendCircuits;
-    Task watch =
-        () -> {
-          for (Circuit circuit : circuits) {
-            circuit.watcher =
-                (caller, bytes) ->
-                    requests
-                        .computeIfAbsent(caller, it -> new ConcurrentLinkedQueue<>())
-                        .add(bytes);
-          }
-          send(pages);
-          circuits.forEach(circuit -> circuit.watcher = (caller, bytes) -> {});
-        };
-    List<Link> links = circuits.stream().flatMap(it -> it.from(servers).stream()).toList();
-    stage.striker.whileCut(
-        stage.backend.host(), "the servers", links, "replies", Effect.BACKEND_DOWN, watch);
+    List<String> marks = SPELLINGS.stream().flatMap(spelling -> spell(keys, spelling)).toList();
+    List<Link> links =
+        stage.fleet.backendCircuits.stream().flatMap(it -> it.from(servers).stream()).toList();
+    for (Link link : links) {
+      Collection<String> held =
+          requests.computeIfAbsent(link.name, server -> new ConcurrentLinkedQueue<>());
+      link.holdRepliesTo(
+          request -> marks.stream().anyMatch(request::contains) && held.add(request));
+    }
+    stage.striker.hold(
+        stage.backend.host(),
+        "replies held",
+        Effect.BACKEND_DOWN,
+        0,
+        () -> send(pages),
+        () -> links.forEach(Link::release));
     Threads.sleep(PageJudge.RECOVERY_MS);
-    requests.keySet().retainAll(servers);
     return requests;
+  }
+
+  private static Stream<String> spell(List<Key> keys, IntFunction<String> spelling) {
+    return keys.stream().mapToInt(Key::rank).mapToObj(spelling);
   }
 
   private void send(IntFunction<List<Key>> pages) throws Exception {
