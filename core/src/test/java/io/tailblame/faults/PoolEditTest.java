@@ -10,8 +10,10 @@ import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PoolEditTest {
   private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
@@ -37,5 +39,25 @@ class PoolEditTest {
     asker.read(origin, KEY);
 
     assertThat(asker.fetches).isEqualTo(ownFetches);
+  }
+
+  @Test
+  @ExpectedToFail("an unpooled backend's drops reach no peer")
+  void turningPoolingOnBringsBackNoDroppedValue() {
+    Server asker = cell.start("a", settings -> settings.withPooled(false));
+    Server home = cell.start("b", settings -> settings.withPooled(false));
+    cell.join();
+    home.read(origin, KEY);
+    origin.writeUnannounced(KEY);
+    asker.drop(origin, KEY);
+    cell.time.pass(5 * SECOND);
+
+    List.of(asker, home)
+        .forEach(
+            server ->
+                server.engine.changeBackend(server.backend(origin).settings().withPooled(true)));
+    cell.time.pass(5 * SECOND);
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
   }
 }

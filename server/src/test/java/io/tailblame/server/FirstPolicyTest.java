@@ -1,11 +1,13 @@
 package io.tailblame.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tailblame.server.Daemon.Running;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -37,14 +39,28 @@ class FirstPolicyTest {
   }
 
   @Test
-  @ExpectedToFail("it never waits for a policy, so until it is ready it serves on what it found")
+  @ExpectedToFail(
+      value = "it never waits for a policy, so until it is ready it serves on what it found",
+      withExceptions = AssertionError.class)
   void aSidecarAnswersNobodyBeforeItRunsThePolicyInForce() throws IOException {
-    for (int i = 0; i < STARTS; i++) {
-      try (Running controller = start(new ControllerCommand(), "c", "");
-          Running server = start(new ServerCommand(), "s", controller.address().toString());
-          RawClient client = new RawClient(server.address().port())) {
-        assertThat(client.call("INFO")).asString().containsPattern("policy_version:\\d+/c/");
+    try (Running controller = start(new ControllerCommand(), "c", "")) {
+      String controllers = controller.address().toString();
+      try (Running first = start(new ServerCommand(), "s", controllers)) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(() -> assertRunsTheControllersPolicy(first));
       }
+      for (int i = 0; i < STARTS; i++) {
+        try (Running restarted = start(new ServerCommand(), "s", controllers)) {
+          assertRunsTheControllersPolicy(restarted);
+        }
+      }
+    }
+  }
+
+  private static void assertRunsTheControllersPolicy(Running server) throws IOException {
+    try (RawClient client = new RawClient(server.address().port())) {
+      assertThat(client.call("INFO")).asString().containsPattern("policy_version:\\d+/c/");
     }
   }
 
