@@ -7,6 +7,7 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 1,1
 **Fix.** `Handovers` notices a relay or peer that vouches within 14 s of a handover's start. The cell then stops believing the feed until 15 s after it last heard of the handover.
 
 **Still open** if no server that saw the deploy hears from the new one in that time, or if the old process drains for longer than the verdict lasts. A deploy that a feed has missed sends it the same bytes as no deploy. A log in the database has neither gap.
+With no relays, and lookups only at a server that started during the deploy, 550 of 1,100 were still stale. The fix left to try is a verdict at every handover, of a new kind that raises no alert.
 
 **Rejected.** A verdict at every handover, which was written first. It would raise a critical alert at each ordinary deploy.
 
