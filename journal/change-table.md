@@ -48,3 +48,8 @@ A later run of 60 s, with a load of 115 on the machine, had a median of 0.31 s a
 
 Pruning first stopped at the oldest running transaction, so one that stayed open made the table grow. It now deletes whatever the kept snapshot sees, and goes back for a transaction once that has ended.
 So the table grows only while it is not read, which a server can tell from its feed's silence, and `status` needs no new message from relays.
+
+## Why the PostgreSQL table is now unlogged
+
+A logged table [stopped subscribers](bugs/all-tables-publication-stops.md) to all tables. Logging bought nothing, since a crash or failover starts an epoch anyway. The first reader now makes the head row, so an emptied table mends itself.
+An existing table stays logged unless it is published, so that a fleet can roll back. The effect on writers' speed was not measured.

@@ -11,7 +11,7 @@
 
 **A wrong turn.** The longer catalog query passed the planner's threshold for JIT, which took 30 ms in each round. It now turns JIT off.
 
-**Still assumed.** A replaced function changes no watched row, and its owner must name every key. A table that hides a watched one, and goes again while no reader runs, leaves no trace.
+**Still assumed.** A replaced function changes no watched row, and its owner must name every key. A table that hides a watched one, and goes again while no reader runs, leaves no trace, unless [the source checks its own change table](undone-policy-stays-cached.md).
 
 **Cost.** `GRANT` on a watched table's schema or database now drops the entries.
 
