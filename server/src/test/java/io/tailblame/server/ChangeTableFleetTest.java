@@ -9,7 +9,13 @@ import io.tailblame.server.Daemon.Running;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.source.NonBlocking;
+import io.tailblame.source.Position;
+import io.tailblame.source.Source;
+import io.tailblame.sources.postgres.PostgresBackend;
+import io.tailblame.sources.support.sql.TableColumns;
 import io.tailblame.sources.testkit.Child;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
@@ -73,6 +79,28 @@ class ChangeTableFleetTest {
 
     assertThat(fleet.backends().get("catalog").connector().openSource(wiring))
         .isInstanceOf(NonBlocking.class);
+  }
+
+  @Test
+  void whatASourceReadsUnderAPolicyThatItsFeedHasNotSeenIsNotRenewed() throws Exception {
+    ScratchPostgres db = running.own(new ScratchPostgres());
+    db.sql(
+        "CREATE TABLE p AS SELECT 1 AS id, 'old' AS v; CREATE USER cache; GRANT SELECT ON p TO cache");
+    String text = TABLE.formatted("postgres", db.url());
+    db.sql(sqlFor(text));
+    Fleet fleet = Fleet.read(Files.writeString(directory.resolve("fleet.yaml"), text));
+    Wiring wiring = new Node("n", fleet, null, null, running).wiring("catalog", running);
+    Source source = fleet.backends().get("catalog").connector().openSource(wiring);
+    var table =
+        PostgresBackend.at(db.url()).user("cache").table(TableColumns.column("p", "id", "v"));
+    Position seen =
+        FeedReader.caughtUp(running.own(table.changeTable("catalog_changes").openFeed()))
+            .position();
+    eventually().until(() -> Outcomes.of("1").after(seen).from(source).get(0), "old"::equals);
+
+    db.sql("CREATE POLICY brief ON p USING (true)");
+
+    assertThat(Outcomes.of("1").after(seen).from(source)).containsExactly("expiring: old");
   }
 
   @Test

@@ -149,6 +149,48 @@ class HarmlessSetupTest extends EachVersion {
     assertThatAWriteIsNamed();
   }
 
+  @Test
+  void aRoleThatReadsEveryTableByWayOfTwoGroupsCanStillDump() {
+    db.sql(
+        """
+        REVOKE ALL ON products, prices FROM backup; CREATE TABLE invoices ();
+        ALTER TABLE invoices OWNER TO pg_monitor; GRANT app, pg_monitor TO backup;
+        """
+            + changes.sql());
+
+    assertThat(db.dump("backup")).contains("COPY public.products");
+  }
+
+  /** A transaction ends only once the script has waited 0.3 s for it, as if they overlapped. */
+  @Test
+  void theScriptOutwaitsWritersWhoseTransactionsAlwaysOverlap() throws Exception {
+    try (Connection writer = db.connect()) {
+      Jdbc.execute(writer, "BEGIN; DELETE FROM prices");
+      Future<String> setup = startAndAwaitItsWait(changes.sql());
+      String waited =
+          "SELECT count(*) FROM pg_locks WHERE waitstart < statement_timestamp() - interval '0.3 s'";
+      eventually().until(() -> Jdbc.ask(writer, waited), "1"::equals);
+      Jdbc.execute(writer, "COMMIT");
+      setup.get();
+    }
+
+    assertThatAWriteIsNamed();
+  }
+
+  @Test
+  void theScriptGivesUpAtOnceIfAWriterWaitsForAnEarlierLockOfItsTransaction() throws Exception {
+    try (Connection migration = db.connect()) {
+      Jdbc.execute(migration, "BEGIN;" + watchingProducts().sql());
+      Future<String> writer =
+          startAndAwaitItsWait(
+              "SET deadlock_timeout = '1min'; DELETE FROM prices; DELETE FROM products");
+
+      assertThatThrownBy(() -> Jdbc.execute(migration, changes.sql()))
+          .hasMessageContaining("a transaction of its own");
+      writer.get();
+    }
+  }
+
   private Future<String> startAndAwaitItsWait(String script) {
     Future<String> running = threads.submit(() -> db.sql(script));
     String waits =

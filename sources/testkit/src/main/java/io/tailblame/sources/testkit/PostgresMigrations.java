@@ -15,6 +15,7 @@ public final class PostgresMigrations {
       ALTER TABLE goods ENABLE ROW LEVEL SECURITY; CREATE POLICY seen ON goods TO staff USING (true);
       CREATE VIEW offered AS SELECT id, taxed(id), 'fine'::grade FROM goods;
       CREATE VIEW next_offered AS SELECT id FROM goods; CREATE MATERIALIZED VIEW report AS TABLE goods;
+      CREATE TABLE staged (); CREATE VIEW summary AS SELECT goods.id FROM goods, report, staged;
       """;
 
   private PostgresMigrations() {}
@@ -38,6 +39,7 @@ public final class PostgresMigrations {
   /** Returns those that must cost no entries. */
   public static Stream<String> thatChangeNothing() {
     return Stream.of(
+        "TRUNCATE staged",
         "REFRESH MATERIALIZED VIEW report",
         "CREATE TABLE unrelated (size size)",
         "CREATE ROLE visitor",

@@ -4,7 +4,8 @@ package io.tailblame.sources.support.sql;
 public final class PostgresCatalog {
   /**
    * It follows PostgreSQL's own record of dependencies, and so needs no list of kinds of DDL. Roles
-   * decide values only under row security, and some sites make new ones all day.
+   * decide values only under row security, and some sites make new ones all day. A table that a
+   * view merely joins counts only by its definition, since reports truncate and refresh those.
    */
   private static final String VERSION =
       """
@@ -24,7 +25,9 @@ public final class PostgresCatalog {
       found(ids) AS MATERIALIZED (SELECT ARRAY(SELECT id FROM used WHERE id IS NOT NULL)),
       here AS (SELECT oid, xmin AS made FROM pg_database WHERE datname = current_database())
       SELECT encode(sha256(string_agg(part, ',' ORDER BY part COLLATE "C")::bytea), 'hex') FROM found, LATERAL (
-        SELECT (tableoid, oid, xmin)::text FROM pg_class WHERE oid = ANY(ids)
+        SELECT CASE WHEN relkind IN ('v', 'c') OR oid IN (TABLE shown) THEN (tableoid, oid, xmin)::text
+            ELSE (oid, hashname(relname), relnamespace, relowner, relrowsecurity, relforcerowsecurity)::text END
+          FROM pg_class WHERE oid = ANY(ids)
         UNION ALL SELECT (tableoid, attrelid, xmin)::text FROM pg_attribute WHERE attrelid = ANY(ids) AND attnum > 0
         UNION ALL SELECT (tableoid, inhrelid, xmin)::text FROM pg_inherits WHERE inhrelid = ANY(ids)
         UNION ALL SELECT (tableoid, oid, xmin)::text FROM pg_rewrite WHERE oid = ANY(ids)

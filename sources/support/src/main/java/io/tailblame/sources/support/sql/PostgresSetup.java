@@ -6,8 +6,8 @@ import java.util.List;
  * Writes the scripts that add tables of ours to a PostgreSQL database that is in use.
  *
  * <p>A script is one statement, so it is atomic by itself, and ends no transaction that it is run
- * in. It waits for its locks for under half of {@code deadlock_timeout}, and then lets them all go
- * and tries again. So a writer waits only briefly, and is not aborted to end a deadlock.
+ * in. It waits for its locks for less than {@code deadlock_timeout}, and then lets them all go and
+ * tries again. So a writer waits only briefly, and is not aborted to end a deadlock.
  */
 public final class PostgresSetup {
   /** A condition: each new logged table is sent to subscribers, which stop if they lack it. */
@@ -21,14 +21,18 @@ public final class PostgresSetup {
         callers_timeout text := current_setting('lock_timeout');
         deadlock_ms int := 1000 * extract(epoch FROM current_setting('deadlock_timeout')::interval);
         give_up_at timestamptz := clock_timestamp() + interval '30 s';
+        longest_ms int := coalesce(nullif(current_setting('tailblame.lock_wait_ms', true), '')::int,
+          least(deadlock_ms * 0.8, 800));
         wait_ms int := 25;
+        let_go_at timestamptz;
+        last_try boolean := false;
         locks regclass[];
         busy regclass;
         item record;
       BEGIN
         LOOP
           BEGIN
-            wait_ms := least(2 * wait_ms, deadlock_ms / 2, 500);
+            wait_ms := least(2 * wait_ms, longest_ms);
             PERFORM set_config('lock_timeout', (deadlock_ms * 3 / 2)::text, true);
             PERFORM pg_advisory_xact_lock(hashtext('tailblame'));
             FOR item IN
@@ -42,9 +46,12 @@ public final class PostgresSetup {
             FOREACH busy IN ARRAY locks LOOP -- This makes autovacuum yield, and holds up no writer.
               EXECUTE format('LOCK %%s IN SHARE UPDATE EXCLUSIVE MODE', busy);
             END LOOP;
-            PERFORM set_config('lock_timeout', (1 + wait_ms / greatest(cardinality(locks), 1))::text, true);
+            let_go_at := clock_timestamp() + wait_ms * interval '1 ms';
+            PERFORM set_config('lock_timeout', wait_ms::text, true);
             FOREACH busy IN ARRAY locks LOOP
               EXECUTE format('LOCK %%s IN SHARE ROW EXCLUSIVE MODE', busy);
+              PERFORM set_config('lock_timeout',
+                greatest(1, 1000 * extract(epoch FROM let_go_at - clock_timestamp()))::int::text, true);
             END LOOP;
 
             IF to_regnamespace('tailblame') IS NULL THEN
@@ -55,21 +62,33 @@ public final class PostgresSetup {
             FOR item IN
               WITH theirs AS (SELECT * FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p')
                 AND relpersistence <> 't' AND NOT starts_with(relnamespace::regnamespace::text, 'tailblame'))
-              SELECT rolname FROM pg_roles r WHERE rolname = 'pg_database_owner' OR NOT rolsuper
-                AND r.oid IN (SELECT relowner FROM theirs UNION SELECT (aclexplode(relacl)).grantee FROM theirs)
+              SELECT rolname, direct FROM pg_roles r, LATERAL (SELECT rolname = 'pg_database_owner' OR r.oid IN (
+                SELECT relowner FROM theirs UNION SELECT (aclexplode(relacl)).grantee FROM theirs)) named(direct)
+              WHERE rolname = 'pg_database_owner' OR NOT rolsuper AND r.oid >= 16384
+                AND (direct OR r.oid IN (SELECT member FROM pg_auth_members) AND EXISTS (TABLE theirs))
                 AND NOT EXISTS (SELECT FROM theirs t WHERE NOT has_table_privilege(r.oid, t.oid, 'SELECT')
                   OR relrowsecurity AND NOT rolbypassrls AND NOT pg_has_role(r.oid, relowner, 'USAGE'))
+              ORDER BY direct DESC
             LOOP
+              CONTINUE WHEN NOT item.direct AND has_table_privilege(item.rolname, '%5$s', 'SELECT');
               EXECUTE format('GRANT USAGE ON SCHEMA tailblame TO %%I', item.rolname);
               EXECUTE format('GRANT SELECT ON %4$s TO %%I', item.rolname);
             END LOOP;
             EXIT;
           EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-            IF clock_timestamp() > give_up_at THEN
-              RAISE lock_not_available USING MESSAGE = 'a backup or a long transaction held a table for 30 s,'
-                || ' so nothing was changed. Run this SQL again once it has ended';
+            IF last_try THEN
+              RAISE lock_not_available USING MESSAGE = 'a table is busy, and writers are waiting for an earlier'
+                || ' lock of this transaction. Run the SQL of each backend in a transaction of its own';
+            ELSIF EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY(pg_blocking_pids(pid))) THEN
+              last_try := true; -- Only the caller's transaction can let those writers through.
+              wait_ms := 1 + (longest_ms - wait_ms) / 2;
+            ELSIF clock_timestamp() > give_up_at THEN
+              RAISE lock_not_available USING MESSAGE = 'a table stayed busy for 30 s, so nothing was changed. Run this'
+                || ' SQL again once any backup or long transaction has ended. If slow writes always overlap, let it'
+                || ' hold them up for longer, as with SET tailblame.lock_wait_ms = 5000';
+            ELSE
+              PERFORM pg_sleep(wait_ms / 500.0);
             END IF;
-            PERFORM pg_sleep(wait_ms / 500.0);
           END;
         END LOOP;
         PERFORM set_config('lock_timeout', callers_timeout, true);
@@ -102,7 +121,12 @@ public final class PostgresSetup {
    */
   public static String script(String faults, String locked, String steps, List<String> tables) {
     return SCRIPT
-        .formatted(faults.indent(8), locked.indent(8), steps.indent(6), String.join(", ", tables))
+        .formatted(
+            faults.indent(8),
+            locked.indent(8),
+            steps.indent(6),
+            String.join(", ", tables),
+            tables.get(0))
         .replaceAll("(?m)^ +$", "");
   }
 

@@ -4,6 +4,7 @@ import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
+import io.tailblame.source.Batch;
 import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.sources.support.OpenSource;
@@ -64,8 +65,17 @@ public abstract class SqlSourcePlugin<B extends SqlBackend> implements SourcePlu
 
   /** The table sees its database's failovers, so a server that cannot log in keeps its hits. */
   private static final class WithOwnChangeTable extends ForwardingSource implements NonBlocking {
+    private final OpenSource source;
+
     WithOwnChangeTable(OpenSource source, ConfiguredFeed feed) {
       super(source.pairedWith(feed.dataset()));
+      this.source = source;
+    }
+
+    /** A pair hides the feed's positions, but a source can read those of its own change table. */
+    @Override
+    public void fetch(Batch batch) {
+      source.fetch(batch);
     }
 
     @Override
