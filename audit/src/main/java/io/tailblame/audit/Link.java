@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A proxy on loopback that shows its bytes to a tap. A cut is silent: bytes are held, as a network
@@ -27,8 +28,6 @@ public final class Link {
     void pass(String bytes) throws InterruptedException;
   }
 
-  private static final Predicate<String> NO_TRAP = request -> false;
-
   public final String name;
 
   private final List<Cut> cuts = new ArrayList<>();
@@ -36,7 +35,7 @@ public final class Link {
   private final LongAdder bytes = new LongAdder();
   private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closed = new AtomicInteger();
-  private volatile Predicate<String> trap = NO_TRAP;
+  private volatile @Nullable Predicate<String> trap;
 
   public Link(String name, int targetPort, Consumer<String> tap) throws IOException {
     this(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> targetPort, tap);
@@ -53,7 +52,7 @@ public final class Link {
             try {
               Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort.getAsInt());
               opened.incrementAndGet();
-              var trapped = new AtomicReference<Predicate<String>>(NO_TRAP);
+              var trapped = new AtomicReference<Predicate<String>>();
               Threads.start(
                   () -> {
                     pump(near, far, request -> admitRequest(request, trapped), tap);
@@ -105,7 +104,7 @@ public final class Link {
   }
 
   public synchronized void release() {
-    trap = NO_TRAP;
+    trap = null;
     notifyAll();
   }
 
@@ -113,14 +112,14 @@ public final class Link {
       throws InterruptedException {
     awaitPassage(Cut::requests);
     Predicate<String> current = trap;
-    if (current.test(request)) {
+    if (current != null && current.test(request)) {
       trapped.set(current);
     }
   }
 
   private synchronized void admitReply(AtomicReference<Predicate<String>> trapped)
       throws InterruptedException {
-    while (trap != NO_TRAP && trap == trapped.get()) {
+    while (trap != null && trap == trapped.get()) {
       wait();
     }
     awaitPassage(Cut::replies);
