@@ -66,6 +66,11 @@ public final class AsideCache {
     return Thread.currentThread() instanceof LoaderThread;
   }
 
+  /** Says that a page's request ended in an error. If a load threw, the page counts as failed. */
+  public static void endedInError(Page page) {
+    page.failIfLoadThrew();
+  }
+
   /** Begins a lookup, in the page that is bound to the calling thread, or in a page by itself. */
   public AsideLookup open(String key) {
     return new AsideLookup(TextKeys.toKey(key));
@@ -146,7 +151,11 @@ public final class AsideCache {
         entries.loadEnded(nanos() - loadBeganNanos, failed);
       }
       page.addLookup(backend, key, hitSizeBytes, hitSizeBytes < 0 ? nanos() - askedNanos : 0);
+      if (failed) {
+        page.loadThrew(backend);
+      }
       if (ownsPage) {
+        page.failIfLoadThrew();
         page.close();
       }
     }

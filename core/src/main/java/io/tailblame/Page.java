@@ -161,6 +161,18 @@ public final class Page implements AutoCloseable {
     }
   }
 
+  void loadThrew(Backend backend) {
+    synchronized (trace) {
+      trace.loadThrew(backend);
+    }
+  }
+
+  void failIfLoadThrew() {
+    synchronized (trace) {
+      trace.failIfLoadThrew();
+    }
+  }
+
   /** Sends the misses gathered so far. */
   public void send() {
     if (roundDueNanos != NO_ROUND) {

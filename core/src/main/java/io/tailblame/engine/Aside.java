@@ -4,6 +4,7 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Tier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public final class Aside {
 
   public void loadEnded(long tookNanos, boolean failed) {
     backend.recorder.fetchEnded(tookNanos, failed);
+    if (failed) { // An exception says nothing about the backend's load.
+      backend.recorder.count(Counter.FETCH_ERRORS);
+      backend.recorder.count(Counter.FAILED_LOOKUPS);
+      backend.recorder.count(Counter.LOOKUP_ERRORS);
+    }
   }
 
   /**

@@ -21,6 +21,7 @@ public final class Page implements AutoCloseable {
   private boolean hasRound;
   private boolean timed = true;
   private boolean failed;
+  private boolean loadThrew;
   private boolean closed;
 
   Page(Engine engine, PageTrace trace, long startedNanos) {
@@ -103,6 +104,19 @@ public final class Page implements AutoCloseable {
       trace.waited(backend.recorder, waitNanos, /* onPeer= */ false);
       trace.endRound();
     }
+  }
+
+  /** Notes that a load that was made aside threw. That may be the app's way to say "not found". */
+  public void loadThrew(Backend backend) {
+    if (!closed) {
+      loadThrew = true;
+      trace.failedBy(backend.recorder);
+    }
+  }
+
+  /** Notes that the page ended in an error, which counts only if one of those loads threw. */
+  public void failIfLoadThrew() {
+    failed |= loadThrew;
   }
 
   /** Notes time spent on a call that is not cached, so that no backend is blamed for it. */

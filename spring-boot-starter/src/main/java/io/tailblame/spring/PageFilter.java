@@ -1,5 +1,6 @@
 package io.tailblame.spring;
 
+import io.tailblame.AsideCache;
 import io.tailblame.Page;
 import io.tailblame.Tailblame;
 import io.tailblame.engine.LookupException;
@@ -64,7 +65,11 @@ final class PageFilter extends OncePerRequestFilter {
     request.setAttribute(ATTRIBUTE, page);
     try (Page.Binding binding = page.bind()) {
       chain.doFilter(request, new StreamWatch(request, response, page));
+      if (response.getStatus() >= HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {
+        AsideCache.endedInError(page);
+      }
     } catch (ServletException | RuntimeException failure) {
+      AsideCache.endedInError(page);
       if (!isOverload(failure) || response.isCommitted() || request.isAsyncStarted()) {
         throw failure;
       }

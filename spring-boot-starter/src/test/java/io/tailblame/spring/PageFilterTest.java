@@ -3,6 +3,7 @@ package io.tailblame.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.AsideCache;
 import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Page;
@@ -38,6 +39,30 @@ class PageFilterTest {
 
       request.getAsyncContext().complete();
       assertThatThrownBy(() -> page.get().get(echo, "a")).hasMessageContaining("closed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0", "404, 0", "500, 1"})
+  void aLoadThatThrowsFailsItsPageOnlyIfTheServerAnswersWithAnError(int status, int failed)
+      throws Exception {
+    try (Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      AsideCache prices = new AsideCache(cache, "prices", null, Duration.ofSeconds(2));
+      MockHttpServletResponse answer = new MockHttpServletResponse();
+
+      new PageFilter(cache, PageFilter.QueueWaits.UNKNOWN)
+          .doFilter(
+              new MockHttpServletRequest(),
+              answer,
+              (request, response) -> {
+                try (AsideCache.AsideLookup lookup = prices.open("a")) {
+                  lookup.beginLoad();
+                  lookup.fail();
+                }
+                answer.setStatus(status);
+              });
+
+      assertThat(cache.engine().measure().failedPages()).isEqualTo(failed);
     }
   }
 

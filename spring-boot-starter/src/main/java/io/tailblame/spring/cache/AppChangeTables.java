@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.StringUtils;
 
@@ -44,6 +45,7 @@ final class AppChangeTables implements AutoCloseable {
   private final Followed shared;
   private final Map<String, Followed> ofWatchers = new ConcurrentHashMap<>();
   private final Map<String, Predicate<Object>> watchedIds = new ConcurrentHashMap<>();
+  private final Map<String, String> ambiguousTables = new ConcurrentHashMap<>();
 
   /**
    * Makes the shared table if need be, and starts to read it.
@@ -83,6 +85,11 @@ final class AppChangeTables implements AutoCloseable {
       ofWatchers.put(cache, follow(watcher.getValue()));
       try (Connection connection = appsSource.getConnection()) {
         watchedIds.put(cache, WatchedIds.of(connection, properties.of(cache).watch()));
+        for (String table : properties.of(cache).watch().keySet()) {
+          if (database.isAmbiguous(connection, table)) {
+            ambiguousTables.put(cache, table);
+          }
+        }
       }
     }
   }
@@ -138,6 +145,11 @@ final class AppChangeTables implements AutoCloseable {
     return isInEveryTransaction;
   }
 
+  /** Returns a name that a cache watches, and by which the app may mean another table. */
+  @Nullable String ambiguousTableOf(String cache) {
+    return ambiguousTables.get(cache);
+  }
+
   /** Returns the test of whether a cache's triggers can name an id. */
   Predicate<Object> watchedIdsOf(String cache) {
     return requireNonNull(watchedIds.get(cache));
@@ -159,8 +171,8 @@ final class AppChangeTables implements AutoCloseable {
   }
 
   /** Returns whether the rows are now in the thread's transaction. See {@link RowWriter#join}. */
-  boolean insertInTransaction(Collection<Eviction> evictions) {
-    return isInEveryTransaction && writer.join(rowsOf(evictions));
+  boolean insertInTransaction(Collection<Eviction> evictions, boolean committed) {
+    return isInEveryTransaction && writer.join(rowsOf(evictions), committed);
   }
 
   /** Has the rows inserted soon, on another thread. */

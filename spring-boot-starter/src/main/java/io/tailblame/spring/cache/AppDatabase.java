@@ -30,6 +30,11 @@ interface AppDatabase {
   String resolve(Connection apps, String table) throws SQLException;
 
   /**
+   * Returns whether the pool chose no schema, and JPA or the app may choose one with this table.
+   */
+  boolean isAmbiguous(Connection apps, String table) throws SQLException;
+
+  /**
    * Returns a statement that inserts this many keys. It works under whatever role and database the
    * app has chosen on its connection, leaves those alone, and waits only briefly for the table.
    */

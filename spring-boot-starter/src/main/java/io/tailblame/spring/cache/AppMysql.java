@@ -114,6 +114,11 @@ final class AppMysql implements AppDatabase {
   }
 
   @Override
+  public boolean isAmbiguous(Connection apps, String table) {
+    return false;
+  }
+
+  @Override
   public String insertSql(ChangeTable table, int keys) {
     return AppDatabase.plainInsert(table, keys)
         .replace("INSERT INTO ", BRIEF_INSERT.formatted(database.replace("`", "``")));

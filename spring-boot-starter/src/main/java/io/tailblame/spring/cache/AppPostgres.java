@@ -31,6 +31,15 @@ final class AppPostgres implements AppDatabase {
         FROM pg_class WHERE oid = to_regclass(?)), ?)
       """;
 
+  private static final String NAMESAKES =
+      """
+      SELECT other.oid FROM pg_class found JOIN pg_class other USING (relname)
+      WHERE found.oid = to_regclass(?) AND cardinality(parse_ident(?)) = 1
+        AND found.relnamespace::regnamespace::text = 'public' AND other.oid <> found.oid
+        AND other.relkind IN ('r', 'p') AND other.relpersistence <> 't'
+        AND has_table_privilege(other.oid, 'SELECT')
+      """;
+
   private final String url;
 
   AppPostgres(JdbcUrl apps, Map<String, String> poolsOptions) {
@@ -48,6 +57,11 @@ final class AppPostgres implements AppDatabase {
   @Override
   public String resolve(Connection apps, String table) throws SQLException {
     return Jdbc.ask(apps, FULL_NAME, table, table);
+  }
+
+  @Override
+  public boolean isAmbiguous(Connection apps, String table) throws SQLException {
+    return !Jdbc.rows(apps, NAMESAKES, table, table).isEmpty();
   }
 
   @Override

@@ -62,9 +62,7 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
               type.isRecord()
                   && Modifier.isFinal(
                       requireNonNull(findMethod(type, "equals", Object.class)).getModifiers());
-          return byComponents
-              ? Stream.of(type.getRecordComponents()).map(it -> field(type, it.getName())).toList()
-              : List.of();
+          return byComponents ? fieldsOfRecord(type) : List.of();
         }
       };
 
@@ -81,6 +79,11 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
     }
     String text = braces(group) + tidy(group.contains("}") ? group + rest : rest);
     return new CacheKey(key, text, text, isPlain(first) ? first : null);
+  }
+
+  /** Returns whether every process spells it alike, so that it can be evicted singly. */
+  boolean isSpelt() {
+    return text.equals(change);
   }
 
   /** Returns the change that names each key whose first part is this column's value. */
@@ -149,6 +152,10 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
       }
     }
     return tidied.length() == text.length() ? text : tidied + "#" + text.hashCode();
+  }
+
+  static List<Field> fieldsOfRecord(Class<?> type) {
+    return Stream.of(type.getRecordComponents()).map(it -> field(type, it.getName())).toList();
   }
 
   private static Field field(Class<?> type, String name) {

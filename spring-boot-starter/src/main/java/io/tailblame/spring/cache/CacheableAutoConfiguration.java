@@ -2,6 +2,7 @@ package io.tailblame.spring.cache;
 
 import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
 import static org.springframework.beans.factory.config.BeanDefinition.ROLE_INFRASTRUCTURE;
+import static org.springframework.cache.config.CacheManagementConfigUtils.JCACHE_ADVISOR_BEAN_NAME;
 
 import io.tailblame.Tailblame;
 import io.tailblame.spring.SpringTransactions;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.Advisor;
+import org.springframework.aop.support.AbstractBeanFactoryPointcutAdvisor;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -52,6 +54,7 @@ public class CacheableAutoConfiguration {
   private static final int OUTERMOST = Ordered.HIGHEST_PRECEDENCE + 2;
 
   private static final String MANAGER = "tailblameCacheManager";
+  private static final String JCACHE_SOURCE = "jCacheOperationSource";
 
   @Bean
   @ConditionalOnProperty(PREFIX + ".change-table")
@@ -90,7 +93,13 @@ public class CacheableAutoConfiguration {
 
   @Bean
   @Lazy(false)
-  Takeover tailblameTakeover(CacheInterceptor springs, TailblameCacheManager manager) {
+  Takeover tailblameTakeover(
+      CacheInterceptor springs,
+      TailblameCacheManager manager,
+      ConfigurableListableBeanFactory beans) {
+    if (beans.containsBean(JCACHE_SOURCE)) {
+      Takeover.ofJCache(beans.getBean(JCACHE_SOURCE), manager);
+    }
     return Takeover.of(springs, manager);
   }
 
@@ -135,7 +144,10 @@ public class CacheableAutoConfiguration {
   @Role(ROLE_INFRASTRUCTURE)
   static Advisor tailblameCallAdvisor(
       BeanFactoryCacheOperationSourceAdvisor springs, ConfigurableListableBeanFactory beans) {
-    springs.setAdvice(CallScope.marking((MethodInterceptor) springs.getAdvice()));
+    mark(springs);
+    if (beans.containsBean(JCACHE_ADVISOR_BEAN_NAME)) {
+      mark(beans.getBean(JCACHE_ADVISOR_BEAN_NAME, AbstractBeanFactoryPointcutAdvisor.class));
+    }
     EarlyEvictions evictions = beans.getBean("tailblameEarlyEvictions", EarlyEvictions.class);
     return advisor(
         springs,
@@ -154,6 +166,10 @@ public class CacheableAutoConfiguration {
         springs,
         Ordered.LOWEST_PRECEDENCE,
         beans.getBean("tailblameEarlyEvictions", EarlyEvictions.class));
+  }
+
+  private static void mark(AbstractBeanFactoryPointcutAdvisor springs) {
+    springs.setAdvice(CallScope.marking((MethodInterceptor) springs.getAdvice()));
   }
 
   private static Advisor advisor(

@@ -18,20 +18,27 @@ final class EntryCodec {
   private record OnHeap(long ticket, Object key, @Nullable Object value) {}
 
   private final PlainData plain;
+  private final KeyTexts texts;
   private final Cache<String, OnHeap> heap;
   private final AtomicLong tickets = new AtomicLong();
   private final Consumer<String> whyOnHeap;
 
   EntryCodec(PlainData plain, long maxOnHeap, Duration life, Consumer<String> whyOnHeap) {
     this.plain = plain;
+    this.texts = new KeyTexts(maxOnHeap);
     this.heap = Caffeine.newBuilder().maximumSize(maxOnHeap).expireAfterWrite(life).build();
     this.whyOnHeap = whyOnHeap;
+  }
+
+  /** Returns the key under which an entry is looked up and stored. */
+  CacheKey keyOf(Object original) {
+    return texts.of(original);
   }
 
   byte[] encode(CacheKey key, @Nullable Object value) {
     try {
       byte[] bytes = plain.encode(new @Nullable Object[] {key.original(), value});
-      if (key.text().equals(key.change()) || decode(key, bytes) != null) {
+      if (key.isSpelt() || decode(key, bytes) != null) {
         return bytes;
       }
       whyOnHeap.accept("a copy of the key is not equal to it");
@@ -48,11 +55,19 @@ final class EntryCodec {
   @Nullable ValueWrapper decode(CacheKey key, byte[] bytes) {
     Object decoded = plain.decode(bytes);
     if (decoded instanceof Object[] pair) {
-      return key.original().equals(pair[0]) ? new SimpleValueWrapper(pair[1]) : null;
+      return valueIfOf(key, pair[0], pair[1]);
     }
     OnHeap held = heap.getIfPresent(key.text());
-    return held != null && decoded.equals(held.ticket()) && key.original().equals(held.key())
-        ? new SimpleValueWrapper(held.value())
+    return held != null && decoded.equals(held.ticket())
+        ? valueIfOf(key, held.key(), held.value())
         : null;
+  }
+
+  private @Nullable ValueWrapper valueIfOf(CacheKey key, Object owner, @Nullable Object value) {
+    if (key.original().equals(owner)) {
+      return new SimpleValueWrapper(value);
+    }
+    texts.noteShared(key);
+    return null;
   }
 }

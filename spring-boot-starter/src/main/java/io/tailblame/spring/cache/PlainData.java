@@ -84,7 +84,6 @@ final class PlainData implements Codec<Object> {
           Collections.emptySet().getClass(),
           Collections.emptyMap().getClass(),
           Collections.singletonList(0).getClass(),
-          List.of().getClass(),
           List.of(0).getClass(),
           Set.of().getClass(),
           Set.of(0).getClass(),
@@ -186,10 +185,15 @@ final class PlainData implements Codec<Object> {
     if (special != null) {
       return special.get();
     }
+    if (type.isRecord()) {
+      return new ExactCopies.OfRecord(type);
+    }
+    if (type == List.of().getClass()) {
+      return new ExactCopies.OfUnmodifiableList();
+    }
     if (KNOWN.contains(type)
         || type.isArray()
         || type.isEnum()
-        || type.isRecord()
         || type.getPackageName().equals("java.time")) {
       return kryo.getDefaultSerializer(type);
     }

@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.jdbc.UncategorizedSQLException;
 import org.springframework.jdbc.datasource.ConnectionHolder;
+import org.springframework.jdbc.datasource.SimpleConnectionHandle;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.support.SQLExceptionSubclassTranslator;
 
@@ -28,6 +29,9 @@ final class RowWriter {
 
   /** PostgreSQL's answer to any statement after one that failed. */
   private static final String ALREADY_ABORTED = "25P02";
+
+  /** The class of SQL states that say that the database ended the transaction. */
+  private static final String ROLLED_BACK = "40";
 
   /** What Spring binds a transaction's connection to. */
   private final DataSource transacted;
@@ -84,25 +88,32 @@ final class RowWriter {
    *
    * <p>It throws only if the attempt cost the transaction, as a deadlock does on MySQL. The commit
    * would then return normally, with the app's write lost.
+   *
+   * @param committed whether the thread runs a hook after the commit. The rows then go only on a
+   *     connection that is about to be given back, and not on one that a JPA session may keep.
    */
-  boolean join(Map<ChangeTable, List<String>> rows) {
-    if (!(getResource(transacted) instanceof ConnectionHolder holder)) {
+  boolean join(Map<ChangeTable, List<String>> rows, boolean committed) {
+    if (!(getResource(transacted) instanceof ConnectionHolder holder)
+        || holder.getConnectionHandle() == null
+        || (committed && !(holder.getConnectionHandle() instanceof SimpleConnectionHandle))) {
       return false;
     }
     Connection connection = holder.getConnection();
-    // Drivers skip JDBC's own rollback to a savepoint once the transaction is gone.
+    // Plain SQL, so that no driver can skip a step that must prove the transaction alive.
     try (Statement marks = connection.createStatement()) {
       if (connection.getAutoCommit() || !address.equals(addressOf(connection))) {
         return false;
       }
+      String proofOfLife = "SELECT 1";
       try {
         marks.execute("SAVEPOINT tailblame");
+        proofOfLife = "ROLLBACK TO SAVEPOINT tailblame";
         insert(connection, rows);
         marks.execute("RELEASE SAVEPOINT tailblame");
         return true;
       } catch (SQLException e) {
         if (!ALREADY_ABORTED.equals(e.getSQLState()) && !connection.isClosed()) {
-          undo(marks, e);
+          requireSurvival(marks, proofOfLife, e);
           explain(e);
         }
       }
@@ -112,15 +123,19 @@ final class RowWriter {
     return false;
   }
 
-  private static void undo(Statement marks, SQLException failure) {
+  private void requireSurvival(Statement marks, String proofOfLife, SQLException failure) {
     try {
-      marks.execute("ROLLBACK TO SAVEPOINT tailblame");
-      marks.execute("RELEASE SAVEPOINT tailblame");
+      marks.execute(proofOfLife);
+      // MySQL's driver puts a mere timeout in that class too.
+      if (!String.valueOf(failure.getSQLState()).startsWith(ROLLED_BACK)
+          || database.isLockTimeout(failure)) {
+        return;
+      }
     } catch (SQLException gone) {
       failure.addSuppressed(gone);
-      RuntimeException known = new SQLExceptionSubclassTranslator().translate(TASK, null, failure);
-      throw known != null ? known : new UncategorizedSQLException(TASK, null, failure);
     }
+    RuntimeException known = new SQLExceptionSubclassTranslator().translate(TASK, null, failure);
+    throw known != null ? known : new UncategorizedSQLException(TASK, null, failure);
   }
 
   private void explain(SQLException failure) {

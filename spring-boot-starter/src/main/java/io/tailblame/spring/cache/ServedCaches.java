@@ -7,9 +7,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.beans.BeanWrapper;
+import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.BeansException;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.cache.Cache;
+import org.springframework.cache.interceptor.AbstractCacheResolver;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperationInvocationContext;
 import org.springframework.cache.interceptor.CacheResolver;
@@ -36,6 +39,15 @@ final class ServedCaches {
                       .toList();
       springs.setCacheResolver(ours);
       return new Takeover(ours);
+    }
+
+    /** Does the same for JCache's operations, whose classes the app may lack. */
+    static void ofJCache(Object operationSource, TailblameCacheManager manager) {
+      BeanWrapper source = new BeanWrapperImpl(operationSource);
+      source.setPropertyValue("cacheManager", manager);
+      if (source.getPropertyValue("cacheResolver") instanceof AbstractCacheResolver made) {
+        made.setCacheManager(manager);
+      }
     }
   }
 

@@ -106,7 +106,7 @@ final class TailblameCache implements Cache {
   @Override
   public @Nullable ValueWrapper get(Object key) {
     boolean willEnd = CallScope.ofAnnotation() != null;
-    Found found = find(CacheKey.of(key), willEnd, /* sync= */ false);
+    Found found = find(codec.keyOf(key), willEnd, /* sync= */ false);
     if (found.load() != null) {
       CallScope.begin(found.load());
     }
@@ -127,7 +127,7 @@ final class TailblameCache implements Cache {
   @Override
   @SuppressWarnings("unchecked")
   public <T> @Nullable T get(Object key, Callable<T> loader) {
-    Found found = find(CacheKey.of(key), /* willEnd= */ true, /* sync= */ !CallScope.isLoading());
+    Found found = find(codec.keyOf(key), /* willEnd= */ true, /* sync= */ !CallScope.isLoading());
     OpenLoad load = found.load();
     if (load == null) {
       return found.value() == null ? null : (T) found.value().get();

@@ -111,6 +111,11 @@ final class TailblameCacheManager implements CacheManager {
     if (table.isRouted()) {
       return "the DataSource routes to several databases, and only one has the change table";
     }
+    String ambiguous = table.ambiguousTableOf(name);
+    if (ambiguous != null) {
+      return "several schemas have a table %1$s. Name its schema, as in watch.[public.%1$s]"
+          .formatted(ambiguous);
+    }
     String rival = found.rivalManager();
     if (rival != null) {
       return rival;

@@ -58,6 +58,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   private final Set<Eviction> unsent = new LinkedHashSet<>();
   private Phase phase = Phase.OPEN;
   private boolean hasListener;
+  private boolean wasSuspended;
 
   /** Makes an eviction known: here at once, and to other instances through the change table. */
   static void announce(Eviction eviction, boolean onlyAtCommit) {
@@ -67,7 +68,7 @@ final class TransactionEvictions implements TransactionSynchronization {
       transaction.add(eviction, onlyAtCommit);
     } else {
       // A hook that runs after a commit can still write on its connection, which commits later.
-      var unused = insert(List.of(eviction));
+      var unused = insert(List.of(eviction), Phase.COMMITTED);
       queue(List.of(eviction));
     }
   }
@@ -106,7 +107,7 @@ final class TransactionEvictions implements TransactionSynchronization {
     }
     unsent.add(eviction);
     if (phase == Phase.COMMITTING) {
-      insert(List.of(eviction)).forEach(unsent::remove);
+      insert(List.of(eviction), phase).forEach(unsent::remove);
     }
   }
 
@@ -116,17 +117,17 @@ final class TransactionEvictions implements TransactionSynchronization {
       CallScope.evictionsOfOpenCalls().forEach(eviction -> add(eviction, true));
     }
     phase = Phase.COMMITTING;
-    insert(unsent).forEach(unsent::remove);
+    insert(unsent, phase).forEach(unsent::remove);
   }
 
   /** Returns those whose rows are now in the thread's transaction. */
-  private static List<Eviction> insert(Collection<Eviction> evictions) {
+  private static List<Eviction> insert(Collection<Eviction> evictions, Phase phase) {
     List<Eviction> inserted = new ArrayList<>();
-    if (!isCurrentTransactionReadOnly()) {
+    if (isActualTransactionActive() && !isCurrentTransactionReadOnly()) {
       byApp(evictions)
           .forEach(
               (tables, own) -> {
-                if (tables.insertInTransaction(own)) {
+                if (tables.insertInTransaction(own, phase == Phase.COMMITTED)) {
                   inserted.addAll(own);
                 }
               });
@@ -157,6 +158,11 @@ final class TransactionEvictions implements TransactionSynchronization {
   }
 
   @Override
+  public void suspend() {
+    wasSuspended = true;
+  }
+
+  @Override
   public void beforeCommit(boolean readOnly) {
     if (!hasListener) {
       beginCommit();
@@ -180,7 +186,7 @@ final class TransactionEvictions implements TransactionSynchronization {
     queue(
         switch (status) {
           case STATUS_COMMITTED -> unsent;
-          case STATUS_ROLLED_BACK -> evenAtRollback;
+          case STATUS_ROLLED_BACK -> wasSuspended ? all : evenAtRollback;
           default -> all;
         });
   }

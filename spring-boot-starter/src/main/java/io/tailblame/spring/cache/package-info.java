@@ -2,8 +2,9 @@
  * Spring's cache annotations, with a bound on staleness across instances.
  *
  * <p>An eviction becomes a row in a change table, inside the transaction of the write, and every
- * instance follows that table. {@code RenewalSurvey} decides at the start which caches can rely on
- * those rows. The others keep an entry for under 2 s.
+ * instance follows that table. A row that no transaction can carry goes through {@code
+ * EvictionQueue}, so the app never waits or fails for it. {@code RenewalSurvey} decides at the
+ * start which caches can rely on those rows. The others keep an entry for under 2 s.
  *
  * <p>A call to an annotated method passes these layers, from the outside:
  *

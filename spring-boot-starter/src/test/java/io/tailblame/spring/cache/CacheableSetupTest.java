@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.spring.TailblameAutoConfiguration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,21 @@ class CacheableSetupTest {
     enabled
         .withBean(LaterPrices.class)
         .run(context -> assertThat(context).getFailure().hasMessageContaining("LaterPrices.price"));
+  }
+
+  static class StagedPrices {
+    @Cacheable("prices")
+    public CompletionStage<Long> price(String sku) {
+      return CompletableFuture.completedFuture(1L);
+    }
+  }
+
+  @Test
+  void aCachedMethodThatReturnsACompletionStageIsRefusedByName() {
+    enabled
+        .withBean(StagedPrices.class)
+        .run(
+            context -> assertThat(context).getFailure().hasMessageContaining("StagedPrices.price"));
   }
 
   @ParameterizedTest

@@ -138,11 +138,15 @@ class CacheableTest {
 
     assertThat(writer.find(id).name()).isEqualTo("new");
     assertNewAfterTwoSeconds(() -> reader.find(id));
+    assertAnEvictionCommittedWithTheWrite();
+  }
+
+  private void assertAnEvictionCommittedWithTheWrite() {
     assertThat(
             postgres.sql(
-                "SELECT array_agg(e.xid::xid = p.xmin) FROM tailblame.evictions e, products p"
+                "SELECT count(*) FILTER (WHERE e.xid::xid = p.xmin) FROM tailblame.evictions e, products p"
                     + " WHERE key = 'products::{%1$d}' AND id = %1$d".formatted(id)))
-        .isEqualTo("{t}");
+        .isEqualTo("1");
   }
 
   @Test
@@ -261,6 +265,61 @@ class CacheableTest {
     }
 
     assertThat(reader.find(id).name()).isEqualTo("new");
+  }
+
+  @Test
+  void aLoadInATransactionThatIsYoungerThanItsSessionIsNotStored() {
+    inSession(
+        readersApp,
+        () -> {
+          reader.uncached(id);
+          postgres.sql("UPDATE products SET name = 'new' WHERE id = " + id);
+          reader.reading(() -> assertThat(reader.find(id).name()).isEqualTo("old"));
+        });
+
+    assertThat(reader.find(id).name()).isEqualTo("new");
+    assertNewAfterTwoSeconds(() -> reader.find(id));
+  }
+
+  @Test
+  void anEvictionDuringTheCommitsOwnFlushCommitsWithTheWrite() {
+    writer.writing(
+        () -> {
+          Product product = writersApp.getBean(Catalog.Rows.class).findById(id).orElseThrow();
+          product.name = "new";
+          product.onUpdate =
+              () -> writersApp.getBean(CacheManager.class).getCache("products").evict(id);
+        });
+
+    assertAnEvictionCommittedWithTheWrite();
+    assertNewAfterTwoSeconds(() -> reader.find(id));
+  }
+
+  @Test
+  void anEvictionAfterACommitLeavesNoTransactionOnASessionsConnection() {
+    try (var app =
+        startInstance(
+            postgres.url(), ScratchPostgres.USER, "--spring.datasource.hikari.auto-commit=false")) {
+      Products products = app.getBean(Products.class);
+      Cache cache = app.getBean(CacheManager.class).getCache("products");
+      inSession(
+          app,
+          () -> {
+            products.writing(() -> BesideCaffeineTest.Hook.AFTER_COMMIT.add(() -> cache.evict(id)));
+
+            products.reading(() -> assertThat(products.uncached(id).name()).isEqualTo("old"));
+          });
+    }
+  }
+
+  private static void inSession(ConfigurableApplicationContext app, Runnable work) {
+    EntityManagerFactory factory = app.getBean(EntityManagerFactory.class);
+    try (EntityManager session = factory.createEntityManager()) {
+      TransactionSynchronizationManager.bindResource(factory, new EntityManagerHolder(session));
+      work.run();
+    } finally {
+      TransactionSynchronizationManager.unbindResource(factory);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tailblame.spring.cache;
 
 import jakarta.persistence.Entity;
 import jakarta.persistence.Id;
+import jakarta.persistence.PostUpdate;
 import jakarta.persistence.Table;
 import java.io.IOException;
 import java.util.Locale;
@@ -28,6 +29,12 @@ class Catalog {
   static class Product {
     @Id public long id;
     String name;
+    transient Runnable onUpdate = () -> {};
+
+    @PostUpdate
+    void updated() {
+      onUpdate.run();
+    }
   }
 
   interface Rows extends CrudRepository<Product, Long> {

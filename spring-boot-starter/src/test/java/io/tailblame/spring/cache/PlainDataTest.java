@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.cache.interceptor.SimpleKey;
 
 class PlainDataTest {
@@ -73,6 +74,30 @@ class PlainDataTest {
     Object copy = codec.decode(codec.encode(value));
 
     assertThat(copy).hasSameClassAs(value).usingRecursiveComparison().isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 9})
+  void aCopyOfAListTakesNullOnlyIfTheListDoes(int size) {
+    List<String> tolerant = Stream.generate(() -> "a").limit(size).toList();
+
+    assertThat(((List<?>) codec.decode(codec.encode(tolerant))).contains(null)).isFalse();
+    List<?> strict = (List<?>) codec.decode(codec.encode(List.copyOf(tolerant)));
+    assertThatThrownBy(() -> strict.contains(null)).isInstanceOf(NullPointerException.class);
+  }
+
+  record Price(int list, Integer sale) {
+    @Override
+    public Integer sale() {
+      return sale != null ? sale : list;
+    }
+  }
+
+  @Test
+  void aRecordIsCopiedFromItsFieldsAndNotItsAccessors() {
+    Price noSale = new Price(100, null);
+
+    assertThat(codec.decode(codec.encode(noSale))).isEqualTo(noSale);
   }
 
   @SuppressWarnings("serial")

@@ -1,0 +1,13 @@
+# A CachingConfigurer silently kept Caffeine
+
+**Found by** an independent, model-run test of the cache annotations.
+
+**Showed.** 80 of 80 reads after another instance's write were old.
+
+**Cause.** Spring prefers a configurer's manager to a primary bean.
+
+**Fix.** The interceptor's resolver is replaced. A configurer's resolver still chooses the names.
+
+**Cost.** None.
+
+**Test.** `AppSetupsTest.aCachingConfigurersManagerIsReplaced`.

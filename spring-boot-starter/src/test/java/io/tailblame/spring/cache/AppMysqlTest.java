@@ -1,0 +1,51 @@
+package io.tailblame.spring.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tailblame.sources.testkit.ScratchMysql;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class AppMysqlTest {
+  @ParameterizedTest
+  @CsvSource({
+    "'', true, sslMode=trust",
+    "'', false, sslMode=disable",
+    "sslMode=preferred, true, sslMode=trust",
+    "useSSL=false, false, sslMode=disable",
+    "useSSL=true&requireSSL=yes, false, sslMode=trust",
+    "verifyServerCertificate=true, true, sslMode=verify-ca",
+    "useSSL=false&sslMode=VERIFY_IDENTITY, true, sslMode=verify-full",
+    "sslMode=VERIFY_CA&trustCertificateKeyStoreUrl=file:/ca, true, sslMode=verify-ca&trustStore=file:/ca"
+  })
+  void tlsOptionsOfMysqlsDriverAreTranslated(String given, boolean encrypted, String expected) {
+    assertThat(AppMysql.translate(JdbcUrl.parse("?" + given).options(), encrypted))
+        .isEqualTo(JdbcUrl.parse("?" + expected).options());
+  }
+
+  @Test
+  void anAppOnMysqlsDriverRunsWhereTlsIsRequired() {
+    assumeTrue(ScratchMysql.Flavour.MYSQL.isInstalled());
+    try (ScratchMysql mysql = new ScratchMysql(ScratchMysql.Flavour.MYSQL)) {
+      mysql.sql(Shop.SCHEMA + "; SET GLOBAL require_secure_transport = ON");
+      for (String options : List.of("", "?useSSL=true&requireSSL=true", "?sslMode=PREFERRED")) {
+        String url = mysql.url().replace("mariadb", "mysql") + options;
+        try (Shop shop =
+            Shop.start(
+                url,
+                ScratchMysql.USER,
+                "spring.datasource.hikari.maximum-pool-size=1",
+                "tailblame.cacheable.caches.watched.watch.sales=id")) {
+          shop.sales().write(1, () -> {});
+
+          assertThat(shop.carriedCount()).isOne();
+        }
+      }
+    }
+  }
+}

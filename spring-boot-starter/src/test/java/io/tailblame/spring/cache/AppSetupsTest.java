@@ -1,0 +1,379 @@
+package io.tailblame.spring.cache;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.zaxxer.hikari.HikariDataSource;
+import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.SelfSigned;
+import io.tailblame.spring.cache.Shop.Sales;
+import jakarta.annotation.PostConstruct;
+import jakarta.annotation.PreDestroy;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import javax.cache.annotation.CacheResult;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.jdbc.DataSourceBuilder;
+import org.springframework.cache.annotation.CachingConfigurer;
+import org.springframework.cache.caffeine.CaffeineCacheManager;
+import org.springframework.context.annotation.Bean;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+
+/** The ways in which apps start, stop and set up their pools and managers, on PostgreSQL. */
+@Timeout(120)
+class AppSetupsTest {
+  private static final String POOL = "spring.datasource.hikari.";
+  private static final String WATCH = "tailblame.cacheable.caches.sales.watch.";
+
+  private static ScratchPostgres postgres;
+  private static Path certificate;
+
+  @BeforeAll
+  static void startDatabase() throws Exception {
+    postgres = new ScratchPostgres();
+    certificate = postgres.requireTls(new SelfSigned());
+  }
+
+  @AfterAll
+  static void stopDatabase() {
+    postgres.close();
+  }
+
+  @BeforeEach
+  void makeTables() {
+    postgres.sql("DROP SCHEMA IF EXISTS tailblame CASCADE; DROP TABLE IF EXISTS sales");
+    postgres.sql(Shop.SCHEMA);
+  }
+
+  private static Shop start(Object... extras) {
+    return Shop.start(postgres.url(), ScratchPostgres.USER, extras);
+  }
+
+  private static int count(String from) {
+    return Integer.parseInt(postgres.sql("SELECT count(*) FROM " + from));
+  }
+
+  private static boolean isEvicted(String row) {
+    return count("tailblame.evictions WHERE key = '" + row + "'") > 0;
+  }
+
+  /** Returns a value that is new at each load. */
+  private static UUID find(Shop shop, Object id) {
+    return shop.sales().find(id, UUID::randomUUID);
+  }
+
+  private static boolean lasts(Supplier<Object> lookup) {
+    Object first = lookup.get();
+    letTheBoundPass();
+    return lookup.get().equals(first);
+  }
+
+  static class Seeder {
+    @Autowired Sales sales;
+    @Autowired DataSource source;
+
+    private void insert(long id) {
+      new JdbcTemplate(source).update("INSERT INTO sales VALUES (?)", id);
+    }
+
+    @PostConstruct
+    void seed() {
+      sales.write(0, () -> insert(0));
+    }
+
+    @PreDestroy
+    void flush() {
+      LongStream.rangeClosed(1, 50).forEach(id -> sales.writeLoosely(id, () -> insert(id)));
+    }
+  }
+
+  @Test
+  void aWriteAsTheAppStartsCommitsWithItsEviction() {
+    start(Seeder.class).close();
+
+    assertThat(
+            count(
+                "tailblame.evictions e JOIN sales s ON e.xid::xid = s.xmin WHERE key = 'sales::{0}'"))
+        .isOne();
+  }
+
+  @Test
+  void writesAsTheAppStopsAreSavedAndEvicted() {
+    start(Seeder.class).close();
+
+    assertThat(count("sales WHERE id > 0")).isEqualTo(50);
+    assertThat(isEvicted("loose::{50}")).isTrue();
+  }
+
+  private static void assertWritesEndAndEvict(Shop shop) {
+    shop.sales().writeLoosely(1, () -> shop.insert(1));
+    shop.transactions()
+        .executeWithoutResult(
+            status -> {
+              shop.sell(2);
+              status.setRollbackOnly();
+            });
+
+    eventually().until(() -> isEvicted("loose::{1}") && isEvicted("sales::{2}"));
+  }
+
+  @Test
+  void evictionsNeedNoNewConnection() {
+    postgres.sql("CREATE ROLE limited SUPERUSER LOGIN PASSWORD 'word'");
+    try (Shop shop = Shop.start(postgres.url(), "limited", "spring.datasource.password=word")) {
+      postgres.sql("ALTER ROLE limited NOLOGIN");
+
+      assertWritesEndAndEvict(shop);
+    }
+  }
+
+  @Test
+  void evictionsUseThePoolsNewPassword() {
+    postgres.sql("CREATE ROLE rotated SUPERUSER LOGIN PASSWORD 'old'");
+    try (Shop shop = Shop.start(postgres.url(), "rotated", "spring.datasource.password=old")) {
+      postgres.sql("ALTER ROLE rotated PASSWORD 'new'");
+      HikariDataSource pool = (HikariDataSource) shop.source();
+      pool.getHikariConfigMXBean().setPassword("new");
+      pool.getHikariPoolMXBean().softEvictConnections();
+
+      assertWritesEndAndEvict(shop);
+    }
+  }
+
+  @Test
+  void theFeedDemandsTheTlsThatThePoolsPropertiesDo() {
+    String feeds = "pg_stat_activity WHERE application_name = 'tailblame'";
+    try (Shop shop =
+        start(
+            POOL + "data-source-properties.sslmode=verify-ca",
+            POOL + "data-source-properties.sslrootcert=" + certificate)) {
+      shop.sell(1);
+      eventually().until(() -> count(feeds) > 0);
+      postgres.sql("ALTER SYSTEM SET ssl = off");
+      postgres.restart();
+
+      eventually().during(Duration.ofSeconds(2)).until(() -> count(feeds) == 0);
+    } finally {
+      postgres.sql("ALTER SYSTEM SET ssl = on");
+      postgres.restart();
+    }
+  }
+
+  static class Countries extends AbstractRoutingDataSource {
+    volatile String country = "uk";
+
+    Countries() {
+      setTargetDataSources(Map.of("de", pool(postgres.url().replaceFirst("postgres$", "de"))));
+      setDefaultTargetDataSource(pool(postgres.url()));
+    }
+
+    private static DataSource pool(String url) {
+      return DataSourceBuilder.create().url(url).username(ScratchPostgres.USER).build();
+    }
+
+    @Override
+    protected Object determineCurrentLookupKey() {
+      return country;
+    }
+
+    @PreDestroy
+    void closePools() {
+      ((HikariDataSource) getResolvedDefaultDataSource()).close();
+      ((HikariDataSource) getResolvedDataSources().get("de")).close();
+    }
+  }
+
+  @Test
+  void aWriteThatIsRoutedToAnotherDatabaseCommitsAndNothingLasts() {
+    postgres.sql("CREATE DATABASE de");
+    try (Shop shop = start(Countries.class, WATCH + "sales=id")) {
+      ((Countries) shop.source()).country = "de";
+      shop.jdbc().execute(Shop.SCHEMA);
+
+      shop.sell(1);
+
+      assertThat(shop.jdbc().queryForList("SELECT id FROM sales", Long.class)).containsExactly(1L);
+      letTheBoundPass();
+      letTheBoundPass();
+      assertThat(lasts(() -> find(shop, 2L))).isFalse();
+    }
+  }
+
+  @Test
+  void aWatchedTableIsTheOneInThePoolsSchema() {
+    postgres.sql("CREATE SCHEMA \"Shop\"; CREATE TABLE \"Shop\".sales (LIKE sales)");
+
+    start(POOL + "schema=Shop", WATCH + "sales=id").close();
+
+    assertThat(count("pg_trigger WHERE tgrelid = '\"Shop\".sales'::regclass")).isPositive();
+    assertThat(count("pg_trigger WHERE tgrelid = 'public.sales'::regclass")).isZero();
+  }
+
+  @Test
+  void aWatchingCacheHearsAnInstanceThatHasNoWatch() {
+    try (Shop old = start();
+        Shop watching = start(WATCH + "sales=id")) {
+      eventually().until(() -> lasts(() -> find(watching, 1L)));
+      UUID before = find(watching, 1L);
+
+      old.sales().write(1, () -> {});
+
+      letTheBoundPass();
+      assertThat(find(watching, 1L)).isNotEqualTo(before);
+    }
+  }
+
+  static class Standard {
+    @CacheResult(cacheName = "sales")
+    public UUID find(long id) {
+      return UUID.randomUUID();
+    }
+  }
+
+  @Test
+  void aWatchRenewsJCachesLoadsButNoIdThatItsColumnCannotSpell() {
+    try (Shop shop = start(Standard.class, WATCH + "sales=id")) {
+      eventually().until(() -> lasts(() -> find(shop, 1L)));
+      Standard standard = shop.context().getBean(Standard.class);
+      UUID ofOrdinal = find(shop, DayOfWeek.MONDAY);
+      UUID ofJCache = standard.find(2);
+
+      letTheBoundPass();
+
+      assertThat(
+              List.of(
+                  find(shop, DayOfWeek.MONDAY).equals(ofOrdinal),
+                  standard.find(2).equals(ofJCache)))
+          .containsExactly(false, true);
+    }
+  }
+
+  @Test
+  void anIdIsRenewedOnlyIfItsColumnPrintsItAlike() throws SQLException {
+    record Stored(Object id, String as) {}
+    UUID uuid = new UUID(0xabc, 1);
+    try (Connection connection = postgres.connect()) {
+      for (Stored each :
+          List.of(
+              new Stored(17L, "17::bigint"),
+              new Stored("17", "17"),
+              new Stored("017", "17"),
+              new Stored("sku", "'sku'::text"),
+              new Stored(uuid, "'" + uuid + "'::uuid"),
+              new Stored(uuid, "uuid_send('" + uuid + "')"),
+              new Stored(uuid.toString().replace("abc", "ABC"), "'" + uuid + "'::uuid"),
+              new Stored(DayOfWeek.MONDAY, "0::smallint"),
+              new Stored(DayOfWeek.MONDAY, "'MONDAY'::varchar"),
+              new Stored(true, "true"),
+              new Stored(true, "'Y'::char(1)"),
+              new Stored(new BigDecimal("1.5"), "1.5::numeric(4, 2)"),
+              new Stored(new BigDecimal("1.50"), "1.5::numeric(4, 2)"),
+              new Stored(1.0, "1::float8"),
+              new Stored(LocalDate.EPOCH, "'1970-01-01'::date"),
+              new Stored(LocalDate.EPOCH.atStartOfDay(), "'1970-01-01'::timestamp"))) {
+        Jdbc.execute(
+            connection, "DROP TABLE sales; CREATE TABLE sales AS SELECT " + each.as() + " AS id");
+        String printed = Jdbc.ask(connection, "SELECT id::text FROM sales");
+
+        assertThat(WatchedIds.of(connection, Map.of("sales", "id")).test(each.id()))
+            .as(each.toString())
+            .isEqualTo(printed.equals(each.id().toString()));
+      }
+    }
+  }
+
+  static class Configurer implements CachingConfigurer {
+    @Bean
+    @Override
+    public CaffeineCacheManager cacheManager() {
+      return new CaffeineCacheManager();
+    }
+  }
+
+  static class HolderOfOldManager {
+    @Autowired CaffeineCacheManager manager;
+  }
+
+  @Test
+  void aCachingConfigurersManagerIsReplaced() {
+    try (Shop shop = start(Configurer.class, Standard.class)) {
+      eventually().until(() -> lasts(() -> find(shop, 1L)));
+      Supplier<List<UUID>> lookups =
+          () -> List.of(find(shop, 1L), shop.context().getBean(Standard.class).find(2));
+      List<UUID> before = lookups.get();
+
+      postgres.sql("INSERT INTO tailblame.evictions VALUES ('sales::{}*')");
+
+      letTheBoundPass();
+      assertThat(lookups.get()).doesNotContainAnyElementsOf(before);
+    }
+  }
+
+  @Test
+  void nothingLastsWhileABeanHoldsTheOldManagerOrAWatchedTableMayBeAnother() {
+    postgres.sql("CREATE TABLE twin (id int); CREATE SCHEMA jpas CREATE TABLE twin (id int)");
+    try (Shop holding = start(Configurer.class, HolderOfOldManager.class);
+        Shop unsure = start(WATCH + "twin=id");
+        Shop plain = start()) {
+      eventually().until(() -> lasts(() -> find(plain, 1L)));
+      Supplier<List<UUID>> lookups = () -> List.of(find(holding, 1L), find(unsure, 1L));
+      List<UUID> before = lookups.get();
+
+      letTheBoundPass();
+
+      assertThat(lookups.get()).doesNotContainAnyElementsOf(before);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Spring records no holder of a bean that is looked up at each use")
+  void anEvictionThroughAnOldManagerThatIsLookedUpEndsTheValue() {
+    try (Shop shop = start(Configurer.class)) {
+      eventually().until(() -> lasts(() -> find(shop, 1L)));
+      UUID before = find(shop, 1L);
+
+      shop.context().getBean(CaffeineCacheManager.class).getCache("sales").evict(1L);
+
+      letTheBoundPass();
+      assertThat(find(shop, 1L)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the write commits, and its eviction waits until the table can be written")
+  void aWriterThatHasLostItsRightToEvictLeavesNoStaleValue() {
+    postgres.sql(
+        "CREATE ROLE demoted SUPERUSER LOGIN PASSWORD 'word'; GRANT ALL ON sales TO demoted");
+    try (Shop reader = start();
+        Shop writer = Shop.start(postgres.url(), "demoted", "spring.datasource.password=word")) {
+      postgres.sql("ALTER ROLE demoted NOSUPERUSER");
+      eventually().until(() -> lasts(() -> find(reader, 1L)));
+      UUID before = find(reader, 1L);
+
+      writer.sell(1);
+
+      letTheBoundPass();
+      assertThat(find(reader, 1L)).isNotEqualTo(before);
+    }
+  }
+}
