@@ -16,6 +16,22 @@ The delete joins a list of ids to the primary key. `WHERE id IN (...)` could bec
 
 A batch's number is its time in microseconds, and it names the batch before it. That takes the place of a random token: a history that was undone shares no number with the next.
 
+## Which rows the seal may delete
+
+The first seal deleted every row that it saw, as an administrator. Its deletions go to the binary log, so it stopped any replica or recovery that lacked a row, or deleted it again.
+
+| option | verdict |
+| --- | --- |
+| Log the deletion as a statement | Tried: error 1665 at the seal's isolation level. |
+| Do not log the seal | Replicas' tables would grow for ever. |
+| Seal everything, once one row of this run is waiting | One write during a replay would break the replay, and so would a dump restored into a running server. |
+| **Seal only rows that this run logged since the table was made** | Chosen. A trigger gives each row a short UUID as its id, and the time. Other rows stay, and their count and sum are in the epoch. |
+
+A writer whose row would not reach replicas in order inserts none, and updates one of 128 spare rows. `SKIP LOCKED` was to pick a free row, but MySQL ignored it in a trigger, so a session claims a row with `GET_LOCK`.
+Past 128 such sessions, two share a row and may wait for each other.
+
+Each restart leaves the waiting rows behind. A reader that starts clears them once there are 5,000 and the server has taken a write. The figures under "Measured" are from before this design, and were not taken again.
+
 ## What fires no trigger
 
 Tried on MySQL 8.4 and MariaDB 10.11:

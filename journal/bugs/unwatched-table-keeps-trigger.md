@@ -9,3 +9,5 @@
 **Cost.** Two backends that watch different tables cannot share a change table.
 
 **Test.** `HarmlessSetupTest.aTableThatLeavesWatchLosesItsTrigger`, `theOwnersStatementsEndTheSameWithAndWithoutOurTables`.
+
+**MySQL and MariaDB.** `install()`, and the SQL on MariaDB, drop such triggers. On MySQL the SQL stops first, and names them. See `SealSetupTest.aTableThatLeavesWatchLosesItsTriggers`.

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.Driver;
+import org.mariadb.jdbc.export.SslMode;
 
 /** Opens connections to one server, and words its errors. Any thread may call it. */
 final class MysqlLogin {
@@ -122,7 +123,11 @@ final class MysqlLogin {
   }
 
   Connection logIn() throws SQLException {
-    String dialled = "jdbc:mariadb://" + name.reachable(host) + afterHost;
+    String reachable = name.reachable(host);
+    String dialled =
+        "jdbc:mariadb://"
+            + (reachable.equals(host) || verifiesName() ? host : reachable)
+            + afterHost;
     return password.use(
         text -> {
           Properties options = new Properties();
@@ -132,9 +137,18 @@ final class MysqlLogin {
           options.setProperty("user", requireNonNullElse(user, System.getProperty("user.name")));
           options.setProperty("password", requireNonNullElse(text, ""));
           options.setProperty("socketFactory", LoginSockets.class.getName());
-          return gate.pass(() -> new Driver().connect(dialled, options));
+          return gate.pass(
+              () -> {
+                LoginSockets.fallBackOn(reachable);
+                return new Driver().connect(dialled, options);
+              });
         },
         failure -> failure instanceof SQLException error && "28000".equals(error.getSQLState()));
+  }
+
+  private boolean verifiesName() throws SQLException {
+    return Configuration.parse("jdbc:mariadb://" + host + afterHost).sslMode()
+        == SslMode.VERIFY_FULL;
   }
 
   static boolean isFromServer(SQLException error) {

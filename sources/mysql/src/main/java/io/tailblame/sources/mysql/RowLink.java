@@ -89,6 +89,9 @@ final class RowLink implements FetchThreads.Link {
 
   private List<List<Wanted>> fetch(List<Wanted> part, int maxValueBytes, int millis)
       throws SQLException, Refusal {
+    if (part.size() > 1 && query.takesOneKey()) {
+      return part.stream().map(List::of).toList();
+    }
     Set<Key> keys = new HashSet<>();
     part.forEach(wanted -> keys.add(wanted.item().key()));
     connection.setNetworkTimeout(Runnable::run, millis + GRACE_MILLIS);
@@ -100,6 +103,9 @@ final class RowLink implements FetchThreads.Link {
         return FetchParts.isolate(part, "the key's column cannot hold this key");
       }
       throw MysqlLogin.refusal(e);
+    }
+    if (rows == null) {
+      return List.of(part);
     }
     Map<Key, RowQuery.Row> byKey = new HashMap<>();
     rows.found().forEach(row -> byKey.put(row.key(), row));

@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.sources.support.Job;
-import io.tailblame.sources.support.KeyText;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Heartbeat;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.support.sql.TableColumns;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -16,11 +16,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statement that reads a table's rows for a batch of keys. Immutable.
+ * The statement that reads a table's rows for a batch of keys. Any thread may call it.
  *
  * <p>The table is joined to itself. The first side gives each row's key and size, and the second
  * its columns, with their own types, only if they fit.
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class RowQuery {
   /** What comes before the value's columns. */
   private static final int OTHER_COLUMNS = 4;
-
-  /** A key's text may not find its row in these, which would pass for "not found". */
-  private static final Pattern UNFIT_TYPES = Pattern.compile("BIT|FLOAT.*|DOUBLE.*|JSON");
 
   /**
    * A row that the server found.
@@ -47,7 +45,18 @@ final class RowQuery {
    */
   record Rows(List<Row> found, long asOfNanos) {}
 
+  /**
+   * What a statement assumes of the table. Each result shows whether that still holds.
+   *
+   * @param times which of the value's columns are times, and so are selected again as text
+   */
+  private record Shape(KeyColumn key, List<Integer> times) {}
+
+  private volatile @Nullable Shape shape;
+  private volatile boolean takesOneKey;
   private final TableColumns table;
+  private final String name;
+  private final String beforeTimes;
   private final boolean dated;
   private final String beforeKeys;
   private final String beforeSize;
@@ -57,7 +66,7 @@ final class RowQuery {
     this.table = table;
     dated = heartbeat != null;
     String key = MysqlText.quoted(table.key());
-    String name =
+    name =
         Pattern.compile(MysqlText.NAME)
             .matcher(table.table())
             .results()
@@ -67,60 +76,81 @@ final class RowQuery {
     String size =
         columns.stream().map(each -> "IFNULL(LENGTH(k." + each + "), 0)").collect(joining(" + "));
     String values = columns.stream().map(each -> "v." + each).collect(joining(", "));
-    beforeKeys =
-        "h.nanos, %s, %s, k.%6$s, %s FROM (%s) h LEFT JOIN %s k ON k.%s IN (?"
-            .formatted(
-                MysqlText.bytesOf("k." + key),
-                size,
-                values,
-                heartbeat == null ? "SELECT 0 AS nanos" : MysqlHeartbeat.query(heartbeat),
-                name,
-                key);
+    beforeTimes =
+        "h.nanos, %s, %s, k.%s, %s".formatted(MysqlText.bytesOf("k." + key), size, key, values);
+    String time = heartbeat == null ? "SELECT 0 AS nanos" : MysqlHeartbeat.query(heartbeat);
+    beforeKeys = " FROM (%s) h LEFT JOIN %s k ON k.%s IN (".formatted(time, name, key);
     beforeSize = ") LEFT JOIN %s v ON v.%s = k.%2$s AND %s <= ".formatted(name, key, size);
   }
 
-  /** Returns at most one row more than there are keys, since a whole table could fill the heap. */
-  Rows run(Connection connection, Set<Key> keys, int maxValueBytes, int serverMillis)
+  /** MySQL reads the whole table for a list of keys, if its index has only a prefix of each. */
+  boolean takesOneKey() {
+    return takesOneKey;
+  }
+
+  /**
+   * Returns at most one row more than there are keys, since a whole table could fill the heap.
+   * Returns null if it has only learnt the table's types, and must be run again.
+   */
+  @Nullable Rows run(Connection connection, Set<Key> keys, int maxValueBytes, int serverMillis)
       throws SQLException, Refusal {
+    Shape assumed = shape;
+    List<Object> parameters = new ArrayList<>();
+    StringJoiner list = new StringJoiner(",").setEmptyValue("NULL");
+    StringBuilder times = new StringBuilder();
+    if (assumed != null) {
+      for (Key key : keys) {
+        Object parameter = assumed.key().parameter(key);
+        if (parameter != null) {
+          parameters.add(parameter);
+          list.add(assumed.key().placeholder());
+        }
+      }
+      for (int column : assumed.times()) {
+        times.append(", CONCAT(v." + MysqlText.quoted(table.columns().get(column)) + ")");
+      }
+    }
     String select =
         MysqlPrimary.isMariaDb(connection)
             ? "SET STATEMENT max_statement_time = " + serverMillis + "e-3 FOR SELECT "
             : "SELECT /*+ MAX_EXECUTION_TIME(" + serverMillis + ") */ ";
     String sql =
         select
+            + beforeTimes
+            + times
             + beforeKeys
-            + ",?".repeat(keys.size() - 1)
+            + list
             + beforeSize
             + maxValueBytes
             + " LIMIT "
             + (keys.size() + 1);
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      int parameter = 1;
-      for (Key key : keys) {
-        bind(statement, parameter++, key);
+      for (int i = 0; i < parameters.size(); i++) {
+        statement.setObject(i + 1, parameters.get(i));
       }
-      return read(statement.executeQuery(), maxValueBytes);
+      ResultSet result = statement.executeQuery();
+      RowValues values = new RowValues(table, result, OTHER_COLUMNS);
+      Shape found = new Shape(KeyColumn.of(result.getMetaData(), OTHER_COLUMNS), values.times());
+      if (found.equals(assumed)) {
+        return read(result, values, maxValueBytes);
+      }
+      takesOneKey = !MysqlPrimary.isMariaDb(connection) && hasOnlyPrefixIndexes(connection);
+      shape = found;
+      return null;
     }
   }
 
-  private static void bind(PreparedStatement statement, int parameter, Key key)
-      throws SQLException {
-    try {
-      statement.setString(parameter, KeyText.of(key));
-    } catch (Refusal notText) {
-      statement.setBytes(parameter, key.toBytes());
-    }
+  private boolean hasOnlyPrefixIndexes(Connection connection) throws SQLException {
+    String sql =
+        "SHOW INDEX FROM " + name + " WHERE Seq_in_index = 1 AND LOWER(Column_name) = LOWER(?)";
+    List<List<String>> indexes = Jdbc.rows(connection, sql, MysqlText.bare(table.key()));
+    int prefixLength = 7;
+    return !indexes.isEmpty() && indexes.stream().noneMatch(row -> row.get(prefixLength).isEmpty());
   }
 
-  private Rows read(ResultSet result, int maxValueBytes) throws SQLException, Refusal {
-    String keyType = result.getMetaData().getColumnTypeName(OTHER_COLUMNS);
-    if (UNFIT_TYPES.matcher(keyType).matches()) {
-      throw new Refusal(
-          "the key's column is a " + keyType + "; use a whole number, text, bytes or a date");
-    }
+  private Rows read(ResultSet result, RowValues values, int maxValueBytes) throws SQLException {
     List<Row> rows = new ArrayList<>();
     long asOfNanos = dated ? Heartbeat.NEVER : Job.CURRENT;
-    RowValues values = new RowValues(table, result, OTHER_COLUMNS);
     while (result.next()) {
       asOfNanos = dated ? result.getLong(1) : asOfNanos;
       byte[] key = result.getBytes(2);

@@ -14,17 +14,14 @@ import java.math.BigInteger;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.sql.Timestamp;
 import java.sql.Types;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Calendar;
-import java.util.GregorianCalendar;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowValues {
   private static final JsonFactory JSON = new JsonFactory();
+  private static final Pattern TRAILING_ZEROS = Pattern.compile("\\.?0+$");
 
   private enum Form {
     NUMBER,
@@ -48,13 +46,16 @@ final class RowValues {
   private final int firstColumn;
   private final List<Form> forms = new ArrayList<>();
 
-  /** Takes how many other columns come before the table's. */
+  /**
+   * Takes how many other columns come before the table's. The text of each of its {@link #times}
+   * comes after them.
+   */
   RowValues(TableColumns table, ResultSet result, int otherColumns) throws SQLException {
     this.table = table;
     this.result = result;
     firstColumn = otherColumns + 1;
     ResultSetMetaData types = result.getMetaData();
-    for (int column = firstColumn; column <= types.getColumnCount(); column++) {
+    for (int column = firstColumn; column < firstColumn + table.columns().size(); column++) {
       forms.add(formOf(types, column));
     }
   }
@@ -78,6 +79,14 @@ final class RowValues {
             default -> Form.TEXT;
           };
     };
+  }
+
+  /** The driver would turn a time with a zero day or month into another time, or into null. */
+  List<Integer> times() {
+    return IntStream.range(0, forms.size())
+        .filter(i -> forms.get(i) == Form.DATE_AND_TIME)
+        .boxed()
+        .toList();
   }
 
   /** Returns the value of the row that the result is at. */
@@ -123,21 +132,20 @@ final class RowValues {
       case NUMBER -> ifPresent(result.getBigDecimal(column), BigDecimal::toPlainString);
       case BITS -> ifPresent(result.getBytes(column), bits -> new BigInteger(1, bits).toString());
       case BYTES -> ifPresent(result.getBytes(column), Base64.getEncoder()::encodeToString);
-      case DATE_AND_TIME -> ifPresent(result.getTimestamp(column, utc()), RowValues::isoText);
+      case DATE_AND_TIME -> ifPresent(result.getString(textOfTime(column)), RowValues::isoText);
       case JSON, TEXT -> result.getString(column);
     };
   }
 
-  /**
-   * The driver would use this machine's zone, which may lack the hour, and Julian dates before
-   * 1582.
-   */
-  private static Calendar utc() {
-    return GregorianCalendar.from(Instant.EPOCH.atZone(ZoneOffset.UTC));
+  private int textOfTime(int column) {
+    return firstColumn
+        + forms.size()
+        + Collections.frequency(forms.subList(0, column - firstColumn), Form.DATE_AND_TIME);
   }
 
-  private static String isoText(Timestamp time) {
-    return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time.toInstant().atZone(ZoneOffset.UTC));
+  private static String isoText(String time) {
+    return (time.contains(".") ? TRAILING_ZEROS.matcher(time).replaceFirst("") : time)
+        .replace(' ', 'T');
   }
 
   private static <T> @Nullable String ifPresent(@Nullable T value, Function<T, String> toText) {

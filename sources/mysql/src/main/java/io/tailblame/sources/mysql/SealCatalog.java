@@ -42,6 +42,8 @@ final class SealCatalog {
         SELECT 'losses', '', COUNT(*), SUM(losses) FROM %1$s_head;
         SELECT 'procedure', ROUTINE_NAME, SECURITY_TYPE, ROUTINE_DEFINITION, CONCAT(CREATED) FROM information_schema.ROUTINES
         WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_NAME IN ('%1$s_seal', '%1$s_log');
+        SELECT 'waiting', '', ID FROM information_schema.PROCESSLIST
+        WHERE STATE LIKE 'Waiting for%%' AND LOWER(INFO) REGEXP '(^|[^[:alnum:]_])(view|rename|exchange)[[:space:]`]';
         SET @tailblame_ids = '%2$s';
         IF VERSION() NOT LIKE '%%MariaDB%%' THEN
           SET @tailblame_files = REPLACE(REPLACE(@tailblame_ids, '.INNODB_SYS_TABLES', '.INNODB_TABLESPACES_BRIEF'), ' TABLE_ID,', '');
@@ -84,7 +86,7 @@ final class SealCatalog {
       """;
 
   private static final String COUNTS =
-      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_create_view'%s)";
+      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_create_view', 'Com_rename_table'%s)";
 
   /** Every session prints these alike. */
   private static final Pattern KEY_TYPES =
@@ -160,17 +162,15 @@ final class SealCatalog {
   static String check(Connection connection, SealSchema schema) throws SQLException, Refusal {
     SealCatalog catalog = new SealCatalog(connection, schema);
     catalog.requireSound();
-    // MySQL keeps no trace of a table that is renamed and renamed back, and neither server does of
-    // a
-    // partition that is exchanged twice. Only their counts of all such statements show those. A
-    // view that is replaced shows in the same way.
+    // MySQL keeps no trace of a table that is renamed and renamed back, and neither server does
+    // of a partition that is exchanged twice. Only their counts of all such statements show those,
+    // and a view that is replaced. A count rises as its statement starts, so the procedure also
+    // lists such statements while they wait for a lock.
     boolean partitioned =
         catalog.rows.stream().anyMatch(row -> row.get(0).equals("id") && row.get(2).contains("#"));
     boolean hidesSwaps = partitioned || !catalog.isMariaDb;
     catalog.rows.addAll(
-        Jdbc.rows(
-            connection,
-            COUNTS.formatted(hidesSwaps ? ", 'Com_alter_table', 'Com_rename_table'" : "")));
+        Jdbc.rows(connection, COUNTS.formatted(hidesSwaps ? ", 'Com_alter_table'" : "")));
     return catalog.rows.stream().map(List::toString).sorted().collect(joining());
   }
 

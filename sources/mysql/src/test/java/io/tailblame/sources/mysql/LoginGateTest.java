@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailblame.sources.mysql.internal.LoginSockets;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchMysql;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -69,6 +71,21 @@ class LoginGateTest extends EachFlavour {
       eventually().ignoreExceptions().untilAsserted(() -> login.connect().close());
       assertThat(Jdbc.rows(administrator, count)).isEqualTo(before);
     }
+  }
+
+  @Test
+  void aNameThatNoLongerResolvesIsDialledAtItsLastAddress() throws Exception {
+    Callable<Connection> login =
+        () -> {
+          LoginSockets.fallBackOn("127.0.0.1");
+          try (Socket socket = new LoginSockets().createSocket()) {
+            socket.connect(InetSocketAddress.createUnresolved("db.invalid", db.port()));
+            assertThat(socket.isConnected()).isTrue();
+          }
+          return dial("");
+        };
+
+    new LoginGate(nanos::get).pass(login).close();
   }
 
   @Test

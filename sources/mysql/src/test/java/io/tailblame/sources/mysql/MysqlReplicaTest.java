@@ -4,10 +4,12 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Heartbeat;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchMysql;
@@ -70,6 +72,28 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
             () -> MysqlHeartbeat.connectToReplica(new MysqlLogin(replica.url(), "follower", null)))
         .hasMessageContaining(mysql ? "order" : "filters");
     replica.sql(set + (mysql ? "ON" : "''"));
+  }
+
+  /** One server plays both parts, so that as a replica it has yet to hear of the domain. */
+  @Test
+  void aParallelReplicaShowsNoHeartbeatOnceThePrimaryHasASecondDomain() throws Exception {
+    assumeTrue(flavour == Flavour.MARIADB);
+    try (ScratchMysql both = new ScratchMysql(flavour)) {
+      both.sql(
+          "CREATE USER follower; SET GLOBAL slave_parallel_threads = 2;"
+              + MysqlHeartbeat.script("follower"));
+      both.sql("DELETE FROM " + MysqlHeartbeat.TABLE);
+      Heartbeat heartbeat = Heartbeat.of(both, "both");
+      String shown = MysqlHeartbeat.query(heartbeat).replace(MysqlPrimary.READ_ONLY, "TRUE");
+      MysqlHeartbeat writer =
+          MysqlHeartbeat.open(new MysqlPrimary(new MysqlLogin(both.url(), "follower", null)));
+      writer.write(heartbeat.id(), 20);
+      assertThat(both.sql(shown)).isEqualTo("20");
+
+      both.sql("SET gtid_domain_id = 1; CREATE TABLE t (a INT)");
+      writer.write(heartbeat.id(), 40);
+      assertThat(both.sql(shown)).isEmpty();
+    }
   }
 
   @Override

@@ -11,10 +11,11 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.support.sql.TableColumns;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchMysql;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,13 +124,67 @@ class RowFetchTest extends EachFlavour {
   @Test
   void aBatchReadsOnlyItsOwnRows() {
     db.sql("INSERT INTO p SELECT id + (SELECT MAX(id) FROM p), v FROM p;".repeat(13));
-    String reads = "SHOW GLOBAL STATUS LIKE 'Handler_read%next'";
-    ToLongFunction<String> total =
-        text -> text.lines().mapToLong(line -> Long.parseLong(line.split("\t", -1)[1])).sum();
-    long before = total.applyAsLong(db.sql(reads));
+    long before = rowsScanned();
 
     assertThat(fetch(ROWS, Outcomes.of("1", "20000", "24000"))).containsOnly("old");
-    assertThat(total.applyAsLong(db.sql(reads)) - before).isLessThan(10_000);
+    assertThat(rowsScanned() - before).isLessThan(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          DECIMAL(20, 0) PRIMARY KEY   # 900000000000000000
+          BIGINT UNSIGNED PRIMARY KEY  # 9223372036854775806
+          INT PRIMARY KEY              # 1000000
+          MEDIUMINT UNSIGNED UNIQUE    # 16000000
+          VARCHAR(8) PRIMARY KEY       # 1000000
+          VARBINARY(8) PRIMARY KEY     # 1000000
+          VARCHAR(99), INDEX (k(6))    # 1000000
+          """)
+  void junkInABatchHidesNoRowAndCausesNoScan(String column, BigInteger base) {
+    db.sql("INSERT INTO p SELECT id + (SELECT MAX(id) FROM p), v FROM p;".repeat(13));
+    db.sql(
+        "CREATE TABLE t (k %s, v INT); INSERT INTO t SELECT %s + CAST(id AS UNSIGNED), id FROM p; ANALYZE TABLE t"
+            .formatted(column, base));
+    Stream<String> good =
+        Stream.of(1, 2, 3, 4).map(n -> base.add(BigInteger.valueOf(n)).toString());
+    Stream<String> junk = Stream.of("-1", "1.5", "x", "99999999999", "9".repeat(70));
+    long before = rowsScanned();
+
+    List<String> answers = fetchFromT(Stream.concat(good, junk).toArray(String[]::new));
+    assertThat(answers.subList(0, 4)).containsExactly("1", "2", "3", "4");
+    assertThat(answers.subList(4, 9)).containsOnly(Outcomes.NOT_FOUND);
+    assertThat(rowsScanned() - before).isLessThan(10_000);
+  }
+
+  private long rowsScanned() {
+    return db.sql("SHOW GLOBAL STATUS LIKE 'Handler_read%next'")
+        .lines()
+        .mapToLong(line -> Long.parseLong(line.split("\t", -1)[1]))
+        .sum();
+  }
+
+  @Test
+  void aKeyIsFoundAsSoonAsItsColumnHasBeenWidened() {
+    try (OpenSource source = backendAt(db.url()).openSource()) {
+      assertThat(Outcomes.of("5000000000").from(source)).containsExactly(Outcomes.NOT_FOUND);
+      db.sql("ALTER TABLE p MODIFY id BIGINT; INSERT INTO p VALUES (5000000000, 'wide')");
+
+      assertThat(Outcomes.of("5000000000").from(source)).containsExactly("wide");
+    }
+  }
+
+  @Test
+  void aTimeWithAZeroDayOrMonthIsGivenAsItIsStored() {
+    db.sql(
+        """
+        SET sql_mode = ''; CREATE TABLE t (k INT PRIMARY KEY, v DATETIME(3));
+        INSERT INTO t VALUES (1, '2024-05-00 10:00:00'), (2, '0000-00-00 00:00:00')
+        """);
+
+    assertThat(fetchFromT("1", "2")).containsExactly("2024-05-00T10:00:00", "0000-00-00T00:00:00");
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealSetupTest extends EachFlavour {
   private MysqlChangeTable changes() {
@@ -115,6 +116,23 @@ class SealSetupTest extends EachFlavour {
         db.sql("DELETE FROM p WHERE id = 1");
         assertThat(reader.dropped()).containsExactly("1");
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a transaction that reads and then writes deadlocks with any DDL that waits")
+  void aTransactionThatHasReadATableMayWriteItWhileTheSetUpWaits() throws Exception {
+    // The longer wait holds the set-up at that step.
+    String script = changes().sql().replace("lock_wait_timeout = 1;", "lock_wait_timeout = 60;");
+    FutureTask<?> setUp = new FutureTask<>(() -> db.sql(script));
+    try (Connection app = db.connect()) {
+      Jdbc.execute(app, "BEGIN; SELECT * FROM p");
+      new Thread(setUp).start();
+      eventually().until(() -> db.sql("SHOW PROCESSLIST").contains("table metadata lock"));
+
+      assertThat(catchThrowable(() -> Jdbc.execute(app, "UPDATE p SET v = 'new'"))).isNull();
+    } finally {
+      setUp.get();
     }
   }
 

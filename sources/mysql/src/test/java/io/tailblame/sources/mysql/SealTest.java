@@ -180,6 +180,39 @@ class SealTest extends EachFlavour {
   }
 
   @Test
+  void aViewThatIsSwappedInByRenamingEndsTheEpoch() throws Exception {
+    db.sql(
+        "CREATE VIEW shown AS SELECT id, v FROM p; CREATE VIEW fresh AS SELECT id, 1 AS v FROM p");
+    try (Sealer reader = new Sealer(changes)) {
+      db.sql("RENAME TABLE shown TO former, fresh TO shown");
+
+      assertThat(reader.dropped()).containsExactly(Sealer.EVERY_KEY);
+    }
+  }
+
+  @Test
+  void aViewThatIsReplacedAfterWaitingForABackupEndsTheEpochThen() throws Exception {
+    db.sql("CREATE VIEW shown AS SELECT id, v FROM p");
+    boolean mysql = flavour == ScratchMysql.Flavour.MYSQL;
+    try (Connection backup = db.connect()) {
+      Jdbc.execute(
+          backup,
+          mysql ? "LOCK INSTANCE FOR BACKUP" : "BACKUP STAGE START; BACKUP STAGE BLOCK_DDL");
+      var migration =
+          new FutureTask<>(
+              () -> db.sql("CREATE OR REPLACE VIEW shown AS SELECT id, 1 AS v FROM p"));
+      new Thread(migration).start();
+      eventually().until(() -> db.sql("SHOW PROCESSLIST").contains("Waiting for backup lock"));
+      try (Sealer reader = new Sealer(changes)) {
+        Jdbc.execute(backup, mysql ? "UNLOCK INSTANCE" : "BACKUP STAGE END");
+        migration.get();
+
+        assertThat(reader.dropped()).containsExactly(Sealer.EVERY_KEY);
+      }
+    }
+  }
+
+  @Test
   void upkeepAndOtherTablesResetNothing() throws Exception {
     try (Sealer reader = new Sealer(changes)) {
       db.sql(

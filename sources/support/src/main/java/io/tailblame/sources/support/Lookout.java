@@ -182,7 +182,10 @@ public final class Lookout<T> {
     return checkBriefly(beganNanos, PATIENCE_NANOS);
   }
 
-  /** Does the same, and takes how much older than the period the earlier look may be. */
+  /**
+   * Does the same, and takes how much older than the period the earlier look may be. If it is older
+   * still, as after a pause, the next look is given that long.
+   */
   public synchronized long checkBriefly(long beganNanos, long olderNanos)
       throws InterruptedException {
     long sinceNanos = beganNanos - periodNanos;
@@ -190,7 +193,7 @@ public final class Lookout<T> {
     while (predates(checkedNanos, sinceNanos)) {
       long leftNanos = beganNanos + ROUND_WAIT_NANOS - clock.nanos();
       if (leftNanos <= 0) {
-        return checkSince(sinceNanos - olderNanos);
+        return checkSince(sinceNanos - olderNanos, latest == null ? PATIENCE_NANOS : olderNanos);
       }
       NANOSECONDS.timedWait(this, leftNanos);
     }

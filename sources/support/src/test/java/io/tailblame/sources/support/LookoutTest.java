@@ -38,6 +38,24 @@ class LookoutTest {
   }
 
   @Test
+  void afterAPauseADistantLookIsWaitedFor() throws Exception {
+    AtomicLong time = new AtomicLong();
+    Lookout<String> distant =
+        new Lookout<>(
+            time::get,
+            250 * MILLI,
+            () -> {
+              time.addAndGet(800 * MILLI);
+              Thread.sleep(700); // So that the waiting thread wakes, and reads the clock.
+              return "promoted";
+            });
+    distant.saw("standby", 0);
+    time.set(10_000 * MILLI);
+
+    assertThat(distant.checkBriefly(time.get(), Lookout.LASTS_NANOS)).isEqualTo(10_000 * MILLI);
+  }
+
+  @Test
   void looksThatHangDoNotHoldUpTheNext() {
     var looks = new AtomicInteger();
     var lookout =

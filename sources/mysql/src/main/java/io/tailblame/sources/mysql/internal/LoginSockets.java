@@ -6,6 +6,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
@@ -15,6 +16,7 @@ import javax.net.SocketFactory;
 /** The driver's sockets, which report how a login is going. The driver makes this by its name. */
 public final class LoginSockets extends SocketFactory {
   private static final int CONNECT_MILLIS = 2000;
+  private static final ThreadLocal<String> FALLBACK = new ThreadLocal<>();
   private static final ThreadLocal<Listener> LISTENER = new ThreadLocal<>();
 
   /** Is called by whichever thread reads the socket. */
@@ -36,13 +38,23 @@ public final class LoginSockets extends SocketFactory {
     }
   }
 
+  /** Sets the host that this thread dials if the driver cannot resolve its own. */
+  public static void fallBackOn(String host) {
+    FALLBACK.set(host);
+  }
+
   @Override
   public Socket createSocket() {
     Listener listener = requireNonNull(LISTENER.get());
     return new Socket() {
       @Override
       public void connect(SocketAddress address, int millis) throws IOException {
-        super.connect(address, millis == 0 ? CONNECT_MILLIS : millis);
+        String known = FALLBACK.get();
+        boolean lost =
+            known != null && address instanceof InetSocketAddress named && named.isUnresolved();
+        super.connect(
+            lost ? new InetSocketAddress(known, ((InetSocketAddress) address).getPort()) : address,
+            millis == 0 ? CONNECT_MILLIS : millis);
       }
 
       @Override

@@ -7,6 +7,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,12 +63,23 @@ public final class ReadReplica {
     return Clock.SYSTEM.nanos() - lag.heardNanos < SILENT_NANOS ? lag.beatNanos : Heartbeat.NEVER;
   }
 
+  /** Has it sent nothing until it answers again, since a proxy may hold each new login for long. */
+  void noteBreak() {
+    lag.heardNanos = Heartbeat.NEVER;
+  }
+
   private StatementLoop.Opened open() throws Exception {
     Connection connection = connector.call();
     return new StatementLoop.Opened(
         connection,
         () -> {
-          List<List<String>> rows = Jdbc.rows(connection, beatSql);
+          List<List<String>> rows;
+          try {
+            rows = Jdbc.rows(connection, beatSql);
+          } catch (SQLException e) {
+            noteBreak();
+            throw e;
+          }
           boolean lost = rows.isEmpty() && lag.beatNanos != Heartbeat.NEVER;
           lag.beatNanos = rows.isEmpty() ? Heartbeat.NEVER : Long.parseLong(rows.get(0).get(0));
           if (lost) {

@@ -125,6 +125,7 @@ public final class ReplicaSource extends ForwardingSource implements OpenSource 
 
     @Override
     public void lose(String reason) {
+      replica.noteBreak();
       failAll(reason);
     }
 
