@@ -66,7 +66,7 @@ class DropNewsTest {
 
   @Test
   @ExpectedToFail("A server refreshes too late until it has timed a slow answer")
-  void aHotKeyStaysAHitThoughItsBackendSlowsWithNoController() {
+  void aHotKeyThatIsDroppedOftenStaysAHitElsewhere() {
     cell.servers.values().forEach(server -> server.fetchReplies.delay(350 * MS, 0));
     assertStaysAHitWhileDropped(cell.servers.get("b"));
   }
@@ -78,7 +78,7 @@ class DropNewsTest {
   }
 
   @Test
-  void aHotKeyThatIsDroppedOftenStaysAHitElsewhere() {
+  void aHotKeyStaysAHitUnderAGrantOnceItsBackendIsSeenToHaveSlowed() {
     cell.servers.values().forEach(server -> server.grant(origin, 0));
     slowDownAndAssertStaysAHit(cell.servers.get("b"));
   }
@@ -174,9 +174,19 @@ class DropNewsTest {
   }
 
   @Test
+  @ExpectedToFail("A hit on a dropped value refreshes it only in its last moments")
   void onceAllHaveHeardTheDropperReadsFromItsPeersAgain() {
+    assertTheDropperFetchesNothingThatAPeerReadAfter(SECOND);
+  }
+
+  @Test
+  void theDropperFetchesNothingThatAPeerReadAfterTheOldValuesEnded() {
+    assertTheDropperFetchesNothingThatAPeerReadAfter(2 * SECOND);
+  }
+
+  private void assertTheDropperFetchesNothingThatAPeerReadAfter(long nanos) {
     writeAndDrop();
-    time.pass(2 * SECOND);
+    time.pass(nanos);
     read(cell.servers.get("c"));
     time.pass(4 * SECOND);
     int before = dropper.fetches;

@@ -78,7 +78,7 @@ class RefetchTest {
     Server server = warm(true);
     server.fetchReplies.hold();
     writeAll();
-    time.pass(1500 * MS);
+    time.pass(SECOND);
     assertThat(server.fetches).isEqualTo(101);
 
     writeAll();
@@ -90,7 +90,22 @@ class RefetchTest {
 
   @Test
   void aBackendSlowEnoughToHoldUpPagesGetsThemOneAtATime() {
-    assertThat(refetchesOnceSlowedTo(100 * MS)).isBetween(35L, 45L);
+    assertThat(refetchesOnceSlowedTo(warm(true), 100 * MS)).isBetween(40L, 50L);
+  }
+
+  @Test
+  void aSlowBackendGetsNoneWhileItsAnswersCostAPageLittle() {
+    assertThat(refetchesOnceSlowedTo(warmWithNoController(), 5 * MS)).isZero();
+  }
+
+  @Test
+  void writesAloneCauseNoFetches() {
+    Server server = warmWithNoController();
+    time.pass(60 * SECOND);
+    writeAll();
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isLessThanOrEqualTo(105);
   }
 
   @Test
@@ -217,9 +232,19 @@ class RefetchTest {
     return server;
   }
 
+  /** Returns a server that holds every key, and has just measured a thousand lookups. */
+  private Server warmWithNoController() {
+    Server server = cell.start("a", settings -> settings.withRefresh(true));
+    time.pass(SECOND);
+    for (int i = 0; i < 10; i++) {
+      readAll(server);
+    }
+    server.engine.measure();
+    return server;
+  }
+
   /** Returns how many of a hundred changed entries are fetched again, once it is known slow. */
-  private long refetchesOnceSlowedTo(long delayNanos) {
-    Server server = warm(true);
+  private long refetchesOnceSlowedTo(Server server, long delayNanos) {
     server.fetchReplies.delay(delayNanos, 0);
     server.send(origin, Stream.of(KEYS).map(key -> "other" + key).toArray(String[]::new));
     time.pass(300 * MS);

@@ -33,7 +33,13 @@ class SlowBackendTest {
   private final Origin origin = cell.addOrigin("stock");
 
   @ParameterizedTest(name = "pooled: {0}, feed: {1}, {2} ms")
-  @CsvSource({"false, true, 1100", "true, true, 1100", "false, false, 900", "true, false, 900"})
+  @CsvSource({
+    "false, true, 1100",
+    "true, true, 1100",
+    "false, false, 900",
+    "true, false, 900",
+    "true, false, 1100"
+  })
   void aLookupThatJoinsAFetchLateIsServedIfTheFeedVouchesOrASecondFetchFits(
       boolean pooled, boolean feed, int fetchMillis) {
     UnaryOperator<BackendSettings> patient =
