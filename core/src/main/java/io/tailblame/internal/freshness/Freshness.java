@@ -440,7 +440,9 @@ public final class Freshness {
   /** Writes the changes to groups into their entries, for a process that will not know of them. */
   void settleGroups(FeedState state) {
     if (groups.anySince(Lease.NO_EVIDENCE)) {
-      partition.restampAll((key, stamp) -> underGroups(key, state, stamp));
+      partition.restampAll(
+          stamp -> state.renews(stamp) && mayHaveMissedGroup(stamp),
+          (key, stamp) -> underGroups(key, state, stamp));
     }
   }
 

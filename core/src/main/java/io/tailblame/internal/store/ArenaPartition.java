@@ -6,6 +6,7 @@ import io.tailblame.data.ValueSink;
 import io.tailblame.internal.store.Table.Outcome;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -316,11 +317,9 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
-  public synchronized void restampAll(Restamper restamper) {
+  public synchronized void restampAll(LongPredicate stamps, Restamper restamper) {
     if (!closed()) {
-      slabs.forEachEntry(
-          (slab, ordinal) ->
-              slab.setStamp(ordinal, restamper.next(slab.key(ordinal), slab.stamp(ordinal))));
+      slabs.restampAll(stamps, restamper);
     }
   }
 

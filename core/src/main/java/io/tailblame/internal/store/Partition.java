@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -117,10 +118,10 @@ public interface Partition {
   }
 
   /**
-   * Replaces every entry's stamp, from several threads. A store that can {@link #keep} its entries
-   * must support it.
+   * Replaces each stamp that is accepted, from several threads. A key lasts only for its call. A
+   * store that can {@link #keep} its entries must support it.
    */
-  default void restampAll(Restamper restamper) {}
+  default void restampAll(LongPredicate stamps, Restamper restamper) {}
 
   /** Returns the stamp of the key's entry, or {@link #ABSENT}. This is not a use of the key. */
   default long stamp(Key key) {

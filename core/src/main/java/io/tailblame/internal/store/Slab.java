@@ -126,8 +126,11 @@ final class Slab extends Region {
   }
 
   private void readTagged(long tagStart, int size, ValueSink sink) {
-    byte[] tag = new byte[ValueTag.lengthFrom(byteAt(tagStart))];
+    // Its first byte gives its length, and is loaded once, since a writer may change it.
+    byte first = byteAt(tagStart);
+    byte[] tag = new byte[ValueTag.lengthFrom(first)];
     get(tagStart, tag, tag.length);
+    tag[0] = first;
     long valueStart = tagStart + tag.length;
     int valueSize = Math.max(0, size - tag.length);
     int length = lengthOf(valueStart, valueSize);
@@ -163,10 +166,15 @@ final class Slab extends Region {
   }
 
   long keyHash(int ordinal, byte[] scratch) {
+    return key(ordinal, scratch).hash();
+  }
+
+  /** Returns a key that lasts until {@code scratch} is next written. */
+  Key key(int ordinal, byte[] scratch) {
     long start = start(ordinal);
     int length = lengths(start) >>> SIZE_BITS;
     get(start + HEADER_BYTES, scratch, length);
-    return Key.wrap(scratch, 0, length).hash();
+    return Key.wrap(scratch, 0, length);
   }
 
   Key key(int ordinal) {

@@ -2,13 +2,13 @@ package io.tailblame.internal.store;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * for {@link #find}.
  */
 final class Slabs {
+  private static final int ENTRIES_A_RUN = 1 << 14;
+
   private final @Nullable Slab[] slabs = new Slab[Slot.SLABS];
   private final byte[] keyScratch = new byte[Key.MAX_BYTES];
   private final long[] entriesByTier = new long[2];
@@ -101,19 +103,45 @@ final class Slabs {
 
   /** Replaces the stamp of every entry. Several threads share the work. */
   void restampAll(LongUnaryOperator change) {
-    forEachEntry(
-        (slab, ordinal) -> slab.setStamp(ordinal, change.applyAsLong(slab.stamp(ordinal))));
+    forEachRun(
+        (slab, from, to) -> {
+          for (int ordinal = from; ordinal < to; ordinal++) {
+            slab.setStamp(ordinal, change.applyAsLong(slab.stamp(ordinal)));
+          }
+        });
   }
 
-  /** Gives each entry's slab and ordinal, from several threads. */
-  void forEachEntry(ObjIntConsumer<Slab> action) {
-    Stream.of(slabs).filter(Objects::nonNull).toList().parallelStream()
-        .forEach(
-            slab -> {
-              for (int ordinal = 0; ordinal < slab.count(); ordinal++) {
-                action.accept(slab, ordinal);
-              }
-            });
+  /** Does the same for the entries whose stamps are accepted, and gives their keys. */
+  void restampAll(LongPredicate stamps, Partition.Restamper restamper) {
+    forEachRun(
+        (slab, from, to) -> {
+          byte[] scratch = new byte[Key.MAX_BYTES];
+          for (int ordinal = from; ordinal < to; ordinal++) {
+            long stamp = slab.stamp(ordinal);
+            long next =
+                stamps.test(stamp) ? restamper.next(slab.key(ordinal, scratch), stamp) : stamp;
+            if (next != stamp) {
+              slab.setStamp(ordinal, next);
+            }
+          }
+        });
+  }
+
+  private interface RunAction {
+    void accept(Slab slab, int fromOrdinal, int toOrdinal);
+  }
+
+  /** Shares the entries among threads in runs, since one slab may hold nearly all of them. */
+  private void forEachRun(RunAction action) {
+    List<Runnable> runs = new ArrayList<>();
+    for (Slab slab : slabs) {
+      for (int next = 0; slab != null && next < slab.count(); next += ENTRIES_A_RUN) {
+        int from = next;
+        int to = Math.min(slab.count(), from + ENTRIES_A_RUN);
+        runs.add(() -> action.accept(slab, from, to));
+      }
+    }
+    runs.parallelStream().forEach(Runnable::run);
   }
 
   void save(Layout out) {
