@@ -5,6 +5,7 @@
 @SuppressWarnings({"module", "requires-automatic"})
 module tailblame.api {
   requires com.dynatrace.hash4j;
+  requires jdk.management;
   requires org.slf4j;
   requires static org.jspecify;
 

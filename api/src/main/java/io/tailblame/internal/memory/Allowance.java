@@ -32,17 +32,20 @@ public final class Allowance {
     return new Allowance(budget);
   }
 
-  /** Asks for room for one buffer. If it is granted, {@link #giveBack} the same number later. */
+  /**
+   * Asks for room for one buffer, in {@linkplain HeapRegions whole regions} if it is large. If it
+   * is granted, {@link #giveBack} the same number later.
+   */
   public boolean tryTake(long bytes) {
-    return tryTake(bytes, 0);
+    return tryTakeExactly(HeapRegions.bytesFor(bytes, budget.regionBytes), 0);
   }
 
   /** Asks likewise for room that may not be needed. It leaves half the budget for room that is. */
   public boolean tryTakeSpare(long bytes) {
-    return tryTake(bytes, budget.workBytes / 2);
+    return tryTakeExactly(HeapRegions.bytesFor(bytes, budget.regionBytes), budget.workBytes / 2);
   }
 
-  private boolean tryTake(long bytes, long leaveBytes) {
+  boolean tryTakeExactly(long bytes, long leaveBytes) {
     if (bytes <= SMALL_BYTES) {
       return true;
     }
@@ -56,6 +59,10 @@ public final class Allowance {
   }
 
   public void giveBack(long bytes) {
+    giveBackExactly(HeapRegions.bytesFor(bytes, budget.regionBytes));
+  }
+
+  void giveBackExactly(long bytes) {
     if (bytes > SMALL_BYTES) {
       synchronized (this) {
         heldBytes -= bytes;

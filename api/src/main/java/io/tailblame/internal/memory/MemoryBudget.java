@@ -19,9 +19,16 @@ public final class MemoryBudget {
 
   private final LogWindow logs;
   final long workBytes;
+  final long regionBytes;
   private long freeBytes;
 
+  /** Makes a budget that charges each buffer its length. */
   public MemoryBudget(long workBytes, long logBytes) {
+    this(workBytes, logBytes, 0);
+  }
+
+  MemoryBudget(long workBytes, long logBytes, long regionBytes) {
+    this.regionBytes = regionBytes;
     this.workBytes = workBytes;
     freeBytes = workBytes;
     logs = new LogWindow(logBytes);
@@ -30,7 +37,7 @@ public final class MemoryBudget {
   private static MemoryBudget forHeap(long heapBytes) {
     long leastBytes = Math.min(LEAST_WORK_BYTES, heapBytes / 2);
     long workBytes = Math.max(leastBytes, Math.min(MOST_WORK_BYTES, heapBytes / 4));
-    return new MemoryBudget(workBytes, heapBytes / 4);
+    return new MemoryBudget(workBytes, heapBytes / 4, HeapRegions.REGION_BYTES);
   }
 
   /** Returns the window that every log of changes shares. */

@@ -18,7 +18,7 @@ public final class Tally {
 
   /** Asks for room for more. If it is refused, nothing is counted. */
   public boolean tryAdd(long moreBytes) {
-    boolean granted = allowance.tryTake(drawnFor(bytes + moreBytes) - drawnFor(bytes));
+    boolean granted = allowance.tryTakeExactly(drawnFor(bytes + moreBytes) - drawnFor(bytes), 0);
     if (granted) {
       bytes += moreBytes;
     }
@@ -27,7 +27,7 @@ public final class Tally {
 
   /** Gives back some of what was added. */
   public void remove(long fewerBytes) {
-    allowance.giveBack(drawnFor(bytes) - drawnFor(bytes - fewerBytes));
+    allowance.giveBackExactly(drawnFor(bytes) - drawnFor(bytes - fewerBytes));
     bytes -= fewerBytes;
   }
 

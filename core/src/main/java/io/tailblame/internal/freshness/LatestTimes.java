@@ -98,13 +98,14 @@ final class LatestTimes {
     return newestNanos;
   }
 
-  /** Takes a time that is no earlier than any before it. */
+  /** Raises the key's time to this one. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
   void put(long keyHash, long nanos) {
     long hash = keyHash | 1;
-    newestNanos = nanos;
+    newestNanos = Math.max(newestNanos, nanos);
     int slot = table.find(hash);
     keys += table.hashAt(slot) == 0 ? 1 : 0;
-    table.set(slot, hash, nanos);
+    table.set(slot, hash, Math.max(nanos, get(hash)));
     if (keys > mostKeysIn(table.bytes)) {
       makeRoom();
     }

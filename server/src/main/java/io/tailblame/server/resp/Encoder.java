@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.memory.HeapRegions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,7 +131,7 @@ final class Encoder implements ValueSink {
       sealed.add(
           Unpooled.wrappedBuffer(bytes, from, Math.min(MAX_CHUNK_BYTES, bytes.length - from)));
     }
-    allocatedBytes += bytes.length;
+    allocatedBytes += HeapRegions.bytesFor(bytes.length);
     line(new byte[0]);
   }
 

@@ -3,6 +3,7 @@ package io.tailblame.server.resp;
 import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
+import io.tailblame.internal.memory.HeapRegions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -30,6 +31,7 @@ final class PendingValues {
   private final List<Gap> gaps = new ArrayList<>();
   private long roomBytes;
   private long heldBytes;
+  private long chargedBytes;
 
   PendingValues(LongConsumer charge) {
     this.charge = charge;
@@ -58,7 +60,8 @@ final class PendingValues {
     } else {
       out.value(gap.value);
       heldBytes -= gap.value.bytes().length;
-      charge.accept(-gap.value.bytes().length);
+      chargedBytes -= heapBytes(gap.value);
+      charge.accept(-heapBytes(gap.value));
       gap.value = null;
     }
   }
@@ -66,7 +69,8 @@ final class PendingValues {
   /** Drops the values that have arrived, and any that will. */
   synchronized void release() {
     gaps.forEach(gap -> gap.value = null);
-    charge.accept(-heldBytes);
+    charge.accept(-chargedBytes);
+    chargedBytes = 0;
     heldBytes = 0;
     roomBytes = -1;
   }
@@ -76,14 +80,19 @@ final class PendingValues {
     charge.accept(keep(gap));
   }
 
-  private synchronized int keep(Gap gap) {
+  private synchronized long keep(Gap gap) {
     Value value = gap.miss.takeValue();
     if (value != null && heldBytes + value.bytes().length <= roomBytes) {
       gap.value = value;
       heldBytes += value.bytes().length;
-      return value.bytes().length;
+      chargedBytes += heapBytes(value);
+      return heapBytes(value);
     }
     return 0;
+  }
+
+  private static long heapBytes(Value value) {
+    return HeapRegions.bytesFor(value.bytes().length);
   }
 
   private static String code(LookupException failure) {
