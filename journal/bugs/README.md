@@ -8,11 +8,18 @@
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
 | [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
+| [advised-identity-fails-updates](advised-identity-fails-updates.md) | On PostgreSQL 18, the advised replica identity failed updates once a generated column was added |
+| [after-commit-evict-is-skipped](after-commit-evict-is-skipped.md) | An evict in an after-commit listener was dropped |
+| [all-tables-publication-stops](all-tables-publication-stops.md) | The change table stopped subscribers to a publication of all tables |
 | [allof-in-callbacks-hangs-for-good](allof-in-callbacks-hangs-for-good.md) | Over 1,024 callbacks that waited for later ones never ended |
+| [announced-hostname-fails-cluster](announced-hostname-fails-cluster.md) | A Redis Cluster whose announced names do not resolve could not be read |
 | [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
+| [archive-installs-as-builders-uid](archive-installs-as-builders-uid.md) | The installed release belonged to the user id that had built the archive |
 | [archive-keeps-umask](archive-keeps-umask.md) | An archive that was made under a strict umask ran for no other user |
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
+| [backup-role-in-two-groups-fails](backup-role-in-two-groups-fails.md) | A backup role that read the tables through two groups lost its dumps |
+| [bad-certificate-gets-host-blocked](bad-certificate-gets-host-blocked.md) | A bad certificate got the app's machine blocked by MySQL |
 | [bad-gateway-fails-good-keys](bad-gateway-fails-good-keys.md) | One shard's 502s made the healthy shards' lookups time out |
 | [bad-key-disables-retry](bad-key-disables-retry.md) | One refused server failed good keys on the others |
 | [bad-key-shuts-retries](bad-key-shuts-retries.md) | A few bad keys made healthy servers pass on one peer's errors |
@@ -21,9 +28,13 @@
 | [bad-row-plans-every-key](bad-row-plans-every-key.md) | One bad row timed out a query that is slow to plan |
 | [bad-row-search-times-out-slow-query](bad-row-search-times-out-slow-query.md) | The search for bad rows timed out a slow query |
 | [bad-rows-time-out-good-keys](bad-rows-time-out-good-keys.md) | A few bad rows timed out most good keys |
+| [bad-token-file-replaces-good](bad-token-file-replaces-good.md) | A token file with an unprintable character replaced a good token |
+| [batch-skips-spelling-check](batch-skips-spelling-check.md) | A feed renewed a batch's value under a spelling that it never names |
 | [bean-inner-hides-outer-transaction](bean-inner-hides-outer-transaction.md) | Two ways for a Spring transaction to miss its repeat |
+| [before-commit-eviction-lost-in-crash](before-commit-eviction-lost-in-crash.md) | Evictions made just before the commit were not in the transaction |
 | [big-row-crash-loops-relay](big-row-crash-loops-relay.md) | One large row ended the relay, and again at each restart |
 | [bigint-migration-fails-new-keys](bigint-migration-fails-new-keys.md) | A widened key column failed every large key |
+| [binlog-replay-aborts](binlog-replay-aborts.md) | A running reader broke point-in-time recovery |
 | [blind-link-outlives-failover](blind-link-outlives-failover.md) | One hung connection kept a Redis user without INFO on the old primary |
 | [blind-redis-fresh-read](blind-redis-fresh-read.md) | A Redis user without `+info` made a fresh read of the old primary |
 | [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
@@ -36,24 +47,37 @@
 | [budget-starves-erring-backend](budget-starves-erring-backend.md) | A budget failed most good lookups of a slow backend that had some errors |
 | [bulk-append-loses-its-repeats](bulk-append-loses-its-repeats.md) | A large append lost its repeats |
 | [bulk-append-repeats-reset-feed](bulk-append-repeats-reset-feed.md) | The repeats of a bulk append overflowed the log |
+| [bulk-carried-values-stop-feed](bulk-carried-values-stop-feed.md) | After an import, a relay asked for the same huge reply for ever |
 | [bulk-drop-bypasses-pool](bulk-drop-bypasses-pool.md) | A bulk of drops turned the pool off |
+| [bulk-drop-empties-healthy-peers](bulk-drop-empties-healthy-peers.md) | A bulk of drops emptied the backend on healthy peers |
 | [bulk-feed-holds-deadline-timer](bulk-feed-holds-deadline-timer.md) | A bulk write at one backend makes other backends' callbacks late |
 | [bulk-feeds-silence-quiet-feed](bulk-feeds-silence-quiet-feed.md) | Bulk loads in hundreds of backends silenced a quiet backend's feed |
+| [bulk-of-carried-values-wedges-feed](bulk-of-carried-values-wedges-feed.md) | Repeats of one huge poll kept each other from finishing |
 | [bulk-update-ends-relay](bulk-update-ends-relay.md) | One bulk update ended a relay that followed several backends |
 | [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
 | [busy-backend-hides-repeated-dates](busy-backend-hides-repeated-dates.md) | The check of dates never fired on a busy backend |
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
+| [caught-duplicate-fails-commit](caught-duplicate-fails-commit.md) | The eviction's insert failed a method that had succeeded |
 | [ceilings-from-our-own-delay](ceilings-from-our-own-delay.md) | Servers that were short of processor time taught the allocator false ceilings |
 | [change-table-misses-migrations](change-table-misses-migrations.md) | A change table renewed values through some migrations and spellings |
 | [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
 | [changelog-on-connector-serves-late](changelog-on-connector-serves-late.md) | A connector's value was renewed between a ChangeLog's repeats |
 | [changelog-reset-skips-settling](changelog-reset-skips-settling.md) | After a ChangeLog's reset, a value from before a commit was renewed |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
+| [client-certificates-share-values](client-certificates-share-values.md) | A source with another client certificate kept the old tenant's values |
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
 | [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
 | [closed-handshakes-held-in-queue](closed-handshakes-held-in-queue.md) | Closed connections held their TLS state in the handshake queue |
+| [cluster-forgets-old-password](cluster-forgets-old-password.md) | Once one Redis node took a new password, no other was offered the old one |
+| [cluster-switch-leaves-stale-copies](cluster-switch-leaves-stale-copies.md) | One Redis Cluster's feed renewed another's values |
+| [compaction-leaves-older-carried-value](compaction-leaves-older-carried-value.md) | Compaction left a server with an older carried value |
+| [compilation-count-follows-the-clock](compilation-count-follows-the-clock.md) | A test of the warm-up counted what a feed's timers got compiled |
+| [completion-stage-is-not-refused](completion-stage-is-not-refused.md) | A cached method that returned CompletionStage was not refused |
+| [configurer-keeps-caffeine](configurer-keeps-caffeine.md) | A CachingConfigurer silently kept Caffeine |
+| [corrected-source-keeps-wrong-entries](corrected-source-keeps-wrong-entries.md) | Correcting `max_keys` or `cache_buster` kept the wrong entries |
+| [crashed-replica-times-lookups-out](crashed-replica-times-lookups-out.md) | A replica that crashed behind a proxy timed lookups out |
 | [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
 | [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
 | [cut-home-multiplies-fetches](cut-home-multiplies-fetches.md) | When one server lost its route to a backend, every other fetched its keys |
@@ -66,14 +90,28 @@
 | [dead-kept-cache-skips-pull](dead-kept-cache-skips-pull.md) | A kept cache that could not be renewed skipped the pull |
 | [dead-lan-host-goes-first-again](dead-lan-host-goes-first-again.md) | A host that was switched off kept going first again |
 | [dead-machine-bars-keys-after-failover](dead-machine-bars-keys-after-failover.md) | Hot keys failed for 11 s after a service had failed over |
+| [debezium-accepts-unlogged-partition](debezium-accepts-unlogged-partition.md) | A Debezium feed accepted a table with an unlogged partition |
+| [debezium-feed-deadlocks-migration](debezium-feed-deadlocks-migration.md) | A Debezium feed made PostgreSQL abort a migration of partitions |
+| [debezium-feed-fills-database-connections](debezium-feed-fills-database-connections.md) | A Debezium feed used up PostgreSQL's connections behind a lock |
+| [debezium-misses-altered-view](debezium-misses-altered-view.md) | A Debezium feed missed ALTER VIEW |
+| [debezium-misses-kafka-restore](debezium-misses-kafka-restore.md) | With Debezium, a kept cache skipped writes after Kafka was restored |
+| [debezium-misses-new-slot-while-cut-off](debezium-misses-new-slot-while-cut-off.md) | A slot that was made again while no probe was written went unseen |
+| [debezium-misses-schema-leaving-publication](debezium-misses-schema-leaving-publication.md) | A Debezium feed missed a schema leaving its publication |
+| [debezium-probes-grow-with-square-of-backends](debezium-probes-grow-with-square-of-backends.md) | Each Debezium backend writes its own probes, and reads everyone's |
+| [debezium-settings-hide-writes](debezium-settings-hide-writes.md) | Debezium's column settings hide writes from the feed |
+| [debezium-trusts-another-publication](debezium-trusts-another-publication.md) | A Debezium feed was satisfied by a publication that the connector does not use |
+| [decimal-ids-give-not-found](decimal-ids-give-not-found.md) | Neighbouring DECIMAL ids were "not found" |
 | [decoder-failure-unwrapped](decoder-failure-unwrapped.md) | A decoder's exception got past catch (LookupException) |
 | [deep-overload-gets-no-budget](deep-overload-gets-no-budget.md) | A queue longer than a fetch's lifetime got no budget |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
+| [deploy-empties-long-bound-backend](deploy-empties-long-bound-backend.md) | A deploy empties a backend that has a longer bound and no feed |
+| [deputies-hide-lost-drops](deputies-hide-lost-drops.md) | A returning server kept dropped values when only deputies could tell it |
 | [deputy-discards-healthy-homes-answers](deputy-discards-healthy-homes-answers.md) | A deputy threw away what a home had just fetched |
 | [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
 | [distant-redis-loses-hits-again](distant-redis-loses-hits-again.md) | A distant Redis's feed again keeps fewer entries under a long deadline |
 | [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
 | [dns-blip-outlasts](dns-blip-outlasts.md) | One failed name lookup kept a recovered backend down |
+| [dns-outage-fails-verified-mysql](dns-outage-fails-verified-mysql.md) | With verify-full, a DNS outage failed every MySQL lookup |
 | [drop-fails-peers-reads](drop-fails-peers-reads.md) | A drop on one server made plain reads time out on the others |
 | [drop-misses-other-servers](drop-misses-other-servers.md) | A drop left the old value on the other servers |
 | [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
@@ -90,12 +128,18 @@
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
 | [ending-threads-stall-new-ones](ending-threads-stall-new-ones.md) | After a burst of blocked callbacks, no thread could start for over a second |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
+| [entity-keys-share-one-entry](entity-keys-share-one-entry.md) | Keys with one hash code shared one entry |
 | [event-streams-raise-alarm](event-streams-raise-alarm.md) | Event streams put a quick fleet over its goal |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
+| [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
+| [failing-loads-look-healthy](failing-loads-look-healthy.md) | An annotated cache whose loads all failed showed as healthy |
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
 | [fan-out-overflows-stack](fan-out-overflows-stack.md) | A fan-out of blocking lookups overflowed the stack |
 | [fatal-edit-shown-in-force](fatal-edit-shown-in-force.md) | Edits that no server could start from were shown as in force |
+| [feed-ignores-pools-tls](feed-ignores-pools-tls.md) | The annotations' feed dropped the pool's TLS settings |
 | [feed-keeps-new-server-out](feed-keeps-new-server-out.md) | One backend's deploy kept a new server out of its cell for 5 s |
+| [feed-polls-exhaust-ports](feed-polls-exhaust-ports.md) | Polls of many HTTP feeds used up the machine's ports |
+| [feed-stays-with-old-kafka-cluster](feed-stays-with-old-kafka-cluster.md) | A feed vouched from the old Kafka cluster after its name moved |
 | [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
 | [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
 | [free-space-decides-capacity](free-space-decides-capacity.md) | A full tmpfs cost a server its kept cache |
@@ -104,7 +148,9 @@
 | [fresh-read-remembers-oversize](fresh-read-remembers-oversize.md) | A fresh read called a value too large after it had shrunk |
 | [fresh-read-takes-earlier-fetch](fresh-read-takes-earlier-fetch.md) | A fresh read took the answer of a fetch that began before it |
 | [fresh-reads-of-hot-key-time-out](fresh-reads-of-hot-key-time-out.md) | Fresh reads of one slow key timed out behind each other, though there were peers |
+| [frozen-grpc-address-fails-all](frozen-grpc-address-fails-all.md) | One frozen gRPC instance failed the healthy instances' lookups |
 | [full-database-fails-lookups](full-database-fails-lookups.md) | A refused extra connection failed lookups that an open one could serve |
+| [full-database-freezes-app](full-database-freezes-app.md) | With no free connection, a few rollbacks froze the app |
 | [full-disk-doubles-memory](full-disk-doubles-memory.md) | A restart on a full disk held the capacity twice |
 | [full-executor-fails-plain-joins](full-executor-fails-plain-joins.md) | A full executor failed lookups that had no callback |
 | [full-pool-stalls-for-minutes](full-pool-stalls-for-minutes.md) | Stages that waited for a full pool stalled it for minutes |
@@ -113,13 +159,20 @@
 | [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
 | [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
+| [generated-id-rolls-write-back](generated-id-rolls-write-back.md) | A key that existed only after the flush rolled the write back |
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
 | [grant-within-one-fetch](grant-within-one-fetch.md) | A grant that came and went within one fetch left its value cached |
 | [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages failed after a grouped view's table had grown |
+| [grpc-batches-exceed-max-calls](grpc-batches-exceed-max-calls.md) | A gRPC batch of many locales went past `max_calls` |
+| [grpc-drops-working-connection](grpc-drops-working-connection.md) | A working gRPC connection was given up before its successor had opened |
+| [grpc-error-shows-variable](grpc-error-shows-variable.md) | A gRPC request of the wrong type showed its secret to clients |
+| [grpc-error-status-gives-not-found](grpc-error-status-gives-not-found.md) | An error inside a gRPC reply gave "not found" |
+| [grpc-json-fails-on-any](grpc-json-fails-on-any.md) | An `Any` of a type that was not imported failed its lookup |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
+| [half-detached-partition-stays-cached](half-detached-partition-stays-cached.md) | Rows of a half-detached partition stayed cached |
 | [half-indexed-view-per-key](half-indexed-view-per-key.md) | A view that an index narrowed only in part was worked out for each key |
 | [half-quick-keys-defeat-budget](half-quick-keys-defeat-budget.md) | If half of an overloaded backend's keys are answered at once, nearly all its other lookups fail |
 | [half-written-source](half-written-source.md) | A half-written fleet file left a backend on the wrong source |
@@ -129,8 +182,10 @@
 | [healed-split-minority-leader-wins](healed-split-minority-leader-wins.md) | After a split healed, the leader of one server unseated the leader of four |
 | [healed-split-takes-losers-policy](healed-split-takes-losers-policy.md) | After a split healed, the loser's policy came into force |
 | [healed-zone-owned-nothing](healed-zone-owned-nothing.md) | A zone that had only been cut off owned no keys for a minute |
+| [heartbeat-stops-subscriber](heartbeat-stops-subscriber.md) | The replicas' heartbeat stopped subscribers to a publication of all tables |
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
 | [hidden-activity-fails-direct-fetches](hidden-activity-fails-direct-fetches.md) | A database that hides its activity failed every lookup |
+| [hit-differs-from-miss](hit-differs-from-miss.md) | A hit behaved differently from its miss |
 | [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
 | [hot-large-value](hot-large-value.md) | A hot, large value was never copied |
 | [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
@@ -155,6 +210,8 @@
 | [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
 | [inherited-collector-stops-start](inherited-collector-stops-start.md) | A collector named in the environment stopped every start |
+| [init-connect-holds-table-lock](init-connect-holds-table-lock.md) | With autocommit off in init_connect, a fetch kept its table's lock |
+| [inner-commit-not-evicted](inner-commit-not-evicted.md) | Writes that committed inside an evicting method were not evicted with it |
 | [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
 | [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
 | [java25-get-runs-other-tasks](java25-get-runs-other-tasks.md) | On Java 25 a blocking lookup still ran the app's other tasks |
@@ -162,15 +219,18 @@
 | [jdbc-escape-bad-row-fails-all](jdbc-escape-bad-row-fails-all.md) | With a JDBC escape in the query, one bad row failed its batch |
 | [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
 | [joined-view-worked-out-per-key](joined-view-worked-out-per-key.md) | A grouped view that was joined on another column was worked out for each key |
+| [json-error-envelope-gives-not-found](json-error-envelope-gives-not-found.md) | An error under status 200 gave "not found" |
+| [kafka-feed-leaks-sockets-under-spring-boot-3](kafka-feed-leaks-sockets-under-spring-boot-3.md) | Under Spring Boot 3.5, a stalled Kafka feed leaked sockets |
 | [kafka-records-named-no-real-key](kafka-records-named-no-real-key.md) | Some Kafka records named no real key, in silence |
 | [kafka-restore-reuses-positions](kafka-restore-reuses-positions.md) | A restored Kafka used a server's position again |
+| [key-reshapes-header](key-reshapes-header.md) | A key could override the fixed text of a header |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
-| [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |
 | [known-R12-feed-reply-fills-heap](known-R12-feed-reply-fills-heap.md) | One HTTP feed reply filled the heap |
 | [known-R13-blocked-callbacks](known-R13-blocked-callbacks.md) | Callbacks waited for ever behind 256 that were blocked |
 | [known-R18-hub-link-cut](known-R18-hub-link-cut.md) | A cut between the hub and a home made the home flap |
 | [known-R19-second-fetch](known-R19-second-fetch.md) | A service that works on past its timeout gets a second fetch of the key |
+| [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R2-lagging-replica](known-R2-lagging-replica.md) | A stopped HTTP replica is served while the feed is silent |
 | [known-R20](known-R20.md) | A server's policy goes back with an old disk |
 | [known-R21-fresh-waits-twice](known-R21-fresh-waits-twice.md) | With no peer, a fresh read waits for two fetches |
@@ -202,14 +262,18 @@
 | [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged could pass the bound while its page waited |
 | [lagging-source-served](lagging-source-served.md) | A source that said it lagged was served anyway |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
+| [large-grpc-replies-kill-server](large-grpc-replies-kill-server.md) | Three large gRPC replies filled the heap |
+| [large-records-kill-relays](large-records-kill-relays.md) | A burst of large records killed a relay, again at each restart |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
+| [last-insert-id-becomes-zero](last-insert-id-becomes-zero.md) | On a watched table, LAST_INSERT_ID(expr) gives the driver 0 |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
 | [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
+| [loader-reads-annotated-cache](loader-reads-annotated-cache.md) | A loader could read an annotated cache, and served stale values |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
 | [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
 | [lone-server-resets-fleet-policy](lone-server-resets-fleet-policy.md) | A controller that first heard only a new server reset the fleet's split |
@@ -223,27 +287,38 @@
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lost-drops-undone-by-handover](lost-drops-undone-by-handover.md) | What a server hands out before it hears of lost drops stays |
 | [lost-fetches-pass-the-cap](lost-fetches-pass-the-cap.md) | Lost fetches can take a backend past max_fetches |
+| [lost-fetches-starve-other-keys](lost-fetches-starve-other-keys.md) | Keys that a gateway gives up on leave other keys no place |
 | [lost-kafka-record-stays-stale](lost-kafka-record-stays-stale.md) | A service that died before sending its record left the old value cached |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
 | [many-views-fail-pooled-fetches](many-views-fail-pooled-fetches.md) | A scan of many views failed every pooled fetch |
 | [map-order-accuses-feed](map-order-accuses-feed.md) | The order of a map's members got an honest feed distrusted |
+| [mariadb-import-blocks-all-writers](mariadb-import-blocks-all-writers.md) | A MariaDB import blocked every other writer |
+| [mariadb-import-loses-rows](mariadb-import-loses-rows.md) | A MariaDB import reported rows that it did not store |
+| [mariadb-locked-writes-fail](mariadb-locked-writes-fail.md) | On MariaDB, writes under LOCK TABLES failed |
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
 | [missed-drops-void-the-fill](missed-drops-void-the-fill.md) | A server that had missed too many drops lost what it then pulled from its peers |
 | [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
 | [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
+| [moved-node-dialled-at-old-address](moved-node-dialled-at-old-address.md) | A Redis Cluster node that moved was dialled at its old address |
+| [myisam-table-writes-fail](myisam-table-writes-fail.md) | The set-up made every write to a MyISAM table fail |
+| [mysql-setup-aborts-transactions](mysql-setup-aborts-transactions.md) | MySQL's set-up aborts transactions that read a watched table and then write it |
 | [naming-fleet-drops-kept-cache](naming-fleet-drops-kept-cache.md) | Naming a fleet emptied its kept caches |
 | [naming-splits-running-fleet](naming-splits-running-fleet.md) | A fleet that takes a name is split until every process has it |
 | [narrow-window-bars-retries](narrow-window-bars-retries.md) | A narrow fetch window barred retries for minutes |
+| [negative-key-hides-unsigned-ids](negative-key-hides-unsigned-ids.md) | One negative key hid large unsigned ids |
 | [nested-empty-scope-floods-feed](nested-empty-scope-floods-feed.md) | An empty scope inside a chunk of an empty scope had its writes repeated without end |
 | [new-backend-never-cached](new-backend-never-cached.md) | A backend that is newer than a hard policy is not cached |
+| [new-descriptors-keep-old-json](new-descriptors-keep-old-json.md) | A new descriptor set kept the JSON that the old one had printed |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
+| [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
 | [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
+| [new-watch-misses-evictions](new-watch-misses-evictions.md) | An instance with a new watch missed other instances' evictions |
 | [newcomer-ignores-drops](newcomer-ignores-drops.md) | A new server ignored old drops, though it had filled itself with their old values |
 | [newest-first-fails-below-capacity-http](newest-first-fails-below-capacity-http.md) | An HTTP backend at 82% of its connections failed pages |
 | [newest-first-fails-below-capacity](newest-first-fails-below-capacity.md) | A source at 85% of its capacity failed pages |
@@ -253,18 +328,30 @@
 | [not-supported-job-keeps-every-write](not-supported-job-keeps-every-write.md) | A job with no transaction replayed every write at its end |
 | [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
 | [old-drops-void-newcomers-fill](old-drops-void-newcomers-fill.md) | Old drops void the fill of a new server that is read before it is ready |
+| [old-flush-repeats-across-fleet](old-flush-repeats-across-fleet.md) | An old flush is repeated for the whole fleet when a server joins |
+| [old-manager-takes-evictions](old-manager-takes-evictions.md) | Evictions through the app's old manager went nowhere |
 | [old-primary-returns-first-in-url](old-primary-returns-first-in-url.md) | An old primary that started again was read in place of its successor |
 | [old-survivor-revives-policy](old-survivor-revives-policy.md) | A server that outlived a restart of the rest brought its old policy back |
 | [older-kept-cache-undoes-drops](older-kept-cache-undoes-drops.md) | A server that returned to an older kept cache undid the drops that it had heard elsewhere |
+| [one-401-discards-good-token](one-401-discards-good-token.md) | One 401 failed every lookup while the token server was down |
 | [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
+| [one-pause-keeps-gate-strict](one-pause-keeps-gate-strict.md) | After one pause, a server refused much of every later burst |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
+| [other-tables-partitions-stop-feed](other-tables-partitions-stop-feed.md) | Other tables' partitions stopped MySQL's feed |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
 | [overflowed-age-reads-as-current](overflowed-age-reads-as-current.md) | A mirror with no evidence said that it was current |
 | [overlapping-restarts-undo-drop](overlapping-restarts-undo-drop.md) | Two restarts that overlapped undid a drop |
+| [overlong-key-scans-table](overlong-key-scans-table.md) | One overlong key made a batch read the whole table |
+| [oversized-json-fails-other-keys](oversized-json-fails-other-keys.md) | Printing one large gRPC reply failed the backend's other lookups |
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
 | [own-cache-header-fails-all](own-cache-header-fails-all.md) | A service that reported its own cache failed every lookup |
+| [own-transaction-stores-nothing](own-transaction-stores-nothing.md) | A cached method's own transaction turned its cache off |
+| [owner-backup-fails](owner-backup-fails.md) | The owner's pg_dump failed after a superuser ran the set-up |
+| [owner-cannot-add-partitions](owner-cannot-add-partitions.md) | A table's owner could add no partition after a superuser ran the set-up |
+| [owner-code-runs-as-superuser](owner-code-runs-as-superuser.md) | A table's owner could run code as the superuser who made its trigger |
+| [padded-key-is-never-named](padded-key-is-never-named.md) | Under PAD_CHAR_TO_FULL_LENGTH, triggers named padded keys |
 | [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
 | [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |
@@ -272,6 +359,7 @@
 | [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak keeps a fetch budget too large |
 | [paused-dropper-voids-newcomer](paused-dropper-voids-newcomer.md) | A dropper that was paused while a new server joined voided its fill |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
+| [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
 | [pg-database-swapped-back](pg-database-swapped-back.md) | Two databases shared an epoch |
@@ -282,10 +370,15 @@
 | [pg-stuck-logins-outlast-fault](pg-stuck-logins-outlast-fault.md) | A short hang at PostgreSQL's balancer failed misses for 15 s |
 | [plugin-pooled-without-dataset](plugin-pooled-without-dataset.md) | A plugged-in source was pooled with no dataset |
 | [pool-edit-needs-a-leader](pool-edit-needs-a-leader.md) | `pool: true` did nothing while no controller led |
+| [pool-edit-revives-drops](pool-edit-revives-drops.md) | Turning pooling on brings back values that a server dropped |
 | [pooled-fallback-loses-answer](pooled-fallback-loses-answer.md) | With a long deadline, a pooled page timed out though its home had a fresh value in time |
+| [pooler-clients-set-resets-change-table](pooler-clients-set-resets-change-table.md) | Another pooler client's SET stopped the change table's feed |
 | [pooler-keeps-removed-default](pooler-keeps-removed-default.md) | A pooler's sessions kept two kinds of removed default |
 | [pooler-sessions-killed-for-unused-setting](pooler-sessions-killed-for-unused-setting.md) | A setting in the server's own file had a pooler's sessions ended |
+| [postgres-ddl-goes-unseen](postgres-ddl-goes-unseen.md) | A change table missed migrations of views, types and roles |
+| [proof-deadlocks-migration](proof-deadlocks-migration.md) | The replication feed's proof made PostgreSQL abort a migration |
 | [provisional-slow-reply](provisional-slow-reply.md) | A provisional value that was slow to arrive was renewed for good |
+| [proxy-close-repeats-fetch](proxy-close-repeats-fetch.md) | A request was sent again after a proxy had passed it on and closed |
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quiet-redis-miss-waits-for-look](quiet-redis-miss-waits-for-look.md) | A miss on a quiet backend waited for a connection that it did not use |
 | [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
@@ -301,6 +394,7 @@
 | [redis-bulk-load-kills](redis-bulk-load-kills.md) | A Redis bulk load ran a server or relay out of heap |
 | [redis-bulk-load-resets](redis-bulk-load-resets.md) | A Redis bulk load made healthy relays drop every entry |
 | [redis-clock-step](redis-clock-step.md) | A step of Redis's clock left expired values served |
+| [redis-error-shows-password](redis-error-shows-password.md) | A Redis with no `HELLO` showed its password to clients |
 | [redis-expiry-own-loader](redis-expiry-own-loader.md) | A loader on a Redis feed served expired keys |
 | [redis-hot-keys-backlog-drops-all](redis-hot-keys-backlog-drops-all.md) | A very large Redis backlog of the same keys drops every entry |
 | [redis-oversize-fails-others](redis-oversize-fails-others.md) | A Redis value over 16 MB did not fail alone |
@@ -312,22 +406,28 @@
 | [redis-write-never-times-out](redis-write-never-times-out.md) | A blocked write to Redis took a fetch thread for good |
 | [refetched-loader-values-expire](refetched-loader-values-expire.md) | A loader's background refetches were all wasted |
 | [refill-limit-fails-idle-backend](refill-limit-fails-idle-backend.md) | With the relay down, a latency tail was taken for a queue |
+| [reflection-loses-write-to-new-field](reflection-loses-write-to-new-field.md) | A feed renewed JSON that old reflected descriptors had printed |
+| [refused-feed-never-sweeps-slots](refused-feed-never-sweeps-slots.md) | A feed that was refused never dropped its old slot |
+| [refused-home-fails-large-pages](refused-home-fails-large-pages.md) | One home's errors failed large pages on healthy servers |
 | [refused-logins-hide-failover](refused-logins-hide-failover.md) | A new primary that refused logins hid the failover |
 | [refused-query-floods-logins](refused-query-floods-logins.md) | A broken query cost a login for each batch |
 | [refused-tls-client-held](refused-tls-client-held.md) | A TLS client past the limit was taken for a slow reader |
 | [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
 | [relay-down-reads-old-primary](relay-down-reads-old-primary.md) | With the relay down, servers read an old primary |
 | [relay-follows-other-feed-url](relay-follows-other-feed-url.md) | A relay with another feed URL renewed a server's entries |
+| [relay-restart-during-connector-stop-drops-entries](relay-restart-during-connector-stop-drops-entries.md) | Restarting one relay while Debezium was stopped dropped every entry |
 | [relay-swallows-reset](relay-swallows-reset.md) | A relay hid a feed's reset |
 | [reloaded-datestyle-ignored](reloaded-datestyle-ignored.md) | A reloaded order of dates was ignored by open connections |
 | [removed-backend-leaves-slot](removed-backend-leaves-slot.md) | Removing a database's last backend left its slots |
 | [removed-backend-still-served](removed-backend-still-served.md) | A removed backend was still served through peers |
 | [removed-default-kept-again](removed-default-kept-again.md) | A removed default was served again through a pooler |
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
+| [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
 | [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
+| [report-view-empties-backend](report-view-empties-backend.md) | Refreshing a materialized view that a report joined to a watched table dropped every entry |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
 | [restart-spreads-losers-policy](restart-spreads-losers-policy.md) | One disk gave the losing side's policy to a restarted cell |
@@ -335,33 +435,53 @@
 | [restarted-dropper-excuses-absent-server](restarted-dropper-excuses-absent-server.md) | A dropper that started while a server was away did not tell it of lost drops |
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
 | [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gives up its entries |
+| [restarted-server-misses-rollback](restarted-server-misses-rollback.md) | A server that was away for a deploy and its rollback kept stale entries |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
+| [restored-backup-is-refused](restored-backup-is-refused.md) | A process that started after a failover refuses a backup from before it |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
 | [returning-controller-misdates](returning-controller-misdates.md) | A controller that came back told a false history |
 | [returning-server-revives-policy](returning-server-revives-policy.md) | One server's old policy came into force on the whole fleet |
+| [reused-node-leads-to-other-cluster](reused-node-leads-to-other-cluster.md) | A spare Redis node that joined another cluster took every lookup there |
+| [reused-token-fails-lookups-at-expiry](reused-token-fails-lookups-at-expiry.md) | Lookups failed at each expiry of a token that its server gives again |
 | [robinhood-loses-removed-share](robinhood-loses-removed-share.md) | Under `robinhood`, a removed backend's share was lost |
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
+| [rotated-password-blocks-writes](rotated-password-blocks-writes.md) | After a password rotation, evicting writes hung and failed |
+| [routed-database-fails-writes](routed-database-fails-writes.md) | Behind a routing DataSource, evicting writes to another database failed |
 | [saved-drops-overflow-tmpfs](saved-drops-overflow-tmpfs.md) | Saved drops outgrew their room in the tmpfs, and a clean stop lost the whole cache |
 | [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
+| [search-path-switch-stays-stale](search-path-switch-stays-stale.md) | A change table followed the old table after the search path changed |
+| [second-gtid-domain-stale-replica](second-gtid-domain-stale-replica.md) | The first write in a second GTID domain left a replica stale |
+| [second-gtid-domain-stops-replication](second-gtid-domain-stops-replication.md) | A write in a second GTID domain stopped a parallel replica |
 | [second-relay-not-dialled-in-upgrade](second-relay-not-dialled-in-upgrade.md) | With one relay, the upgrade's steps could silence every HTTP and PostgreSQL feed |
 | [second-set-local-bars-pooled-fetches](second-set-local-bars-pooled-fetches.md) | Another client's second SET LOCAL failed pooled lookups |
 | [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
 | [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
 | [separate-feed-misses-failover](separate-feed-misses-failover.md) | A Kafka feed renewed values from an old primary |
 | [servlet-async-page-closed](servlet-async-page-closed.md) | The starter closed the page of a request that called startAsync() |
+| [setup-blocks-writes-during-backup](setup-blocks-writes-during-backup.md) | Running the set-up during a backup blocked writes until the backup ended |
+| [setup-commits-failed-migration](setup-commits-failed-migration.md) | The printed SQL committed a migration that then failed |
+| [setup-deadlocks-with-writers](setup-deadlocks-with-writers.md) | The set-up deadlocked with writers of two watched tables |
+| [setup-starves-under-steady-writers](setup-starves-under-steady-writers.md) | The set-up never got its locks while transactions of 0.3 s overlapped |
 | [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
+| [short-batch-gives-not-found](short-batch-gives-not-found.md) | A batch that was cut short gave "not found" for keys that exist |
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
+| [shutdown-write-is-lost](shutdown-write-is-lost.md) | Writes failed while a Spring app stopped |
 | [sick-zone-fails-the-others](sick-zone-fails-the-others.md) | One zone's trouble with a backend failed the other zones' lookups |
 | [sidecar-refuses-hits-for-good](sidecar-refuses-hits-for-good.md) | After two short pauses, a busy sidecar kept refusing its hits |
+| [sidecar-refuses-hits-with-misses](sidecar-refuses-hits-with-misses.md) | An overloaded sidecar refuses a page's hits with its misses |
 | [sidecar-waits-for-dead-controller](sidecar-waits-for-dead-controller.md) | A sidecar waited for controllers that were down |
 | [silent-feed-throttles-idle-backend](silent-feed-throttles-idle-backend.md) | Losing the relay failed pages at backends with no queue |
 | [silent-first-host-fails-new-primary](silent-first-host-fails-new-primary.md) | With a silent first host, lookups on the new primary kept failing |
 | [silent-relay-asked-twice](silent-relay-asked-twice.md) | A silent relay was asked twice before the third was asked at all |
+| [silent-shard-fails-other-shards](silent-shard-fails-other-shards.md) | One frozen Redis Cluster primary failed the other primaries' lookups |
 | [skewed-service-clocks-fail-lookups](skewed-service-clocks-fail-lookups.md) | Instances whose clocks differed were taken for a cache |
+| [skipped-cache-file-revives-drops](skipped-cache-file-revives-drops.md) | A cache file that one run skipped brought dropped values back |
 | [slot-left-on-demoted-primary](slot-left-on-demoted-primary.md) | A switchover left a slot on the old primary |
+| [slot-move-drops-all-entries](slot-move-drops-all-entries.md) | Moving one slot of a Redis Cluster drops every entry |
+| [slow-answer-strands-peer-on-cut-link](slow-answer-strands-peer-on-cut-link.md) | One slow answer left a server on a link that was cut |
 | [slow-backend-inside-deadline-fails](slow-backend-inside-deadline-fails.md) | Plain reads timed out though the backend always answered inside the deadline |
 | [slow-clock-condemns-pooled-sessions](slow-clock-condemns-pooled-sessions.md) | After a failover to a slower clock, every pooled session was ended |
 | [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
@@ -371,16 +491,20 @@
 | [slow-shard-throttles-good-keys](slow-shard-throttles-good-keys.md) | A slow shard got the healthy one throttled |
 | [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still failed the others' lookups |
 | [slower-after-outage-throttled](slower-after-outage-throttled.md) | A backend that came back slower was throttled |
+| [small-burst-in-one-partition-drops-entries](small-burst-in-one-partition-drops-entries.md) | A small burst in one partition dropped every entry |
+| [spring-app-on-mysql-driver-stops](spring-app-on-mysql-driver-stops.md) | An app on MySQL's own driver could not start where TLS is required |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
 | [spring-stop-drops-handover](spring-stop-drops-handover.md) | A Spring app's stop silenced its feeds before its handover |
 | [stage-of-hit-runs-other-tasks](stage-of-hit-runs-other-tasks.md) | A wait for a stage of a hit ran the app's other tasks |
+| [stall-gets-host-blocked](stall-gets-host-blocked.md) | A stalled MySQL blocked the app's machine as it woke |
 | [stalled-fetches-hold-memory](stalled-fetches-hold-memory.md) | Stalled fetches held the memory that other backends' large values needed |
 | [stalled-link-undoes-drop](stalled-link-undoes-drop.md) | A stall of one link undid a drop on a third server |
 | [stalled-small-replies-fill-heap](stalled-small-replies-fill-heap.md) | Small replies that stalled ran a server out of memory |
 | [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md) | A loop that kept stalling left pages to wait through two stalls |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
 | [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
+| [startup-write-never-evicts](startup-write-never-evicts.md) | A write during start-up evicted nothing |
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
@@ -395,12 +519,19 @@
 | [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |
 | [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
 | [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
+| [stream-poisons-cache](stream-poisons-cache.md) | An asynchronous request cached its session's old entity |
+| [streams-move-together-and-drop-entries](streams-move-together-and-drop-entries.md) | A relay's feeds all took a spare sender at once |
 | [stuck-look-keeps-old-primary](stuck-look-keeps-old-primary.md) | One hung login kept a relay on the old primary |
 | [stuck-pool-refuses-plain-lookups](stuck-pool-refuses-plain-lookups.md) | A stuck pool refuses the join of a lookup that has a callback |
+| [stuck-timer-admits-a-trickle](stuck-timer-admits-a-trickle.md) | An embedded cache whose timer was stuck let a trickle of misses wait |
 | [subscribed-partition-not-refused](subscribed-partition-not-refused.md) | A partition of a subscribed table was served |
+| [subscribers-change-table-grows](subscribers-change-table-grows.md) | A subscriber's copy of the change table grew for ever |
 | [suspend-hides-failover](suspend-hides-failover.md) | A suspend hid a failover |
 | [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
+| [switchover-seal-breaks-replication](switchover-seal-breaks-replication.md) | After a switchover, the feed wrote to the demoted primary |
+| [sync-callers-queue-singly](sync-callers-queue-singly.md) | Callers with sync = true loaded one after another |
 | [tag-empties-password](tag-empties-password.md) | An unquoted password that starts with `!` was read as empty |
+| [tenant-session-fails-writes](tenant-session-fails-writes.md) | An app that picked its tenant on the connection could not write |
 | [tenants-drop-each-others-slots](tenants-drop-each-others-slots.md) | Backends that differed only in their user dropped each other's slots |
 | [term-during-start](term-during-start.md) | SIGTERM during a start destroyed the kept cache |
 | [third-relay-never-asked](third-relay-never-asked.md) | A server did not ask a third relay while two were silent |
@@ -411,29 +542,43 @@
 | [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
 | [trimmed-drops-miss-unmet-server](trimmed-drops-miss-unmet-server.md) | A server that ran alone was not told of drops that a stop had left out |
 | [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
+| [two-backends-setup-blocks-writers](two-backends-setup-blocks-writers.md) | Two backends' set-up in one transaction blocked writers for 30 s |
+| [two-empty-scopes-are-watched](two-empty-scopes-are-watched.md) | Two nested empty scopes of templates are taken for a transaction |
 | [two-renames-reopen-backend](two-renames-reopen-backend.md) | Two edits by rename were taken for a write in place |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
+| [unconvertible-key-fails-write](unconvertible-key-fails-write.md) | A key with no Unicode spelling failed its writes |
 | [undecoded-table-renewed](undecoded-table-renewed.md) | A table whose writes are not decoded passed the proof |
 | [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
 | [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
+| [undone-policy-stays-cached](undone-policy-stays-cached.md) | Values read under a policy that was made and dropped unseen stayed cached |
+| [unlogged-write-stops-replicas](unlogged-write-stops-replicas.md) | A write with sql_log_bin off stopped every replica |
 | [unmet-peer-gets-no-deputies](unmet-peer-gets-no-deputies.md) | A server that started while cut off from a peer left its drops with no deputy |
 | [unread-setting-fails-pooled-fetches](unread-setting-fails-pooled-fetches.md) | A setting that the query could not read failed every pooled lookup |
 | [unread-table-lock-fails-pooled-fetches](unread-table-lock-fails-pooled-fetches.md) | A lock on a table that the query never read failed every pooled lookup |
 | [unseen-spring-transactions](unseen-spring-transactions.md) | Three kinds of Spring transaction missed their repeat |
+| [unsent-eviction-stays-stale](unsent-eviction-stays-stale.md) | An eviction that cannot be inserted leaves other instances stale |
 | [unusable-certificate-passes-check](unusable-certificate-passes-check.md) | A relay was ready with a certificate that nobody accepted |
 | [unused-address-drops-all-entries](unused-address-drops-all-entries.md) | A name's unused address ended the feed, and dropped all entries |
+| [unwatched-table-keeps-trigger](unwatched-table-keeps-trigger.md) | A table that left watch kept its trigger, which later failed its writes |
 | [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
+| [up-overwrites-fleet-file](up-overwrites-fleet-file.md) | `up --directory` overwrote the operator's own fleet file |
 | [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
 | [upgraded-server-sticks-to-old-relay](upgraded-server-sticks-to-old-relay.md) | An upgraded server stayed with a relay that could renew nothing for it |
 | [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
 | [url-variable-hides-typo](url-variable-hides-typo.md) | A new variable in a URL hid a mistake in the same source |
 | [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
+| [view-replaced-during-backup-stays-stale](view-replaced-during-backup-stays-stale.md) | A view that was replaced during a backup stayed stale |
+| [virtual-key-column-names-nothing](virtual-key-column-names-nothing.md) | A virtual key column named no key |
 | [virtual-threads-deadlock](virtual-threads-deadlock.md) | On Java 21, lookups from virtual threads deadlocked the app |
 | [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
+| [watch-ignores-pools-schema](watch-ignores-pools-schema.md) | A watch put its trigger on another schema's table |
+| [watched-jcache-never-hits](watched-jcache-never-hits.md) | With watch, each @CacheResult read missed and wrote an eviction |
+| [watched-uuid-never-evicted](watched-uuid-never-evicted.md) | A watched binary UUID never evicted |
 | [watcher-dies](watcher-dies.md) | One edit while the jars were away ended all later edits |
 | [wildcard-is-prefetched](wildcard-is-prefetched.md) | A group's wildcard was prefetched as a key |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
 | [written-slow-key-fails-for-12s](written-slow-key-fails-for-12s.md) | After one write, a slow key's lookups failed for 12 s |
+| [zero-dates-give-wrong-values](zero-dates-give-wrong-values.md) | A time with a zero day or month was given as another time |
 | [zgc-option-breaks-status](zgc-option-breaks-status.md) | The manual's option for ZGC stopped `status` from starting |
