@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * room, joins the loop's {@link AdmissionQueue}. When there is no room it stops reading, and TCP
  * pushes back on the client.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in onClosed.
 final class Connection extends ChannelInboundHandlerAdapter implements AdmissionQueue.Member {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
@@ -87,6 +87,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private boolean admitted;
   private boolean refusing;
+  private boolean halfClosed;
   private boolean closed;
   private int tasksUnderWay;
   private long accountedBytes;
@@ -109,6 +110,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   void start() {
     admitted = sidecar.clients().admit(this);
+    // Netty tells no handler of a channel that closes between two loops.
+    channel.closeFuture().addListener(done -> onLoop(this::onClosed));
     if (channel.pipeline().get(SslHandler.class) == null) {
       begin();
     }
@@ -161,6 +164,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   public void channelRegistered(ChannelHandlerContext unused) {
     queue = sidecar.queueOf(channel.eventLoop());
     moving = false;
+    if (halfClosed) {
+      HalfClose.keepWritable(channel); // A move clears the socket's flags.
+    }
     guarded(this::pump);
   }
 
@@ -196,6 +202,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void userEventTriggered(ChannelHandlerContext unused, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
+      halfClosed = true;
       HalfClose.keepWritable(channel);
       end();
     } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
@@ -205,8 +212,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
   }
 
-  @Override
-  public void channelInactive(ChannelHandlerContext unused) {
+  private void onClosed() {
     closed = true;
     ending = true;
     sidecar.clients().remove(this);

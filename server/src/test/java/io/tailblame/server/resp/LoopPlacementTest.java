@@ -9,9 +9,11 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.RawClient;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -114,6 +116,43 @@ class LoopPlacementTest {
     }
     await().until(() -> rig.server.clients().connections() == LOOPS);
     await().until(() -> rig.server.clients().heldBytes() == 0);
+  }
+
+  @Test
+  void clientsThatResetInTheTurnThatMovesThemFreeTheirSlots() throws IOException {
+    assertThat(threads()).hasSize(LOOPS);
+    run(0, LoopPlacement.QUIET_SAMPLES);
+
+    try (Closeable unused = rig.holdLoops()) {
+      for (RawClient client : clients) {
+        client.send(frame("GET", "reviews:1"));
+        client.socket.setSoLinger(true, 0);
+        client.close();
+      }
+    }
+
+    await().until(() -> rig.server.clients().connections() == 0);
+    await().until(() -> rig.server.clients().heldBytes() == 0);
+  }
+
+  @Test
+  void clientsThatHalfCloseInTheTurnThatMovesThemGetWholeReplies() throws IOException {
+    String value = "x".repeat(1_000_000);
+    rig.reviews.put("big", value);
+    clients.get(0).call("GET", "reviews:big");
+    assertThat(threads()).hasSize(LOOPS);
+    run(0, LoopPlacement.QUIET_SAMPLES);
+
+    try (Closeable unused = rig.holdLoops()) {
+      for (RawClient client : clients) {
+        client.send(frame(("MGET" + " reviews:big".repeat(12)).split(" ")));
+        client.socket.shutdownOutput();
+      }
+    }
+
+    for (RawClient client : clients) {
+      assertThat(client.read()).isEqualTo(Collections.nCopies(12, value));
+    }
   }
 
   private void run(double busyCores, int samples) throws IOException {

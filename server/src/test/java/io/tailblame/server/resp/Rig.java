@@ -12,6 +12,7 @@ import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.Shelf;
 import io.tailblame.time.Scheduler;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,6 +108,21 @@ final class Rig implements AutoCloseable {
               gate.arriveAndAwaitAdvance();
             }));
     return gate;
+  }
+
+  /** Keeps every event loop from its work, as a pause would, until the result is closed. */
+  Closeable holdLoops() {
+    Phaser gate = new Phaser(1);
+    for (var loop : network.loops()) {
+      gate.register();
+      loop.execute(
+          () -> {
+            gate.arriveAndAwaitAdvance();
+            gate.arriveAndAwaitAdvance();
+          });
+    }
+    gate.arriveAndAwaitAdvance();
+    return gate::arrive;
   }
 
   RawClient connect() throws IOException {
