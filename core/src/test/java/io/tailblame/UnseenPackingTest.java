@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
 import io.tailblame.engine.Aside;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
@@ -14,6 +15,7 @@ import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Source;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,5 +95,42 @@ class UnseenPackingTest {
     aside.store(KEY, VALUE, nowNanos, Lease.FOREVER);
 
     assertThat(aside.read(KEY, nowNanos).value()).usingRecursiveComparison().isEqualTo(VALUE);
+  }
+
+  @Test
+  void aSinkWithNoRoomIsToldTheTrueLengthAndGivenNothingUnpacked() {
+    Backend backend =
+        engine.addBackend(
+            BackendSettings.of("stock", batch -> batch.answer(0, VALUE))
+                .withMaxStalenessNanos(BOUND.toNanos()));
+    Round fetch = engine.openPage().round();
+    fetch.lookupFresh(backend, KEY);
+    fetch.send(() -> {});
+    List<Object> given = new ArrayList<>();
+    ValueSink full =
+        new ValueSink() {
+          @Override
+          public boolean hasRoomFor(int lengthBytes) {
+            return false;
+          }
+
+          @Override
+          public void begin(int lengthBytes, int sizeBytes) {
+            given.add(lengthBytes);
+          }
+
+          @Override
+          public void append(ByteBuffer source, int offset, int length) {
+            given.add(source);
+          }
+
+          @Override
+          public void notFound() {
+            given.add("not found");
+          }
+        };
+
+    assertThat(engine.openPage().round().lookup(backend, KEY, full)).isNull();
+    assertThat(given).containsExactly(VALUE.bytes().length);
   }
 }

@@ -39,6 +39,11 @@ public interface ValueSink {
     begin(lengthBytes, sizeBytes);
   }
 
+  /** Returns false if it would refuse a value this long, which may then be begun but not given. */
+  default boolean hasRoomFor(int lengthBytes) {
+    return true;
+  }
+
   /** Copies the next part of the value. It must not keep {@code source} or move its position. */
   void append(ByteBuffer source, int offset, int length);
 

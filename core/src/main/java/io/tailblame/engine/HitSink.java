@@ -5,6 +5,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.pack.Packer;
+import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.store.Tier;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,17 @@ final class HitSink implements ValueSink {
 
   /** Completes a hit, and returns false if its value is damaged. */
   boolean deliver(Packer packer, Key key, Tier tier) {
-    return packed == null || deliver(packer.hit(key, packed.value(), tier));
+    if (packed == null) {
+      return true;
+    }
+    Value value = packed.value();
+    int plainBytes = ZstdCompressor.plainBytes(value);
+    if (plainBytes > 0 && !target.hasRoomFor(plainBytes)) {
+      packed = null;
+      target.begin(plainBytes, plainBytes);
+      return true;
+    }
+    return deliver(packer.hit(key, value, tier));
   }
 
   private boolean deliver(@Nullable Value plain) {

@@ -127,15 +127,19 @@ public final class ZstdCompressor implements Compressor {
     return plain.packedAs(encoding, Arrays.copyOf(out, length), length);
   }
 
+  /** Returns the length that a value claims to unpack to, or 0 if it makes no sound claim. */
+  public static int plainBytes(Value packed) {
+    boolean ours = packed.encoding() == ENCODING || packed.encoding() == DICTIONARY_ENCODING;
+    int length =
+        ours && packed.bytes().length > HEADER_BYTES ? ByteBuffer.wrap(packed.bytes()).getInt() : 0;
+    return length > 0 && length <= MAX_PLAIN_BYTES ? length : 0;
+  }
+
   @Override
   public @Nullable Value unpack(Value packed) {
     byte[] bytes = packed.bytes();
-    if (!AVAILABLE || packed.encoding() != encoding || bytes.length <= HEADER_BYTES) {
-      return null;
-    }
-    ByteBuffer header = ByteBuffer.wrap(bytes);
-    int length = header.getInt();
-    if (length <= 0 || length > MAX_PLAIN_BYTES) {
+    int length = plainBytes(packed);
+    if (!AVAILABLE || packed.encoding() != encoding || length == 0) {
       return null;
     }
     byte[] out = new byte[length];
@@ -148,7 +152,7 @@ public final class ZstdCompressor implements Compressor {
                   zstd ->
                       (tables == null ? zstd : zstd.loadDict(tables.unpacking()))
                           .decompressByteArray(out, 0, length, bytes, HEADER_BYTES, frameBytes));
-      return filled == length && checksum(out) == header.getInt()
+      return filled == length && checksum(out) == ByteBuffer.wrap(bytes).getInt(Integer.BYTES)
           ? Value.wrap(out).withVersion(packed.version())
           : null;
     } catch (ZstdException damaged) {

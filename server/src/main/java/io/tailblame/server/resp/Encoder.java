@@ -74,6 +74,11 @@ final class Encoder implements ValueSink {
   }
 
   @Override
+  public boolean hasRoomFor(int lengthBytes) {
+    return lengthBytes <= roomBytes;
+  }
+
+  @Override
   public void begin(int lengthBytes, int sizeBytes) {
     offeredFound = true;
     offeredBytes = lengthBytes;
