@@ -211,6 +211,7 @@ public final class LatencyModel implements Inheritable {
 
   /** Starts the usual latency afresh if this window is far quicker, or outvotes it. */
   private void reviewUsual(double count, double median, double spread, double calm) {
+    support.presume(count / windowSeconds);
     if (usualNanos == 0 || median * calm * calm < usualNanos) {
       takeAsUsual(count, median, spread);
     } else if (median < calm * usualNanos) {

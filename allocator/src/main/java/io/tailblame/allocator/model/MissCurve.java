@@ -19,6 +19,9 @@ public final class MissCurve implements Inheritable {
   private static final int CLASSES = HeatScale.CLASSES;
   private static final double MARGIN = 0.3;
 
+  /** A class whose mean size has decayed to this is empty. Its density would grow without bound. */
+  private static final double EMPTY_BYTES = 1e-6;
+
   private final Series usesSeries;
   private final Series bytesSeries;
 
@@ -115,7 +118,7 @@ public final class MissCurve implements Inheritable {
     double[] pooledExposure = new double[CLASSES];
     int pools = 0;
     for (int heat = HeatScale.COLDEST; heat < CLASSES; heat++) {
-      if (exposure[heat] <= 0) {
+      if (exposure[heat] <= EMPTY_BYTES * lookups) {
         continue;
       }
       start[pools] = heat;

@@ -10,6 +10,9 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LatencyModelTest {
   private LatencyModel speed = new LatencyModel();
@@ -81,10 +84,7 @@ class LatencyModelTest {
   @Test
   void aSuccessorSeesTheSpellThatItStartsIn() {
     run(30, 1000, 1, 0);
-    var numbers = new ArrayDeque<Double>();
-    speed.exchange(number -> numbers.add(number) ? number : 0);
-    speed = new LatencyModel();
-    speed.exchange(unused -> numbers.remove());
+    handOver();
     run(60, 1000, 5, 0);
 
     assertThat(speed.slowdown()).isCloseTo(5, withinPercentage(10));
@@ -100,6 +100,34 @@ class LatencyModelTest {
     }
 
     assertThat(slowSeconds).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void aSuccessorTakesNoLongSpellAsUsual(int calmSeconds) {
+    run(60, 200, 1, 0);
+    handOver();
+    run(calmSeconds, 200, 1, 0);
+    run(1500, 200, 3, 0);
+
+    assertThat(speed.slowdown()).isGreaterThan(2.4);
+  }
+
+  @Test
+  @ExpectedToFail("one quick window becomes the usual, and must then be outvoted 100 to 1")
+  void aFloodOfQuickAnswersIsForgottenSoonAfterItEnds() {
+    run(120, 200, 1, 0);
+    run(4, 2000, 0.05, 0);
+    run(90, 200, 1, 0);
+
+    assertIsWellAt(10, 200);
+  }
+
+  private void handOver() {
+    var numbers = new ArrayDeque<Double>();
+    speed.exchange(number -> numbers.add(number) ? number : 0);
+    speed = new LatencyModel();
+    speed.exchange(unused -> numbers.remove());
   }
 
   private void assertIsWellAt(double usualMillis, double perSecond) {

@@ -133,9 +133,6 @@ public final class PageTrace {
   public void finish(long latencyNanos, boolean failed) {
     int bucket = failed ? LatencyScale.FAILED : LatencyScale.bucket(latencyNanos);
     recorder.stripe().addPage(lookups, bucket);
-    if (failed) {
-      recorder.failedPages.increment();
-    }
     if (waits != null || outsideNanos > 0 || failed) {
       endRound();
       blame(failed ? longestFailure() : longestWait(latencyNanos), bucket);

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one server's counts. Any thread may call any method. */
@@ -19,7 +18,6 @@ public final class Recorder {
   private static final int STRIPES =
       Integer.highestOneBit(4 * Runtime.getRuntime().availableProcessors() - 1);
 
-  final LongAdder failedPages = new LongAdder();
   volatile @Nullable Tracing tracing;
   final StripedCounts blockedByPeers = new StripedCounts(LatencyScale.BUCKETS);
   final StripedCounts blockedOutside = new StripedCounts(LatencyScale.BUCKETS);
@@ -88,7 +86,7 @@ public final class Recorder {
         nowNanos,
         store.capacityBytes(),
         Counts.of(pages),
-        failedPages.sum(),
+        pages[LatencyScale.FAILED],
         blockedByPeers.sums(0, LatencyScale.BUCKETS),
         blockedOutside.sums(0, LatencyScale.BUCKETS),
         measured);

@@ -5,8 +5,8 @@ package io.tailblame.internal.stats;
  * since.
  *
  * <p>The quickest latency seen is taken as usual, and anything slower as a spell. But a few health
- * checks or absent keys can be far quicker than real traffic, which must then outvote them. For a
- * latency that was inherited, the first window stands in for the count. Not thread-safe.
+ * checks or absent keys can be far quicker than real traffic, which must then outvote them. Not
+ * thread-safe.
  */
 public final class Support {
   /** Only about the last minute of calm counts, so a steady spell outvotes it in 100 minutes. */
@@ -22,6 +22,13 @@ public final class Support {
   public void reset(double fetches) {
     agreeing = fetches;
     slower = 0;
+  }
+
+  /** If nothing has been counted, as for an inherited latency, presumes a calm at this rate. */
+  public void presume(double fetchesPerSecond) {
+    if (agreeing == 0) {
+      agreeing = fetchesPerSecond * MEMORY_SECONDS;
+    }
   }
 
   /** Takes a window that was at about the usual latency. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeySampleTest {
   private final KeySample sample = new KeySample(42);
@@ -80,5 +81,21 @@ class KeySampleTest {
     }
 
     assertThat(sample.bytesByHeat()).isEqualTo(Counts.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("a thinned sample widens only when sampled keys fill bytes")
+  void findsAFewRealKeysAgainAfterAScanOfAbsentOnes() {
+    new SplittableRandom(1).longs(3_200_000).forEach(hash -> sample.use(hash, -1));
+
+    for (int second = 0; second < 120; second++) {
+      for (long hash : new SplittableRandom(2).longs(30).toArray()) {
+        sample.use(hash, -1);
+        sample.filled(hash, 100_000);
+      }
+      sample.ageEvery(1_000_000);
+    }
+
+    assertThat(sample.bytesByHeat().sum()).isCloseTo(3_000_000L, withinPercentage(50));
   }
 }

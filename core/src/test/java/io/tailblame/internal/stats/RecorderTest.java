@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecorderTest {
   private static final long MS = 1_000_000;
@@ -169,6 +172,38 @@ class RecorderTest {
           .isBetween(LatencyScale.startNanos(bucket), LatencyScale.startNanos(bucket + 1) - 1);
     }
     assertThat(LatencyScale.bucket(Long.MAX_VALUE)).isEqualTo(LatencyScale.FAILED - 1);
+  }
+
+  @Test
+  void aPageThatFailsDuringAMeasurementCountsAsFailedOnlyOnceItCountsAsAPage() {
+    InvocationHandler failingAPage =
+        (proxy, method, arguments) -> {
+          recorder.startPage().finish(MS, true);
+          return method.invoke(store, arguments);
+        };
+    Store busy =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, failingAPage);
+    recorder.startPage().finish(MS, true);
+
+    Measurements all = recorder.measure(busy, 0);
+
+    assertThat(all.failedPages()).isPositive().isEqualTo(all.pages().sum());
+  }
+
+  @Test
+  @ExpectedToFail("all sampled keys expire together, once in each max_staleness")
+  void aValueIsWorthItsSpaceUntilItsOwnBoundHasPassed() {
+    reviews.extendUnrenewed(118_000 * MS);
+    recorder.measure(store, 110_000 * MS);
+    reviews.use(1, Tier.HOME, -1);
+    reviews.filled(1, Tier.HOME, 952);
+    recorder.measure(store, 125_000 * MS);
+
+    Measurements all = recorder.measure(store, 126_000 * MS);
+
+    assertThat(all.backends().get("reviews").get(Series.HOME_BYTES).sum()).isEqualTo(1000);
   }
 
   private BackendMeasurements measured(String name) {

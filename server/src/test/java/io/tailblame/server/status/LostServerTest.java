@@ -116,4 +116,15 @@ class LostServerTest {
         .contains("ALARM: lookups fail on server s2 only, for reviews, stock")
         .doesNotContain("is failing:", "no backend to blame");
   }
+
+  @Test
+  @ExpectedToFail("the merger is not told of the servers that a new controller has yet to hear")
+  void aSilentServerLowersTheCoverageOfARestartedController() {
+    fleet.run(10);
+    fleet.silence("s3");
+    fleet.run(10);
+    fleet.restartController();
+
+    assertThat(fleet.run(10).coverage()).isBetween(0.6, 0.7);
+  }
 }
