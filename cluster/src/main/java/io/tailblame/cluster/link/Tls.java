@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -53,13 +54,13 @@ public final class Tls {
       SslContext listening = withKey(certificate, privateKey).build();
       SslContext trustingAnyone =
           client().trustManager(InsecureTrustManagerFactory.INSTANCE).build();
-      if (handshakeFailure(trustingAnyone, listening) != null) {
+      if (handshakeFailure(trustingAnyone, listening, /* checksDates= */ false) != null) {
         throw new IllegalArgumentException(
             "%s is not the key of the first certificate in %s; give the pair that was made together"
                 .formatted(privateKey, certificate));
       }
       SslContext dialling = client().trustManager(trusted.toFile()).build();
-      String refusal = handshakeFailure(dialling, listening);
+      String refusal = handshakeFailure(dialling, listening, /* checksDates= */ true);
       if (refusal != null) {
         throw new IllegalArgumentException(
             "other nodes would refuse %s (%s); give a current certificate that %s covers"
@@ -91,7 +92,8 @@ public final class Tls {
   }
 
   /** Shakes hands in memory, and returns why that failed, or null. */
-  private static @Nullable String handshakeFailure(SslContext dialling, SslContext listening) {
+  private static @Nullable String handshakeFailure(
+      SslContext dialling, SslContext listening, boolean checksDates) throws SSLException {
     SslHandler checking = dialling.newHandler(ByteBufAllocator.DEFAULT);
     EmbeddedChannel client = new EmbeddedChannel(checking);
     EmbeddedChannel server = new EmbeddedChannel(listening.newHandler(ByteBufAllocator.DEFAULT));
@@ -102,8 +104,14 @@ public final class Tls {
           client.writeInbound(server.<Object>readOutbound());
         }
       }
-      return checking.handshakeFuture().isSuccess() ? null : "the handshake did not end";
-    } catch (DecoderException refused) {
+      if (!checking.handshakeFuture().isSuccess()) {
+        return "the handshake did not end";
+      }
+      if (checksDates) { // Java skips those of a certificate that is itself trusted.
+        ((X509Certificate) checking.engine().getSession().getPeerCertificates()[0]).checkValidity();
+      }
+      return null;
+    } catch (DecoderException | CertificateException refused) {
       return String.valueOf(refused.getMessage());
     } finally {
       client.finishAndReleaseAll();

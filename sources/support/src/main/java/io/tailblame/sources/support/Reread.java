@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It compares contents, since file events miss a swapped link, as in a Kubernetes Secret. A
  * change counts once two readings agree on it, so that half of a file does not. While the files are
- * missing or unusable, the last good value stays.
+ * missing or unusable, the last good value stays. Unusable contents are tried again, since a
+ * certificate may only be early.
  *
  * @param <T> what the files hold
  */
@@ -90,10 +91,12 @@ public final class Reread<T> implements Supplier<T> {
       byte[][] before = seen;
       seen = readAll();
       if (Arrays.deepEquals(seen, before) && !Arrays.deepEquals(seen, parsed)) {
-        parsed = seen;
         value = parser.apply(List.of(seen));
-        problem = "";
+        parsed = seen;
         LOG.info("Read a change of {}", files);
+      }
+      if (Arrays.deepEquals(seen, parsed)) {
+        problem = "";
       }
     } catch (IllegalArgumentException e) {
       if (!problem.equals(e.getMessage())) {
