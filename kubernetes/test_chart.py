@@ -132,7 +132,13 @@ class ChartTest(unittest.TestCase):
                 run(*create, given=yaml.dump_all(unsafe))
 
         eventually(is_refused)
-        for documents in render(), render(servers={"app": [APP]}, files="certificates"):
+        labels = {"app.kubernetes.io/name": "shop", "app.kubernetes.io/instance": "live"}
+        labelled = render(servers={"app": [APP], "podLabels": labels})
+        for each in labelled:
+            if each["kind"] == "Deployment":
+                given = each["spec"]["template"]["metadata"]["labels"]
+                self.assertEqual(given, given | labels)
+        for documents in render(), render(servers={"app": [APP]}, files="certificates"), labelled:
             created = run(*create, given=yaml.dump_all([*documents, *pods_of(documents)]))
             self.assertEqual(len(re.findall("^pod/", created, re.M)), 5)
 
@@ -151,17 +157,20 @@ class ChartTest(unittest.TestCase):
         names = self.place / "hosts"
         names.write_text("".join(f"{host} {name}.shop.svc\n" for name, host in hosts.items()))
         jars = subprocess.check_output(HERE.parent / "scripts/build", text=True).strip()
+        self.variables = {
+            "TAILBLAME_LIB": jars,
+            "TAILBLAME_SECRET": SECRET,
+            "TAILBLAME_SHARED_MEMORY": "off",
+            "TAILBLAME_WARM_UP": "0s",
+            "TAILBLAME_JAVA_OPTS": f"-Xmx192m -Djdk.net.hosts.file={names}",
+        }
         for name, container in pods.items():
             line = " ".join(container["args"]).replace("/tmp/", f"{self.place}/{name}/")
             line = line.replace("/etc/tailblame", str(self.place)).replace("$(POD)", name)
             self.start(
                 name,
                 [HERE.parent / "tailblame", *line.replace("0.0.0.0", hosts[name]).split()],
-                TAILBLAME_LIB=jars,
-                TAILBLAME_SECRET=SECRET,
-                TAILBLAME_SHARED_MEMORY="off",
-                TAILBLAME_WARM_UP="0s",
-                TAILBLAME_JAVA_OPTS=f"-Xmx192m -Djdk.net.hosts.file={names}",
+                **self.variables,
             )
         for name, container in pods.items():
             for kind in "startupProbe", "readinessProbe", "livenessProbe":
@@ -181,10 +190,13 @@ class ChartTest(unittest.TestCase):
         )
         self.assertRegex(page, r'^1\) "')
         heard = r"tailblame_fleet_servers_heard 3\b"
-        eventually(lambda: self.assertRegex(get(controller, 7301, "/metrics"), heard))
+        eventually(lambda: self.assertRegex(get(controller, 7401, "/metrics"), heard))
+        in_pod = ["env", *(f"{name}={value}" for name, value in self.variables.items())]
+        status = [*in_pod, HERE.parent / "tailblame", "status", self.place / "fleet.yaml"]
+        eventually(lambda: self.assertIn("made", run(*status)))
 
         dashboard = (HERE / "chart/grafana.json").read_text()
-        metrics = get(controller, 7301, "/metrics") + get(server, 7301, "/metrics")
+        metrics = get(controller, 7401, "/metrics") + get(server, 7301, "/metrics")
         name = re.compile(r"tailblame_\w+")
         self.assertEqual(set(name.findall(dashboard)) - set(name.findall(metrics)), set())
         rules = [

@@ -1,11 +1,19 @@
-{{/* Takes the root and a role. */}}
+{{/*
+The labels that select a role's pods. Takes the root and the role.
+Where servers.podLabels gives one of the usual keys another value, ours moves to a key of our own.
+*/}}
 {{- define "tailblame.labels" -}}
-app.kubernetes.io/name: tailblame
-app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
-app.kubernetes.io/component: {{ last . }}
+{{- $theirs := ternary (first .).Values.servers.podLabels dict (eq (last .) "server") | default dict -}}
+{{- $labels := dict -}}
+{{- range $name, $value := dict "name" "tailblame" "instance" (first .).Release.Name "component" (last .) -}}
+{{- $key := print "app.kubernetes.io/" $name -}}
+{{- $taken := and (hasKey $theirs $key) (ne (get $theirs $key) $value) -}}
+{{- $_ := set $labels (ternary (print "tailblame/" $name) $key $taken) $value -}}
+{{- end -}}
+{{- toYaml $labels -}}
 {{- end }}
 
-{{/* What every container of ours has. */}}
+{{/* What every container of ours has. Takes the values, and its HTTP port. */}}
 {{- define "tailblame.container" -}}
 {{- $scheme := ternary "HTTPS" "HTTP" (hasKey .Values.fleet "tls") -}}
 name: tailblame
@@ -15,15 +23,15 @@ env:
 envFrom:
   - secretRef: {name: {{ .Values.secret | quote }}}
 startupProbe:
-  httpGet: {path: /ready, port: 7301, scheme: {{ $scheme }}}
+  httpGet: {path: /ready, port: {{ .http }}, scheme: {{ $scheme }}}
   periodSeconds: 2
   failureThreshold: 90
 readinessProbe:
-  httpGet: {path: /ready, port: 7301, scheme: {{ $scheme }}}
+  httpGet: {path: /ready, port: {{ .http }}, scheme: {{ $scheme }}}
   periodSeconds: 2
   timeoutSeconds: 2
 livenessProbe:
-  httpGet: {path: /health, port: 7301, scheme: {{ $scheme }}}
+  httpGet: {path: /health, port: {{ .http }}, scheme: {{ $scheme }}}
   timeoutSeconds: 5
   failureThreshold: 6
 securityContext:

@@ -1,6 +1,8 @@
 {{- range $role, $port := dict "controller" 7400 "relay" 7500 }}
 {{- $settings := get $.Values (print $role "s") }}
 {{- $labels := include "tailblame.labels" (list $ $role) }}
+{{- /* `tailblame status` looks for a controller on the port after its links'. */}}
+{{- $http := ternary 7401 7301 (eq $role "controller") }}
 {{- if $settings.replicas }}
 ---
 apiVersion: v1
@@ -14,7 +16,7 @@ spec:
   selector: {{- $labels | nindent 4 }}
   ports:
     - {name: links, port: {{ $port }}}
-    - {name: http, port: 7301}
+    - {name: http, port: {{ $http }}}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -28,7 +30,9 @@ spec:
     matchLabels: {{- $labels | nindent 6 }}
   template:
     metadata:
-      labels: {{- $labels | nindent 8 }}
+      labels:
+        {{- $labels | nindent 8 }}
+        tailblame/release: {{ quote $.Release.Name }}
     spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
@@ -45,10 +49,10 @@ spec:
             - /etc/tailblame/fleet.yaml
             - --id=$(POD)
             - --listen=0.0.0.0:{{ $port }}
-            - --http=0.0.0.0:7301
-          {{- include "tailblame.container" $ | nindent 10 }}
+            - --http=0.0.0.0:{{ $http }}
+          {{- include "tailblame.container" (dict "Values" $.Values "http" $http) | nindent 10 }}
           ports:
-            - {name: tailblame-http, containerPort: 7301}
+            - {name: tailblame-http, containerPort: {{ $http }}}
           resources: {{ toJson $settings.resources }}
       volumes: {{- include "tailblame.volumes" $ | nindent 8 }}
 ---

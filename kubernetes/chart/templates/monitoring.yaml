@@ -17,8 +17,7 @@ metadata:
 spec:
   selector:
     matchLabels:
-      app.kubernetes.io/name: tailblame
-      app.kubernetes.io/instance: {{ quote .Release.Name }}
+      tailblame/release: {{ quote .Release.Name }}
   podMetricsEndpoints:
     - port: tailblame-http
       interval: 5s

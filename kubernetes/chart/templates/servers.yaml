@@ -17,11 +17,9 @@ spec:
   template:
     metadata:
       labels:
-        {{- $labels | nindent 8 }}
+        {{- merge (fromYaml $labels) (default dict $servers.podLabels) | toYaml | nindent 8 }}
+        tailblame/release: {{ quote $.Release.Name }}
         tailblame/zone: {{ quote $zone }}
-        {{- with $servers.podLabels }}
-        {{- toYaml . | nindent 8 }}
-        {{- end }}
     spec:
       nodeSelector: {topology.kubernetes.io/zone: {{ quote $zone }}}
       topologySpreadConstraints:
@@ -44,7 +42,7 @@ spec:
         # The Service needs a moment to stop sending new connections.
         - lifecycle: {preStop: {sleep: {seconds: 5}}}
       {{- end }}
-          {{- include "tailblame.container" $ | nindent 10 }}
+          {{- include "tailblame.container" (dict "Values" $.Values "http" 7301) | nindent 10 }}
           args:
             - server
             - /etc/tailblame/fleet.yaml
