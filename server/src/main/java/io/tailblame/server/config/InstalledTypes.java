@@ -53,8 +53,7 @@ final class InstalledTypes {
     return byName;
   }
 
-  /** Checks a {@code source} section. */
-  Connector source(Field type, Field section) {
+  private String sourceType(Field type) {
     Set<String> names = new TreeSet<>(sources.keySet());
     names.addAll(linked.keySet());
     Set<String> suggested = new TreeSet<>(sources.keySet());
@@ -62,7 +61,12 @@ final class InstalledTypes {
         .filter(SourceType::suggested)
         .map(SourceType::name)
         .forEach(suggested::add);
-    String chosen = type.choice(names, suggested);
+    return type.choice(names, suggested);
+  }
+
+  /** Checks a {@code source} section. */
+  Connector source(Field type, Field section) {
+    String chosen = sourceType(type);
     SourceType onLinks = linked.get(chosen);
     if (onLinks != null) {
       return section.required().read(onLinks::configure);
@@ -84,7 +88,7 @@ final class InstalledTypes {
 
   /** Does the same for a {@code source} section. */
   String setupSql(Field type, Field section) {
-    SourcePlugin plugin = sources.get(type.text());
+    SourcePlugin plugin = sources.get(sourceType(type));
     return plugin == null ? "" : checked(section, plugin.setupSql(section));
   }
 

@@ -35,7 +35,8 @@ final class SecretText implements Supplier<String> {
 
   /** Returns the part that a file gives. However many fields name the file, it has one reader. */
   static Supplier<String> inFile(Path file) {
-    return FILES.get(file.toAbsolutePath(), () -> Secret.inFile(file));
+    Supplier<String> readNow = Secret.inFile(file); // It throws, as the next start would.
+    return FILES.get(file.toAbsolutePath(), () -> readNow);
   }
 
   /** Returns the same instance until the text changes, since a source asks for each request. */

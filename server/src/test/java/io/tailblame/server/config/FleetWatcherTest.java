@@ -2,9 +2,11 @@ package io.tailblame.server.config;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.server.Programs;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -201,6 +203,67 @@ class FleetWatcherTest {
 
       assertThat(watcher.problem()).contains("cert.pem");
     }
+  }
+
+  @Test
+  void aControllerNeedsNoVariableOfAFeed() throws IOException {
+    FleetWatcher controller = watcher(false);
+    String added =
+        "- {name: b, type: shelf, source: {}, feed: {type: postgres, password: '${NOT_SET_HERE}'}}";
+
+    assertThat(edit(controller, FILE + added).backends()).containsOnlyKeys("a", "b");
+    assertThat(controller.problem()).isEmpty();
+  }
+
+  @Test
+  void aNewTypeWaitsWithTheSourceThatLacksAVariable() throws IOException {
+    String edited =
+        FILE.replace("shelf, source: {label: a}", "http, source: {url: '${NOT_SET_HERE}'}");
+
+    Fleet applied = edit(watcher(true), edited);
+
+    assertThat(applied.backends().get("a").connector().dataset()).isEqualTo("a");
+  }
+
+  @Test
+  void aLostSecretFileFailsTheCheckThoughAnotherBackendHasReadIt() throws IOException {
+    Path secret = Files.writeString(directory.resolve("password"), "made-up");
+    String source = "{url: 'redis://127.0.0.1', password: '${file:" + secret + "}'}";
+    BackendConfig running = checked("redis", source);
+
+    Files.delete(secret);
+
+    assertThatThrownBy(() -> checked("redis", source)).hasMessageContaining("is missing");
+    Reference.reachabilityFence(running);
+  }
+
+  @Test
+  @ExpectedToFail("only a secret that a backend was opened with can follow an edit")
+  void aFirstPasswordIsAChangeOfSecretsAlone() {
+    BackendConfig running = checked("redis", "{url: 'redis://127.0.0.1'}");
+    BackendConfig edited = checked("redis", "{url: 'redis://127.0.0.1', password: made-up}");
+
+    assertThat(edited.hasSourceOf(running)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "MySQL"})
+  void theSetupSqlIgnoresTheCaseOfAType(String type) {
+    String source =
+        "{url: 'jdbc:mysql://127.0.0.1/shop', user: u, table: t, key: id, columns: [v], change_table: c}";
+
+    assertThat(backend(type, source).setupSql()).contains("TRIGGER");
+  }
+
+  private static BackendConfig backend(String type, String source) {
+    String text = "cache: 16MB\nbackends: [{name: a, type: %s, source: %s}]";
+    return Fleets.renamed(text.formatted(type, source)).backends().get("a");
+  }
+
+  private static BackendConfig checked(String type, String source) {
+    BackendConfig backend = backend(type, source);
+    var unused = backend.connector();
+    return backend;
   }
 
   private FleetWatcher watcher(boolean readsSources) throws IOException {

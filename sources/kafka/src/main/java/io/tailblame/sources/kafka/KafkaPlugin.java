@@ -7,6 +7,7 @@ import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenFeed;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,8 +26,7 @@ public final class KafkaPlugin implements FeedPlugin {
   @Override
   public ConfiguredFeed configure(Setting feed) {
     KafkaCluster cluster = cluster(feed);
-    Setting proof = feed.get("proof");
-    return switch (proof.or("none").text()) {
+    return switch (proof(feed)) {
       case "service" -> events(KafkaFeed.ofService(cluster), feed);
       case "outbox" -> events(outbox(cluster, feed), feed);
       case DEBEZIUM -> {
@@ -36,13 +36,17 @@ public final class KafkaPlugin implements FeedPlugin {
             .ifPresent(password -> changes.password(password.secret()));
         yield configured(changes.dataset(), changes::openFeed);
       }
-      default -> throw proof.error(CHOICES);
+      default -> throw feed.get("proof").error(CHOICES);
     };
+  }
+
+  private static String proof(Setting feed) {
+    return feed.get("proof").or("none").text().strip().toLowerCase(Locale.ROOT);
   }
 
   @Override
   public String setupSql(Setting feed) {
-    if (!feed.get("proof").or("none").text().equals(DEBEZIUM)) {
+    if (!proof(feed).equals(DEBEZIUM)) {
       return "";
     }
     // Whoever makes the table need not have the secrets.
