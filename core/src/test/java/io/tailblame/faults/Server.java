@@ -50,6 +50,8 @@ import java.util.stream.Stream;
 final class Server {
   static final long CAPACITY_BYTES = 8 << 20;
 
+  private static final int FORMAT_IN_STATUS = 34;
+
   /** One lookup of a page. */
   static final class Read {
     static final String WAITING = "waiting";
@@ -103,6 +105,9 @@ final class Server {
 
   /** Whether the frames that ask to bypass a hub are lost too. */
   boolean losesRepeats;
+
+  /** Whether it says that it knows peer format 3, and ignores drops that go by a backend's name. */
+  boolean knowsOnlyFormatThree;
 
   int fetches;
 
@@ -392,8 +397,23 @@ final class Server {
     pool.setCells(new CellMap(own, weights, cells), this::sendToOtherCell);
   }
 
+  private byte[] bytesOf(Frame frame, String receiver) {
+    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(frame.array(), frame.length()));
+    if (knowsOnlyFormatThree && Set.of(MessageKind.PING, MessageKind.PONG).contains(frame.kind())) {
+      bytes.put(FORMAT_IN_STATUS, (byte) 3);
+    }
+    Server to = cell.servers.get(receiver);
+    if (frame.kind() == MessageKind.DROP
+        && to != null
+        && to.knowsOnlyFormatThree
+        && cell.origins.keySet().stream().anyMatch(it -> Key.of(it).hash() == bytes.getLong(1))) {
+      bytes.putLong(1, 0);
+    }
+    return bytes.array();
+  }
+
   private void sendToOtherCell(String server, Frame frame) {
-    ByteBuffer message = ByteBuffer.wrap(Arrays.copyOf(frame.array(), frame.length()));
+    ByteBuffer message = ByteBuffer.wrap(bytesOf(frame, server));
     framesToOtherCells++;
     cell.peerWire(name, server)
         .carry(
@@ -407,7 +427,7 @@ final class Server {
     if (lostFrames.contains(frame.kind()) || (losesRepeats && frame.isRepeat())) {
       return;
     }
-    byte[] message = Arrays.copyOf(frame.array(), frame.length());
+    byte[] message = bytesOf(frame, peer);
     if (frame.kind() == MessageKind.ASK) {
       asksSent++;
       peersAsked.add(peer);

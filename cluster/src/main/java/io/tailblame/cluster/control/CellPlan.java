@@ -13,15 +13,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the servers that a controller hears into cells, and gives each its gateways to the other
- * cells. A plan decides only where values are kept, so a wrong or old one costs nothing but
- * fetches. Immutable.
+ * cells. Immutable.
+ *
+ * <p>Drops go only to the cells on a server's map. So a cell that is no longer heard stays on the
+ * map for ten minutes, and owns no keys.
  */
 final class CellPlan {
-  static final CellPlan EMPTY = new CellPlan(List.of(), Map.of(), Map.of(), 0);
+  static final CellPlan EMPTY = new CellPlan(List.of(), Map.of(), Map.of(), List.of(), 0);
 
   /** A zone's cells are halved when they average more servers than this. */
   private static final int MOST_SERVERS = 64;
@@ -60,6 +63,7 @@ final class CellPlan {
   private final long nowNanos;
   private final Map<String, Zone> zones = new HashMap<>();
   private final List<Planned> cells = new ArrayList<>();
+  private final List<Planned> silent = new ArrayList<>();
   private final Map<String, Seat> seats = new HashMap<>();
   private final Map<ServerId, LastHeard> heard;
 
@@ -67,6 +71,7 @@ final class CellPlan {
       List<ServerId> pooling,
       Map<String, Zone> before,
       Map<ServerId, LastHeard> heardBefore,
+      List<Planned> cellsBefore,
       long nowNanos) {
     this.nowNanos = nowNanos;
     heard = new HashMap<>(heardBefore);
@@ -79,6 +84,17 @@ final class CellPlan {
                     name,
                     servers,
                     requireNonNullElseGet(before.get(name), () -> appearing(servers))));
+    cellsBefore.forEach(this::keepIfSilent);
+  }
+
+  private void keepIfSilent(Planned cell) {
+    List<ServerId> unheard =
+        cell.servers.stream()
+            .filter(server -> heard.containsKey(server) && !seats.containsKey(server.name()))
+            .toList();
+    if (!unheard.isEmpty() && !zones.containsKey(unheard.get(0).cell())) {
+      silent.add(new Planned(cell.name, cell.zone, unheard));
+    }
   }
 
   /** A zone whose servers have not restarted was only cut off, and still has its entries. */
@@ -93,7 +109,8 @@ final class CellPlan {
 
   /** Returns the plan for these servers, which all pool and are in order of name. */
   CellPlan next(List<ServerId> pooling, long nanos) {
-    return new CellPlan(pooling, zones, heard, nanos);
+    return new CellPlan(
+        pooling, zones, heard, Stream.concat(cells.stream(), silent.stream()).toList(), nanos);
   }
 
   private void cut(String name, List<ServerId> servers, Zone before) {
@@ -156,6 +173,10 @@ final class CellPlan {
                 gateways(other, seat, group.size() - 1)));
       }
     }
+    silent.stream()
+        .limit(FleetMap.MAX_CELLS - group.size())
+        .forEach(
+            other -> listings.add(new Listing(other.name, 0, gateways(other, seat, group.size()))));
     return new FleetMap(own.zone.parts, listings);
   }
 

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Key;
 import io.tailblame.internal.peer.CellMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * What a controller tells one server of the fleet's cells.
@@ -34,6 +36,30 @@ public record FleetMap(int parts, List<Listing> cells) {
   /** Returns which of its zone's cells a server is in. Doubling {@code parts} halves each cell. */
   public static int partOf(String server, int parts) {
     return (int) (Key.of(server).hash() >>> Integer.SIZE) & (parts - 1);
+  }
+
+  /**
+   * Adds, with no keys, the cells of an earlier map that this one omits, if they can still be
+   * reached. They are owed drops, though no controller hears them.
+   */
+  public FleetMap keeping(FleetMap earlier, Predicate<ServerId> linked) {
+    List<Listing> all = new ArrayList<>(cells);
+    for (Listing cell : earlier.cells) {
+      List<ServerId> unlisted = cell.gateways.stream().filter(server -> !lists(server)).toList();
+      if (all.size() < MAX_CELLS && unlisted.stream().anyMatch(linked)) {
+        all.add(new Listing(cell.name, 0, unlisted));
+      }
+    }
+    return new FleetMap(parts, all);
+  }
+
+  /** Returns whether it has the server's zone, or has the server in another. */
+  private boolean lists(ServerId server) {
+    return cells.stream()
+        .anyMatch(
+            cell ->
+                cell.name.startsWith(server.cell() + "/")
+                    || cell.gateways.stream().anyMatch(it -> it.name().equals(server.name())));
   }
 
   /** Returns what the pool needs of it. */

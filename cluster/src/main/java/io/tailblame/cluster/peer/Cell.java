@@ -174,8 +174,9 @@ public final class Cell implements AutoCloseable {
   }
 
   /** Links with the fleet's other cells, and parts from any peer that is now in one of them. */
-  public synchronized void follow(FleetMap next) {
+  public synchronized void follow(FleetMap given) {
     FleetMap before = map;
+    FleetMap next = before == null ? given : given.keeping(before, gateways::isLinkedTo);
     map = next;
     if (next.parts() != (before == null ? 1 : before.parts())) {
       LOG.info("This server's zone now has {} cells", next.parts());

@@ -78,6 +78,10 @@ final class GatewayLinks implements PeerNetwork {
     lastWanted = wanted;
   }
 
+  boolean isLinkedTo(ServerId gateway) {
+    return toGateways.containsKey(gateway.name());
+  }
+
   private void dialOnly(Set<Gateway> wanted) {
     dialers.forEach(
         (gateway, dialer) -> {

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CellPlanTest {
   private static List<ServerId> fleet(int servers, IntFunction<String> cells) {
@@ -81,6 +82,38 @@ class CellPlanTest {
     assertThat(cold.next(both, back + SECONDS.toNanos(60)).mapFor(both.get(0)).cells())
         .map(Listing::weight)
         .containsExactly(1, 1);
+  }
+
+  @Test
+  void aNewServerIsToldOfASilentZoneForTenMinutes() {
+    assertThat(weightsAfterSilenceOf(590)).containsExactly(2, 0);
+  }
+
+  @Test
+  @ExpectedToFail("A controller forgets a silent zone, which is then owed only a minute of drops")
+  void aNewServerIsToldOfAZoneThatHasBeenSilentForLonger() {
+    assertThat(weightsAfterSilenceOf(700)).containsExactly(2, 0);
+  }
+
+  private static List<Integer> weightsAfterSilenceOf(int seconds) {
+    List<ServerId> all = inZones(3, 2);
+    CellPlan lost = CellPlan.EMPTY.next(all.subList(0, 2), 0).next(all.subList(0, 1), 1);
+    CellPlan joined = lost.next(List.of(all.get(0), all.get(2)), SECONDS.toNanos(seconds));
+    return joined.mapFor(all.get(2)).cells().stream().map(Listing::weight).toList();
+  }
+
+  @Test
+  void aServerKeepsAZoneThatANewControllerOmitsWhileItHasALinkThere() {
+    List<ServerId> both = inZones(2, 2);
+    FleetMap whole = CellPlan.EMPTY.next(both, 0).mapFor(both.get(0));
+    FleetMap half = CellPlan.EMPTY.next(both.subList(0, 1), 0).mapFor(both.get(0));
+
+    FleetMap kept = half.keeping(half.keeping(whole, server -> true), server -> true);
+
+    assertThat(kept.cells()).map(Listing::weight).containsExactly(1, 0);
+    assertThat(gateways(kept)).containsExactly(both.get(1));
+    assertThat(half.keeping(kept, server -> false)).isEqualTo(half);
+    assertThat(whole.keeping(kept, server -> true)).isEqualTo(whole);
   }
 
   @Test

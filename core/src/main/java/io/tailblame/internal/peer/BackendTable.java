@@ -1,6 +1,8 @@
 package io.tailblame.internal.peer;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a backend by the id that peers know it by. Immutable. */
@@ -8,17 +10,24 @@ final class BackendTable {
   final List<PooledBackend> all;
 
   private final @Nullable PooledBackend[] slots;
+  private final Map<Long, PooledBackend> byNameId = new HashMap<>();
 
   BackendTable(List<PooledBackend> backends) {
     all = List.copyOf(backends);
     slots = new PooledBackend[Integer.highestOneBit(4 * backends.size() + 1)];
     for (PooledBackend backend : backends) {
       slots[find(backend.id)] = backend;
+      byNameId.put(backend.nameId, backend);
     }
   }
 
   @Nullable PooledBackend get(long id) {
     return slots[find(id)];
+  }
+
+  /** Finds the backend that drops are for, by either of its ids. */
+  @Nullable PooledBackend forDrops(long id) {
+    return byNameId.getOrDefault(id, get(id));
   }
 
   private int find(long id) {

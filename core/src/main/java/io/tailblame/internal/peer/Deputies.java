@@ -62,7 +62,7 @@ final class Deputies {
         for (after = Math.max(after, section.lost);
             after < section.newest;
             after += Frame.MAX_KEYS) {
-          write(section.backendId, behind, section.after(after, Frame.MAX_KEYS), nowNanos);
+          write(section, behind, section.after(after, Frame.MAX_KEYS), nowNanos);
           deputies.forEach(deputy -> network.send(deputy.name, frame));
         }
         behind.forEach(peer -> peer.drops.computeIfPresent(section, Deputies::markLodged));
@@ -87,7 +87,7 @@ final class Deputies {
         Cursor cursor = peer.drops.get(section);
         if (cursor != null && cursor.skipped > cursor.heard && givenUp.test(peer)) {
           Drop all = new Drop(Wildcards.EVERYTHING, section.lostNanos, Cause.REPEATED);
-          write(section.backendId, List.of(peer), List.of(all), nowNanos);
+          write(section, List.of(peer), List.of(all), nowNanos);
           for (Peer deputy : choose(section)) {
             network.send(deputy.name, frame);
             cursor.skipped = 0;
@@ -122,15 +122,17 @@ final class Deputies {
     return cursor != null && cursor.silent;
   }
 
-  private void write(long backendId, List<Peer> behind, List<Drop> drops, long nowNanos) {
+  private void write(Section section, List<Peer> behind, List<Drop> drops, long nowNanos) {
+    long backendId =
+        behind.stream().allMatch(Peer::knowsFormatFour) ? section.backendId : section.datasetId;
     frame.begin(MessageKind.DROPS_LODGED).putLong(backendId).putShort((short) behind.size());
     behind.forEach(peer -> frame.putKey(Key.of(peer.name)));
     drops.forEach(drop -> drop.write(frame, nowNanos));
   }
 
   /** Takes what a peer lodges here. */
-  void hold(ByteBuffer in, long nowNanos) {
-    Section section = held.open(in.getLong());
+  void hold(ByteBuffer in, BackendTable backends, long nowNanos) {
+    Section section = held.open(in.getLong(), backends);
     for (int count = in.getShort(); count > 0; count--) {
       String name = new String(Frame.readKey(in).toBytes(), UTF_8);
       members.remember(name).drops.computeIfAbsent(section, it -> new Cursor(it.newest)).due =
@@ -138,7 +140,7 @@ final class Deputies {
     }
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);
-      held.read(section.backendId, in, nowNanos);
+      held.read(section, in, nowNanos);
     }
   }
 }

@@ -39,7 +39,17 @@ final class DropLog {
     IMPORTED_REPEAT
   }
 
-  record Drop(Key key, long nanos, Cause cause) {
+  /**
+   * One drop.
+   *
+   * @param nanos when it came into this cell
+   * @param madeNanos when it was made, which is earlier if that was in another cell
+   */
+  record Drop(Key key, long nanos, long madeNanos, Cause cause) {
+    Drop(Key key, long nanos, Cause cause) {
+      this(key, nanos, nanos, cause);
+    }
+
     /** Returns whether it must be made again, if a home that held its key hears no sooner. */
     boolean needsRepeat(long nowNanos) {
       return !isRepeat() && nowNanos - nanos > LATE_NANOS;
@@ -91,6 +101,10 @@ final class DropLog {
       madeBeforeMet = start;
     }
 
+    boolean isOverdue() {
+      return heard < due;
+    }
+
     /** Takes the peer's word that it has heard a range, and returns whether that is progress. */
     boolean acknowledge(long after, long through) {
       long before = heard;
@@ -107,7 +121,11 @@ final class DropLog {
 
   /** One backend's drops, numbered in order. */
   static final class Section {
+    /** The backend's {@link PooledBackend#nameId}, or the id that came with drops for others. */
     final long backendId;
+
+    /** What a peer that does not know format 4 calls the backend. */
+    long datasetId;
 
     /** The number before its first drop. */
     final long start;
@@ -124,9 +142,14 @@ final class DropLog {
 
     private Section(long backendId, long start) {
       this.backendId = backendId;
+      this.datasetId = backendId;
       this.start = start;
       this.newest = start;
       this.lost = start;
+    }
+
+    long idFor(Peer peer) {
+      return peer.knowsFormatFour() ? backendId : datasetId;
     }
 
     /** Returns the cursor of a server that is not known to have heard any. */
@@ -179,15 +202,25 @@ final class DropLog {
     return sections.computeIfAbsent(backendId, id -> new Section(id, start));
   }
 
-  Section add(long backendId, Key key, Cause cause, long nanos) {
-    Section section = open(backendId);
-    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nanos, cause));
+  Section open(PooledBackend backend) {
+    Section section = open(backend.nameId);
+    section.datasetId = backend.id;
+    return section;
+  }
+
+  /** Opens the section for an id that a peer gave, whether or not this server has that backend. */
+  Section open(long id, BackendTable backends) {
+    PooledBackend backend = backends.forDrops(id);
+    return backend == null ? open(id) : open(backend);
+  }
+
+  void add(Section section, Key key, Cause cause, long nanos, long madeNanos) {
+    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nanos, madeNanos, cause));
     order.add(section);
     bytes += DROP_BYTES + key.length();
     while (bytes > MAX_BYTES) {
       loseOldest();
     }
-    return section;
   }
 
   /** Loses drops until the rest take no more than this once they are written. */
@@ -206,23 +239,26 @@ final class DropLog {
   }
 
   /** Adds what {@link Drop#write} wrote. */
-  void read(long backendId, ByteBuffer in, long nowNanos) {
+  void read(Section section, ByteBuffer in, long nowNanos) {
     Key key = Frame.readKey(in);
     long nanos = nowNanos - in.getLong();
     int cause = in.get();
     if (cause < 0 || cause >= Cause.values().length) {
       throw new IllegalArgumentException("a drop is damaged");
     }
-    add(backendId, key, Cause.values()[cause], nanos);
+    add(section, key, Cause.values()[cause], nanos, nanos);
   }
 
   @Nullable Section section(long backendId) {
     return sections.get(backendId);
   }
 
-  /** Returns the backend's section, if this number is one of its own. */
+  /** Returns the section that has either id, if this number is one of its own. */
   @Nullable Section section(long backendId, long number) {
     Section section = sections.get(backendId);
+    if (section == null) {
+      section = sections().stream().filter(it -> it.datasetId == backendId).findAny().orElse(null);
+    }
     return section != null && start <= number && number <= section.newest ? section : null;
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.peer.DropLog.Cause;
 import io.tailblame.internal.peer.DropLog.Cursor;
 import io.tailblame.internal.peer.DropLog.Drop;
@@ -13,10 +14,12 @@ import io.tailblame.internal.peer.DropLog.Section;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes this server's drops on to the whole cell. If the feed does not name a dropped key, any
@@ -32,13 +35,20 @@ import java.util.stream.LongStream;
  * A clean stop keeps both kinds, as {@link KeptDrops}.
  *
  * <p>Each of the {@link OtherCells} is told as if it were one more peer, or it would hand the old
- * value back. Its gateway <em>imports</em> the drop, and tells its own cell.
+ * value back. Its gateway <em>imports</em> the drop, and tells its own cell, even if it lacks the
+ * backend.
  */
 final class DropNews {
   /** Drops that come closer together than this share frames. */
   private static final long FLUSH_EVERY_NANOS = MILLISECONDS.toNanos(10);
 
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(200);
+
+  /**
+   * A frame's ages leave out its time on the wire, so the receiver adds this much. If the answer
+   * shows that it may have taken longer, the sender gives those drops' ages again.
+   */
+  private static final long TRANSIT_NANOS = MILLISECONDS.toNanos(250);
 
   /** What a frame says of the drops before its own, which the log no longer has. */
   private static final byte NONE_LOST = 0;
@@ -56,6 +66,10 @@ final class DropNews {
   private final DropLog log;
   private final Deputies deputies;
   private final KeptDrops kept;
+
+  /** The sections that it has imported into while it lacked their backends. */
+  private final Set<Section> unapplied = new HashSet<>();
+
   private boolean flushDue;
   private long nextFlushNanos;
 
@@ -70,8 +84,17 @@ final class DropNews {
     this.kept = new KeptDrops(members, log, deputies.held);
   }
 
-  /** Goes on with the drops that came with the backend's entries. */
+  /**
+   * Makes up for drops that it imported without the backend, and goes on with the drops that were
+   * kept.
+   */
   void open(PooledBackend backend, long nowNanos) {
+    for (Section section : log.sections()) {
+      boolean its = section.backendId == backend.nameId || section.backendId == backend.id;
+      if (its && unapplied.remove(section)) {
+        backend.freshness.droppedByPeer(Wildcards.EVERYTHING, Lease.NO_EVIDENCE);
+      }
+    }
     kept.load(backend, nowNanos);
     members.known().stream().filter(peer -> peer.expected).forEach(this::expect);
   }
@@ -105,15 +128,15 @@ final class DropNews {
   }
 
   void dropped(PooledBackend backend, Key key, long nowNanos) {
-    announce(backend.id, key, Cause.CALLED, nowNanos);
+    announce(log.open(backend), key, Cause.CALLED, nowNanos, nowNanos);
   }
 
-  private void announce(long backendId, Key key, Cause cause, long nowNanos) {
-    if (log.section(backendId) == null) {
+  private void announce(Section section, Key key, Cause cause, long madeNanos, long nowNanos) {
+    if (section.newest == section.start) {
       // Servers that have left are owed these drops too.
-      members.known().forEach(peer -> cursorOf(peer, log.open(backendId)));
+      members.known().forEach(peer -> cursorOf(peer, section));
     }
-    Section section = log.add(backendId, key, cause, nowNanos);
+    log.add(section, key, cause, nowNanos, madeNanos);
     if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
       flush(nowNanos);
     } else if (!flushDue) {
@@ -137,8 +160,8 @@ final class DropNews {
     backends.all.forEach(backend -> kept.save(backend, nowNanos));
   }
 
-  void onLodged(ByteBuffer in, long nowNanos) {
-    deputies.hold(in, nowNanos);
+  void onLodged(ByteBuffer in, BackendTable backends, long nowNanos) {
+    deputies.hold(in, backends, nowNanos);
     flush(nowNanos);
   }
 
@@ -156,7 +179,7 @@ final class DropNews {
                   && nowNanos - cursor.waitingSinceNanos > SILENT_AFTER_NANOS;
           if (cursor.silent) {
             cursor.due = section.newest;
-            begin(MessageKind.DROP, section.backendId, cursor.sent, cursor.sent);
+            begin(MessageKind.DROP, section.idFor(peer), cursor.sent, cursor.sent);
             network.send(peer.name, frame);
           }
           sendRest(section, peer, cursor, nowNanos);
@@ -197,24 +220,43 @@ final class DropNews {
     while (cursor.sent < section.newest) {
       List<Drop> drops = section.after(cursor.sent, Frame.MAX_KEYS);
       long through = Math.max(cursor.sent, section.lost) + drops.size();
-      LongSummaryStatistics nanos = drops.stream().mapToLong(Drop::nanos).summaryStatistics();
-      if (drops.isEmpty()) {
-        nanos.accept(section.lostNanos);
-      }
-      begin(MessageKind.DROP, section.backendId, cursor.sent, through)
-          .putLong(nowNanos - nanos.getMax())
-          .putLong(nowNanos - nanos.getMin())
-          .put(lossOf(section, cursor));
-      for (Drop drop : drops) {
-        if (drop.goesTo(peer)) {
-          frame.putKey(drop.key());
-          if (peer.isCell()) {
-            frame.room(1).put((byte) (drop.isRepeat() ? 1 : 0));
-          }
+      begin(MessageKind.DROP, section.idFor(peer), cursor.sent, through);
+      send(section, peer, drops, lossOf(section, cursor), nowNanos);
+      cursor.sent = through;
+    }
+  }
+
+  /** Ends the frame that has been begun. */
+  private void send(Section section, Peer peer, List<Drop> drops, byte loss, long nowNanos) {
+    frame
+        .room(2 * Long.BYTES + 1)
+        .putLong(nowNanos - drops.stream().mapToLong(Drop::nanos).max().orElse(section.lostNanos))
+        .putLong(
+            nowNanos
+                - drops.stream()
+                    .filter(it -> it.goesTo(peer))
+                    .mapToLong(Drop::madeNanos)
+                    .min()
+                    .orElse(section.lostNanos))
+        .put(loss);
+    for (Drop drop : drops) {
+      if (drop.goesTo(peer)) {
+        frame.putKey(drop.key());
+        if (peer.isCell()) {
+          frame.room(1).put((byte) (drop.isRepeat() ? 1 : 0));
         }
       }
-      network.send(peer.name, frame);
-      cursor.sent = through;
+    }
+    network.send(peer.name, frame);
+  }
+
+  /** Sends again the drops that were heard late, if their old values may not have ended yet. */
+  private void correctAges(Section section, Peer peer, long after, long through, long nowNanos) {
+    List<Drop> drops = section.after(after, (int) Math.min(through - after, Frame.MAX_KEYS));
+    long ageNanos = after < section.lost || drops.isEmpty() ? 0 : nowNanos - drops.get(0).nanos();
+    if (ageNanos > TRANSIT_NANOS && ageNanos < 2 * Lease.NANOS) {
+      begin(MessageKind.DROP, section.idFor(peer), after, through);
+      send(section, peer, drops, NONE_LOST, nowNanos);
     }
   }
 
@@ -231,7 +273,8 @@ final class DropNews {
 
   /** Applies a peer's drops. It does not answer for a backend that it has yet to open. */
   void onDrops(String from, ByteBuffer in, BackendTable backends, long nowNanos) {
-    PooledBackend backend = backends.get(in.getLong());
+    long id = in.getLong();
+    PooledBackend backend = backends.forDrops(id);
     long after = in.getLong();
     long through = in.getLong();
     if (backend == null) {
@@ -239,7 +282,7 @@ final class DropNews {
     }
     List<Long> handedOut =
         in.hasRemaining() ? apply(in, backend.freshness, through, nowNanos) : List.of();
-    begin(MessageKind.DROPS_HEARD, backend.id, after, through)
+    begin(MessageKind.DROPS_HEARD, id, after, through)
         .putLong(backend.cacheId)
         .put((byte) (backend.cacheWasKept ? 1 : 0));
     handedOut.forEach(number -> frame.room(Long.BYTES).putLong(number));
@@ -249,33 +292,31 @@ final class DropNews {
   /** Imports another cell's drops, and answers through {@code back}. */
   void onImport(
       String from, PeerNetwork back, ByteBuffer in, BackendTable backends, long nowNanos) {
-    PooledBackend backend = backends.get(in.getLong());
+    long id = in.getLong();
     long after = in.getLong();
     long through = in.getLong();
-    if (backend == null) {
-      return;
-    }
     if (in.hasRemaining()) {
-      importAll(in, backend, nowNanos);
+      importAll(in, log.open(id, backends), backends.forDrops(id), nowNanos);
     }
-    begin(MessageKind.DROPS_HEARD, backend.id, after, through).putLong(0).put((byte) 0);
+    begin(MessageKind.DROPS_HEARD, id, after, through).putLong(0).put((byte) 0);
     back.send(from, frame);
   }
 
   /**
    * It passes on even what is too old to bear on its own entries, since its peers' may be older.
    */
-  private void importAll(ByteBuffer in, PooledBackend backend, long nowNanos) {
+  private void importAll(
+      ByteBuffer in, Section section, @Nullable PooledBackend backend, long nowNanos) {
     long unusedNewestAge = in.getLong();
-    long droppedNanos = nowNanos - in.getLong();
+    long droppedNanos = nowNanos - in.getLong() - TRANSIT_NANOS;
     if (in.get() == LOST) {
-      importOne(backend, Wildcards.EVERYTHING, Cause.IMPORTED, droppedNanos, nowNanos);
+      importOne(section, backend, Wildcards.EVERYTHING, Cause.IMPORTED, droppedNanos, nowNanos);
     }
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);
       Key key = Frame.readKey(in);
       Cause cause = in.get() == 0 ? Cause.IMPORTED : Cause.IMPORTED_REPEAT;
-      importOne(backend, key, cause, droppedNanos, nowNanos);
+      importOne(section, backend, key, cause, droppedNanos, nowNanos);
     }
     if (flushDue) {
       flush(nowNanos); // The other cell stops trying once it has the answer.
@@ -283,15 +324,24 @@ final class DropNews {
   }
 
   private void importOne(
-      PooledBackend backend, Key key, Cause cause, long droppedNanos, long nowNanos) {
-    backend.freshness.droppedByPeer(key, droppedNanos);
-    announce(backend.id, key, cause, nowNanos);
+      Section section,
+      @Nullable PooledBackend backend,
+      Key key,
+      Cause cause,
+      long droppedNanos,
+      long nowNanos) {
+    if (backend == null) {
+      unapplied.add(section);
+    } else {
+      backend.freshness.droppedByPeer(key, droppedNanos);
+    }
+    announce(section, key, cause, droppedNanos, nowNanos);
   }
 
   /** Returns the numbers of the drops whose old values it may have given to others. */
   private List<Long> apply(ByteBuffer in, Freshness freshness, long through, long nowNanos) {
     long newestNanos = nowNanos - in.getLong();
-    long droppedNanos = nowNanos - in.getLong();
+    long droppedNanos = nowNanos - in.getLong() - TRANSIT_NANOS;
     if (!freshness.mayHoldValuesFrom(newestNanos)) {
       return List.of();
     }
@@ -353,7 +403,11 @@ final class DropNews {
       handedOut.add(in.getLong());
     }
     long heardBefore = cursor.heard;
+    if (through <= heardBefore) {
+      handedOut.clear(); // Its first answer named them.
+    }
     if (cursor.acknowledge(after, through)) {
+      correctAges(section, peer, after, through, nowNanos);
       if (peer.isCell()) {
         // Any of its servers may have held any of them.
         LongStream.rangeClosed(Math.max(heardBefore, section.lost) + 1, cursor.heard)
@@ -372,7 +426,7 @@ final class DropNews {
     if (own == null && cursor.heard == section.newest) {
       peer.drops.remove(section);
     }
-    PooledBackend backend = backends.get(backendId);
+    PooledBackend backend = backends.forDrops(backendId);
     for (long number : handedOut) {
       Drop drop = section.get(number);
       if (backend != null && drop != null && drop.goesTo(peer) && drop.needsRepeat(nowNanos)) {
@@ -385,7 +439,7 @@ final class DropNews {
   private void repeatUnheard(Peer peer, BackendTable backends, long nowNanos) {
     peer.heardAtStop.forEach(
         (section, heard) -> {
-          PooledBackend backend = backends.get(section.backendId);
+          PooledBackend backend = backends.forDrops(section.backendId);
           for (Drop drop : section.after(heard, Integer.MAX_VALUE)) {
             if (backend != null
                 && drop.needsRepeat(peer.stoppedNanos)
@@ -399,6 +453,6 @@ final class DropNews {
 
   private void repeat(PooledBackend backend, Key key, long nowNanos) {
     backend.freshness.droppedByPeer(key, nowNanos);
-    announce(backend.id, key, Cause.REPEATED, nowNanos);
+    announce(log.open(backend), key, Cause.REPEATED, nowNanos, nowNanos);
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes each other cell look like one peer. What is sent to a cell goes to the gateway that is in
  * use. While the cell is silent, frames go to all its gateways, and whichever answers takes over.
- * Guarded by the pool's lock.
+ * Verdicts go to them all too, and so do drops while any is overdue. Guarded by the pool's lock.
  *
  * <p>A miss passes through its gateway's loop twice, so one slow gateway slows many of a cell's
  * pages. Gateways keep nothing, so changing to another costs no fetch. A cell's pings therefore go
@@ -153,10 +153,14 @@ final class Gateways implements PeerNetwork {
     boolean prompt = way.cell.health.isPrompt();
     way.askedSincePing = !ping && (way.askedSincePing || frame.kind() == MessageKind.ASK);
     way.pings += ping ? 1 : 0;
-    if (ping || !prompt) {
+    boolean toAll =
+        ping
+            || frame.kind() == MessageKind.SPOT_CHECK
+            || (frame.kind() == MessageKind.DROP && way.cell.isBehindOnDrops());
+    if (toAll || !prompt) {
       way.servers.forEach(server -> network.send(server, frame));
     }
-    if (prompt && !(ping && way.servers.contains(way.inUse))) {
+    if (prompt && !(toAll && way.servers.contains(way.inUse))) {
       network.send(way.inUse, frame);
     }
   }

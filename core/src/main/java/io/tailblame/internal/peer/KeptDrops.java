@@ -46,10 +46,11 @@ final class KeptDrops {
     List<Peer> peers = members.latestKnown();
     out.room(Integer.BYTES).putInt(peers.size());
     peers.forEach(peer -> out.putKey(Key.of(peer.name)));
-    backend.hasDropsToTell = own.section(backend.id) != null || held.section(backend.id) != null;
+    backend.hasDropsToTell =
+        own.section(backend.nameId) != null || held.section(backend.nameId) != null;
     if (backend.hasDropsToTell) {
-      save(own.open(backend.id), peers, /* whole= */ true, out, nowNanos + DOWNTIME_NANOS);
-      save(held.open(backend.id), peers, /* whole= */ false, out, nowNanos + DOWNTIME_NANOS);
+      save(own.open(backend), peers, /* whole= */ true, out, nowNanos + DOWNTIME_NANOS);
+      save(held.open(backend), peers, /* whole= */ false, out, nowNanos + DOWNTIME_NANOS);
     }
     backend.keepDrops(Arrays.copyOf(out.array(), out.length()));
   }
@@ -97,8 +98,8 @@ final class KeptDrops {
     }
     backend.cacheId = cacheIds.computeIfAbsent(backend.id, id -> members.self.run | 1);
     if (in.hasRemaining()) {
-      load(own, backend.id, in, nowNanos);
-      load(held, backend.id, in, nowNanos);
+      load(own, backend, in, nowNanos);
+      load(held, backend, in, nowNanos);
     }
   }
 
@@ -106,11 +107,11 @@ final class KeptDrops {
     return members.remember(new String(Frame.readKey(in).toBytes(), UTF_8));
   }
 
-  private void load(DropLog log, long backendId, ByteBuffer in, long nowNanos) {
-    Section section = log.open(backendId);
+  private void load(DropLog log, PooledBackend backend, ByteBuffer in, long nowNanos) {
+    Section section = log.open(backend);
     section.beginAfter(in.getLong(), nowNanos - in.getLong());
     for (int count = in.getInt(); count > 0; count--) {
-      log.read(backendId, in, nowNanos);
+      log.read(section, in, nowNanos);
     }
     while (in.get() != 0) {
       Peer peer = readPeer(in);

@@ -104,7 +104,7 @@ final class OtherCells {
     if (cell != null && !tried.isEmpty()) {
       cell = cells.homeOf(key, tried);
     }
-    return cell != null && has(cell, backend) && !cell.isBehindOnDrops(backend.id) ? cell : null;
+    return cell != null && has(cell, backend) && !cell.isBehindOnDrops(backend) ? cell : null;
   }
 
   /** Takes a ping from any server of another cell, or a pong from a gateway. */

@@ -66,13 +66,16 @@ final class Peer {
   }
 
   /** Returns whether it is overdue to hear of a drop, so that its values may be from before it. */
-  boolean isBehindOnDrops(long backendId) {
+  boolean isBehindOnDrops(PooledBackend backend) {
     return hasSpoken()
         && !drops.isEmpty()
         && drops.entrySet().stream()
-            .anyMatch(
-                it ->
-                    it.getKey().backendId == backendId && it.getValue().heard < it.getValue().due);
+            .anyMatch(it -> it.getKey().backendId == backend.nameId && it.getValue().isOverdue());
+  }
+
+  /** Returns whether it is overdue to hear of a drop of any backend. */
+  boolean isBehindOnDrops() {
+    return drops.values().stream().anyMatch(DropLog.Cursor::isOverdue);
   }
 
   /** Notes that it is leaving, or has been found to have restarted without a word. */
@@ -97,5 +100,10 @@ final class Peer {
    */
   boolean knowsFormatThree() {
     return format >= 3;
+  }
+
+  /** Format 4 takes drops by {@link PooledBackend#nameId}. */
+  boolean knowsFormatFour() {
+    return format >= 4;
   }
 }

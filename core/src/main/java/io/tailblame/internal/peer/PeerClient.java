@@ -156,7 +156,7 @@ final class PeerClient {
       Dispatch dispatch) {
     Value value = outcome.value();
     boolean fromStore = backendNanos == 0;
-    if (value == null || (fromStore && ask.peer.isBehindOnDrops(search.pooled.id))) {
+    if (value == null || (fromStore && ask.peer.isBehindOnDrops(search.pooled))) {
       return false;
     }
     // If the clock has stood still since the ask, the time that the peer took says nothing.

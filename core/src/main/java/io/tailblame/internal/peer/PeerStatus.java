@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 @SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
 record PeerStatus(
     long run, Phase phase, long capacityBytes, long filled, int format, boolean steady) {
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
 
   /** A run begins at random, and counts up each time that its server asks to be filled again. */
   private static final long MAX_RUNS_A_PROCESS = 1 << 16;

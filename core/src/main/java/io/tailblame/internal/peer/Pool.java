@@ -274,7 +274,7 @@ public final class Pool implements Pooling {
       case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
       case DROP -> drops.onDrops(from, in, backends, nowNanos);
       case DROPS_HEARD -> drops.onHeard(from, in, backends, nowNanos);
-      case DROPS_LODGED -> drops.onLodged(in, nowNanos);
+      case DROPS_LODGED -> drops.onLodged(in, backends, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }

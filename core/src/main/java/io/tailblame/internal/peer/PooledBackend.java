@@ -39,6 +39,9 @@ public final class PooledBackend implements KeyHomes {
    */
   final long id;
 
+  /** Is the same wherever a backend has this name. Drops go by it, since a needless one is safe. */
+  final long nameId;
+
   final boolean hasFeed;
   final RetryBudget retries = new RetryBudget();
   final Redundancy redundancy;
@@ -75,6 +78,7 @@ public final class PooledBackend implements KeyHomes {
       Function<KeyHomes, Fetcher> fetcher) {
     this.name = name;
     this.id = Key.of(name + '\n' + dataset + (hasFeed ? "" : "\nno feed")).hash();
+    this.nameId = Key.of(name).hash();
     this.hasFeed = hasFeed;
     this.freshness = freshness;
     this.recorder = recorder;

@@ -1,0 +1,180 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.source.ForwardingSource;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Drops on a1 reach every server that has a backend of that name. A first letter names a cell. */
+class DropDeliveryTest {
+  private static final String[] KEYS =
+      IntStream.range(0, 50).mapToObj(rank -> "k" + rank).toArray(String[]::new);
+
+  private final Cell fleet = new Cell(1);
+  private final Time time = fleet.time;
+  private final Origin origin = fleet.addOrigin("prices");
+  private List<String> names;
+
+  private static BackendSettings withNewDataset(BackendSettings settings) {
+    return settings.withSource(
+        new ForwardingSource(settings.source()) {
+          @Override
+          public String dataset() {
+            return "another URL";
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b1", "b2"})
+  void aGatewayThatLacksTheBackendPassesDropsOn(String lacking) {
+    start("a1", "b1", "b2", "b3");
+    server(lacking).engine.removeBackend(origin.name);
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("b3");
+  }
+
+  @Test
+  void aGatewayThatOpensItsKeptEntriesLateAppliesTheDropsThatItPassedOn() {
+    start("a1", "b1");
+    ArenaStore kept = server("b1").stop();
+    fleet.origins.clear();
+    fleet.start("b1", 1, kept, UnaryOperator.identity()).placeAmong(names);
+    time.pass(5 * SECOND);
+    writeAndDrop();
+    time.pass(5 * SECOND);
+
+    server("b1").add(origin, UnaryOperator.identity());
+
+    assertEndedInTimeAt("b1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b1, paused", "b2, paused", "b1, killed", "b2, killed", "b1, cut off", "b2, cut off"})
+  void noOneGatewayHoldsDropsUp(String gateway, String fate) {
+    start("a1", "b1", "b2", "b3");
+    switch (fate) {
+      case "paused" -> server(gateway).host.pause();
+      case "killed" -> server(gateway).host.kill();
+      default -> fleet.peerWire("a1", gateway).lose(1);
+    }
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("b3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a1", "a2", "b1", "b2"})
+  void dropsCrossARolloutThatChangesTheSource(String restarted) {
+    start("a1", "a2", "b1", "b2");
+    fleet.start(restarted, DropDeliveryTest::withNewDataset).placeAmong(names);
+    fill();
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("a2", "b1", "b2");
+  }
+
+  @Test
+  void dropsOutlastARestartThatChangesTheSource() {
+    start("a1", "a2");
+    fleet.peerWire("a1", "a2").lose(1);
+    writeAndDrop();
+    ArenaStore kept = server("a1").stop();
+    fleet.peerWire("a1", "a2").heal();
+
+    fleet.start("a1", 1, kept, DropDeliveryTest::withNewDataset).placeAmong(names);
+
+    assertEndedInTimeAt("a2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 300, 600, 1200, 1450})
+  void aDropsTimeOnTheWireCountsTowardsItsTwoSeconds(int stallMillis) {
+    start("a1", "b1", "b2", "b3");
+    names.forEach(name -> fleet.peerWire("a1", name).hold());
+    time.after(stallMillis * MS, () -> names.forEach(name -> fleet.peerWire("a1", name).heal()));
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("b1", "b2", "b3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a2", "a3", "b1", "b2"})
+  void aServerOfFormatThreeIsToldByItsDatasetsId(String older) {
+    names = List.of("a1", "a2", "a3", "b1", "b2");
+    for (String name : names) {
+      fleet.start(name, UnaryOperator.identity()).knowsOnlyFormatThree = name.equals(older);
+    }
+    names.forEach(name -> server(name).placeAmong(names));
+    fill();
+    fleet.peerWire("a1", "a3").lose(1);
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("a2", "a3", "b1", "b2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A gateway answers for its whole cell, so a drop that it alone holds dies with it")
+  void aServerThatWasAwayIsToldThoughItsGatewayHasCrashed() {
+    start("a1", "b1", "b2");
+    ArenaStore kept = server("b2").stop();
+    writeAndDrop();
+    time.pass(3 * SECOND);
+
+    fleet.start("b1", UnaryOperator.identity()).placeAmong(names);
+    fleet.start("b2", 1, kept, UnaryOperator.identity()).placeAmong(names);
+    time.pass(10 * SECOND);
+
+    assertEndedInTimeAt("b2");
+  }
+
+  private Server server(String name) {
+    return fleet.servers.get(name);
+  }
+
+  private void start(String... all) {
+    names = List.of(all);
+    names.forEach(name -> fleet.start(name, UnaryOperator.identity()).placeAmong(names));
+    fill();
+  }
+
+  private void fill() {
+    time.pass(3 * SECOND);
+    fleet.servers.values().forEach(server -> server.send(origin, KEYS));
+    time.pass(3 * SECOND);
+    fleet.servers.values().forEach(server -> assertThat(server.peek(origin, KEYS)).contains("v0"));
+  }
+
+  private void writeAndDrop() {
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      server("a1").drop(origin, key);
+    }
+  }
+
+  /** A lookup that is sent then may be answered as the 2 s end. */
+  private void assertEndedInTimeAt(String... servers) {
+    time.pass(1500 * MS);
+    for (String name : servers) {
+      assertThat(server(name).peek(origin, KEYS)).as(name).doesNotContain("v0");
+    }
+  }
+}
