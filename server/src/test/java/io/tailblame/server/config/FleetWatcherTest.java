@@ -233,8 +233,11 @@ class FleetWatcherTest {
 
     Files.delete(secret);
 
-    assertThatThrownBy(() -> checked("redis", source)).hasMessageContaining("is missing");
-    Reference.reachabilityFence(running);
+    try {
+      assertThatThrownBy(() -> checked("redis", source)).hasMessageContaining("is missing");
+    } finally {
+      Reference.reachabilityFence(running);
+    }
   }
 
   @Test
