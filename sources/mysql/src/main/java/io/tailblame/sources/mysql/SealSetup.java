@@ -173,18 +173,24 @@ record SealSetup(SealSchema schema) {
 
   /** The rows come once no outdated seal can delete them, and while no trigger stamps them. */
   private String triggers() {
-    StringBuilder sql = new StringBuilder();
+    Lull lull = new Lull(schema.table() + "_in_lull");
+    StringBuilder sql = new StringBuilder(lull.drop() + END + lull.create() + END);
     for (Trigger each : schema.triggers()) {
-      sql.append("DROP TRIGGER IF EXISTS " + each.name() + END);
+      sql.append(change(each.table(), "DROP TRIGGER IF EXISTS " + each.name(), lull));
       if (each.timing().equals("BEFORE")) {
         sql.append(rows());
       }
-      sql.append(
+      String create =
           "CREATE TRIGGER %s %s %s ON `%s` FOR EACH ROW\n%s"
-              .formatted(
-                  each.name(), each.timing(), each.event(), each.table(), each.body() + END));
+              .formatted(each.name(), each.timing(), each.event(), each.table(), each.body());
+      sql.append(change(each.table(), create, lull));
     }
-    return sql.toString();
+    return sql + lull.drop() + END;
+  }
+
+  /** No transaction of the user's reads the change table itself. */
+  private String change(String table, String ddl, Lull lull) {
+    return (table.equals(schema.table()) ? ddl : String.join(END, lull.running(ddl, table))) + END;
   }
 
   private String rows() {

@@ -18,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SealSetupTest extends EachFlavour {
@@ -41,8 +42,10 @@ class SealSetupTest extends EachFlavour {
     try (Connection administrator = db.connect();
         Connection app = db.connect()) {
       for (String statement : new SealSetup(schema).statements()) {
-        assertThatThrownBy(() -> new Sealer(changes().user(ScratchMysql.USER)))
-            .hasMessageContaining("run the SQL");
+        if (!db.sql("SHOW TRIGGERS WHERE `Table` = 'p' AND Event = 'DELETE'").contains("_log(")) {
+          assertThatThrownBy(() -> new Sealer(changes().user(ScratchMysql.USER)))
+              .hasMessageContaining("run the SQL");
+        }
         Jdbc.execute(administrator, statement);
         Jdbc.execute(app, "INSERT INTO p VALUES (4, ''); UPDATE p SET v = UUID()");
         Jdbc.execute(app, "DELETE FROM p WHERE id = 4;" + changes().insertSql().replace("?", "5"));
@@ -119,8 +122,51 @@ class SealSetupTest extends EachFlavour {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void theSetUpLetsATransactionThatHasReadATableWriteItFirst(boolean upgrade) throws Exception {
+    if (upgrade) {
+      runTheSqlOfRelease7();
+    }
+    // The longer waits hold the set-up at that step.
+    String script =
+        changes()
+            .sql()
+            .replace("INTERVAL 1 SECOND", "INTERVAL 60 SECOND")
+            .replace("lock_wait_timeout = 1;", "lock_wait_timeout = 60;");
+    FutureTask<?> setUp = new FutureTask<>(() -> db.sql(script));
+    try (Connection app = db.connect()) {
+      Jdbc.execute(app, "BEGIN; SELECT * FROM p");
+      new Thread(setUp).start();
+      eventually().until(() -> db.sql("SHOW PROCESSLIST").matches("(?s).*(metadata lock|SLEEP).*"));
+
+      Jdbc.execute(app, "UPDATE p SET v = 'new'; COMMIT");
+    } finally {
+      setUp.get();
+    }
+
+    assertThat(db.sql("SHOW PROCEDURE STATUS LIKE '%lull'")).isEmpty();
+    try (Sealer reader = new Sealer(changes())) {
+      db.sql("DELETE FROM p WHERE id = 1 AND v = 'new'");
+      assertThat(reader.dropped()).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "`k*/`", "`/*k`", "`k'`"})
+  void aKeysColumnAndFixedTextStayText(String column) throws Exception {
+    db.sql("CREATE TABLE t (" + column + " INT)");
+    MysqlChangeTable changes = changes().watch("t", "$" + column + ":;;'\\é");
+    db.sql(changes.sql());
+
+    try (Sealer reader = new Sealer(changes)) {
+      db.sql("INSERT INTO t VALUES (1)");
+      assertThat(reader.dropped()).containsExactly("1:;;'\\é");
+    }
+  }
+
   @Test
-  @ExpectedToFail("a transaction that reads and then writes deadlocks with any DDL that waits")
+  @ExpectedToFail("with no lull in a second, the set-up waits, and deadlocks as any DDL does")
   void aTransactionThatHasReadATableMayWriteItWhileTheSetUpWaits() throws Exception {
     // The longer wait holds the set-up at that step.
     String script = changes().sql().replace("lock_wait_timeout = 1;", "lock_wait_timeout = 60;");
