@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Child {
   private static final int PATIENCE_S = 60;
 
-  /** The manual allows a start 115 s, with its warm-up. */
-  private static final int START_S = 115;
-
   public final String name;
   public final Path directory;
   private final ProcessBuilder builder;
@@ -128,7 +125,11 @@ public final class Child {
   }
 
   public void await(BooleanSupplier condition) throws IOException {
-    double giveUp = History.now() + START_S * 1000;
+    await(condition, PATIENCE_S);
+  }
+
+  void await(BooleanSupplier condition, int seconds) throws IOException {
+    double giveUp = History.now() + seconds * 1000;
     while (!condition.getAsBoolean()) {
       if (!process().isAlive() || History.now() > giveUp) {
         throw new IOException(name + " does not answer; see " + directory);

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * own copy of the fleet file, whose addresses lead through links that can be cut.
  */
 public abstract class Fleet {
+  /** The manual allows a server this long to start, with its warm-up. */
+  private static final int START_S = 115;
+
   public static final String NAME = "fleet: audit\n";
   public static final String BACKEND_PASSWORD = UUID.randomUUID().toString();
 
@@ -40,7 +43,7 @@ public abstract class Fleet {
       List<Link> controllers,
       List<Link> relays) {
     public void awaitReady() throws IOException {
-      child.await(() -> !http.get("/ready").isEmpty());
+      child.await(() -> !http.get("/ready").isEmpty(), START_S);
     }
   }
 
