@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -32,6 +34,9 @@ public final class History {
   public final Collection<Budget> budgets = new ConcurrentLinkedQueue<>();
   public final Collection<Admission> admissions = new ConcurrentLinkedQueue<>();
   public final Collection<Relink> relinks = new ConcurrentLinkedQueue<>();
+
+  /** Keys with changes that no feed named, and that were dropped. */
+  public final Set<Key> omitted = ConcurrentHashMap.newKeySet();
 
   public static double now() {
     return (System.nanoTime() - START_NANOS) / 1e6;
@@ -213,6 +218,10 @@ public final class History {
     FEED_OMITS,
     /** The target backend's feed is well, so a longer bound excuses nothing that it names. */
     FEED_WELL,
+    /** The target server cannot reach its relays, so it may use a longer bound. */
+    FEED_CUT,
+    /** The target server cannot hear of drops. */
+    UNTOLD,
     /** The target was the leading controller, and the other is well. */
     LEADER_DOWN,
     /** From its end, the target server must fetch nothing that nobody asked for. */

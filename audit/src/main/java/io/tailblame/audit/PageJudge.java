@@ -31,6 +31,9 @@ public final class PageJudge {
   private static final Set<Effect> DOWN =
       Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.BACKEND_DOWN);
 
+  private static final Set<Effect> DEAF =
+      Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.FEED_CUT);
+
   /** A server counts from when it reads the request, and shares its cores with this process. */
   private static final double SLACK_MS = 100;
 
@@ -43,6 +46,7 @@ public final class PageJudge {
   private final List<Fault> faults;
   private final Map<String, List<Fault>> faultsByTarget;
   private final Collection<Fetch> fetches;
+  private final Set<Key> omitted;
   private final Map<Key, List<Write>> writes;
 
   private PageJudge(History history, Verdict verdict) {
@@ -50,6 +54,7 @@ public final class PageJudge {
     this.faults = List.copyOf(history.faults);
     this.faultsByTarget = faults.stream().collect(groupingBy(Fault::target));
     this.fetches = history.fetches;
+    this.omitted = history.omitted;
     this.writes =
         history.writes.stream()
             .sorted(comparingDouble(Write::sent))
@@ -121,10 +126,16 @@ public final class PageJudge {
       return;
     }
     double readAt = page.arrived() - page.sent() <= DEADLINE_MS ? page.arrived() : page.sent();
-    boolean named = hit(key.backend().host(), Set.of(Effect.FEED_WELL), readAt, readAt);
+    boolean named =
+        hit(key.backend().host(), Set.of(Effect.FEED_WELL), readAt, readAt)
+            && !hit(page.server(), DEAF, page.sent() - RECOVERY_MS, readAt);
+    boolean untold =
+        omitted.contains(key)
+            && hit(page.server(), Set.of(Effect.UNTOLD), readAt - STALE_MS, readAt);
     int oldest =
         count(key, Write::acknowledged, readAt - (named ? STALE_MS : key.backend().boundMs()));
-    if (!hit(key.backend().host(), Set.of(Effect.FEED_OMITS), readAt - STALE_MS, readAt)) {
+    if (!untold
+        && !hit(key.backend().host(), Set.of(Effect.FEED_OMITS), readAt - STALE_MS, readAt)) {
       verdict.check(Promise.FRESH, couldBe(answer, oldest, newest), evidence);
     }
 

@@ -41,7 +41,7 @@ public final class ProcessFaults {
       }
       case 3, 4 -> striker.pause(child, Effect.SERVER_DOWN, millis);
       case 5, 6 -> striker.cut(name, "peers", List.of(server.peers()), Effect.NONE, millis);
-      case 7 -> striker.cut(name, "relays", server.relays(), Effect.NONE, millis);
+      case 7 -> striker.cut(name, "relays", server.relays(), Effect.FEED_CUT, millis);
       case 8 -> {
         Effect effect = Fleet.refreshes(child) ? Effect.REFRESH_OFF : Effect.REFRESH_ON;
         striker.hold(name, "file edited", effect, 1500, () -> Fleet.toggleRefresh(child), () -> {});

@@ -2,28 +2,32 @@ package io.tailblame.audit;
 
 import io.tailblame.audit.History.Answer;
 import io.tailblame.audit.History.Write;
+import io.tailblame.audit.Threads.Task;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
 
 /** Makes and records all of a backend's writes. Any thread may call it. */
 public final class Writer {
-  /**
-   * Something that may take the data back, such as a restore. It returns the values that are left.
-   */
-  public interface Rewind {
-    Map<Key, byte[]> run(List<Key> written) throws Exception;
+  /** Gives the values that the backend itself holds. */
+  public interface Contents {
+    Map<Key, byte[]> read(List<Key> keys) throws Exception;
   }
 
   /** Its lock is held throughout each write of its group. */
   private static final class Versions {
     volatile int current;
     int highest;
+    double lastSent;
+    double lastAcknowledged;
   }
+
+  private static final int RACE_PERIOD_MS = 10;
 
   public final Backend backend;
 
@@ -45,49 +49,78 @@ public final class Writer {
 
   /** Changes every key of that key's group. Returns the new version, once it is acknowledged. */
   public int write(Key key) {
-    Versions versions = versions(key);
     rewinding.readLock().lock();
     try {
-      synchronized (versions) {
-        int version = ++versions.highest;
-        versions.current = version;
-        double sent = History.now();
-        origin.insist(key, version);
-        record(key, version, sent, History.now());
-        return version;
-      }
+      return writeAtOnce(key);
     } finally {
       rewinding.readLock().unlock();
     }
   }
 
-  /** Holds all writes back meanwhile. Each value that went back counts as written again. */
-  public void rewind(Rewind rewind) throws Exception {
+  private int writeAtOnce(Key key) {
+    Versions versions = versions(key);
+    synchronized (versions) {
+      int version = ++versions.highest;
+      versions.current = version;
+      double sent = History.now();
+      origin.insist(key, version);
+      record(key, version, sent, History.now());
+      return version;
+    }
+  }
+
+  /**
+   * Runs a fault that may take the data back. Each value that went back counts as written again.
+   *
+   * <p>A later write would hide what a key went back to. So the writes that race the fault go to
+   * keys that nothing else writes, once each, and all other writes wait.
+   */
+  public void rewind(Task fault, List<Key> racing, Contents contents) throws Exception {
     Threads.holding(
         rewinding.writeLock(),
         () -> {
-          List<Key> written = List.copyOf(byGroup.keySet());
+          var over = new AtomicBoolean();
+          Thread racer = Threads.start(() -> race(racing, over));
           double from = History.now();
-          Map<Key, byte[]> left =
-              rewind.run(written.stream().flatMap(key -> key.group().stream()).toList());
+          fault.run();
           double to = History.now();
-          for (Key key : written) {
-            Versions versions = versions(key);
-            int version =
-                key.group().stream()
-                    .filter(each -> left.get(each) != null)
-                    .findAny()
-                    .map(each -> each.versionOf(Objects.requireNonNull(left.get(each))))
-                    .orElseGet(() -> lastAbsent(key, versions.current));
-            if (version < 0) {
-              throw new IllegalStateException("the backend itself holds no version of " + key);
-            }
-            if (version != versions.current) {
-              versions.current = version;
-              record(key, version, from, to);
-            }
-          }
+          over.set(true);
+          racer.join();
+          List<Key> written = List.copyOf(byGroup.keySet());
+          Map<Key, byte[]> left =
+              contents.read(written.stream().flatMap(key -> key.group().stream()).toList());
+          written.forEach(key -> recordWhatIsLeft(key, left, from, to));
         });
+  }
+
+  private void race(List<Key> keys, AtomicBoolean over) {
+    for (Key key : keys) {
+      if (version(key) == 0) {
+        writeAtOnce(key);
+        if (over.get()) {
+          return;
+        }
+        Threads.sleep(RACE_PERIOD_MS);
+      }
+    }
+  }
+
+  private void recordWhatIsLeft(Key key, Map<Key, byte[]> left, double from, double to) {
+    Versions versions = versions(key);
+    int version =
+        key.group().stream()
+            .filter(each -> left.get(each) != null)
+            .findAny()
+            .map(each -> each.versionOf(Objects.requireNonNull(left.get(each))))
+            .orElseGet(() -> lastAbsent(key, versions.current));
+    if (version < 0) {
+      throw new IllegalStateException("the backend itself holds no version of " + key);
+    }
+    if (version != versions.current) {
+      versions.current = version;
+      record(
+          key, version, Math.max(from, versions.lastSent), Math.max(to, versions.lastAcknowledged));
+    }
   }
 
   private static int lastAbsent(Key key, int upTo) {
@@ -95,6 +128,8 @@ public final class Writer {
   }
 
   private void record(Key key, int version, double sent, double acknowledged) {
+    versions(key).lastSent = sent;
+    versions(key).lastAcknowledged = acknowledged;
     key.group().forEach(each -> history.writes.add(new Write(each, version, sent, acknowledged)));
   }
 

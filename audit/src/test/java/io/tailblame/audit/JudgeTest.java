@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,11 +88,62 @@ class JudgeTest {
     var key = new Key(Backend.ITEMS, 1);
     var writer = new Writer(Backend.ITEMS, (written, version) -> true, history);
     writer.write(key);
-    writer.rewind(written -> Map.of(key, key.value(0)));
+    writer.rewind(() -> {}, List.of(), written -> Map.of(key, key.value(0)));
     double due = History.now() + 2000;
     read(Read.PLAIN, due, due + 1, key, 0);
     assertBroken();
     read(Read.PLAIN, due, due + 1, key, 1);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aWriteThatRacesARestoreCountsAsItEnded() throws Exception {
+    var lost = new Key(Backend.ITEMS, 1);
+    var kept = new Key(Backend.ITEMS, 2);
+    var stored = new Semaphore(0);
+    Origin origin =
+        (key, version) -> {
+          stored.release();
+          return true;
+        };
+    new Writer(Backend.ITEMS, origin, history)
+        .rewind(
+            () -> stored.acquire(2),
+            List.of(lost, kept),
+            written -> Map.of(lost, lost.value(0), kept, kept.value(1)));
+    double due = History.now() + 2000;
+    read(Read.PLAIN, due, due + 1, lost, 0);
+    read(Read.PLAIN, due, due + 1, kept, 1);
+    assertBroken();
+    read(Read.PLAIN, due, due + 1, lost, 1);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aServerThatCannotHearOfDropsIsExcusedOnlyTheOmittedKeysAndOnlyForAWhile() {
+    history.omitted.add(KEY);
+    fault("s", Effect.UNTOLD, 0, 5000);
+    read(Read.PLAIN, 6999, 7000, KEY, 0);
+    assertBroken();
+    read(Read.PLAIN, 7001, 7002, KEY, 0);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aServerThatCannotHearOfDropsStillHearsItsFeed() {
+    fault("s", Effect.UNTOLD, 0, 5000);
+    read(Read.PLAIN, 4000, 4001, KEY, 0);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void onlyAServerThatIsCutOffFromAWellFeedMayUseItsLongerBound() {
+    history.writes.add(new Write(LAX, 1, 990, 1000));
+    fault(Backend.LAX.host(), Effect.FEED_WELL, 0, 9000);
+    fault("s", Effect.FEED_CUT, 0, 1000);
+    read(Read.PLAIN, 4500, 4501, LAX, 0);
+    assertBroken();
+    read(Read.PLAIN, 4501, 4502, LAX, 0);
     assertBroken(Promise.FRESH);
   }
 
@@ -112,7 +164,7 @@ class JudgeTest {
     var sibling = new Key(Backend.GROUPED, 14);
     var writer = new Writer(Backend.GROUPED, (written, version) -> true, history);
     Collections.nCopies(3, deleted).forEach(writer::write);
-    writer.rewind(written -> Map.of(sibling, sibling.value(1)));
+    writer.rewind(() -> {}, List.of(), written -> Map.of(sibling, sibling.value(1)));
     double due = History.now() + 2000;
     read(Read.PLAIN, due, due + 1, sibling, 1);
     assertBroken();

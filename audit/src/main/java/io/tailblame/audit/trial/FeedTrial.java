@@ -172,6 +172,27 @@ public final class FeedTrial {
     }
     Threads.runAll(lanes);
     inTurn(gather(Piece::loneFaults));
+    if (kind.backend.boundMs() > PageJudge.STALE_MS && !kind.has(Trait.UNFED)) {
+      strikeAllButTheFeed();
+    }
+  }
+
+  /** One relay is always well, so the longer bound excuses only a server that cannot hear it. */
+  private void strikeAllButTheFeed() throws Exception {
+    var servers = new ProcessFaults(fleet, new Striker(stage.history, seeds.split()));
+    for (Relay relay : fleet.relays) {
+      for (Task fault : List.of(stage.pause(relay.child()), stage.kill(relay.child()))) {
+        Threads.sleep(FEED_RETURN_MS);
+        stage.striker.during(
+            kind.backend.host(),
+            "feed well",
+            Effect.FEED_WELL,
+            () -> {
+              Threads.runAll(List.of(fault, () -> servers.server(fleet.servers)));
+              stage.waitOutAnOutage();
+            });
+      }
+    }
   }
 
   private List<Step<ProcessFaults>> processLanes() {

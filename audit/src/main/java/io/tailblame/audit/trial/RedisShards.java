@@ -169,14 +169,12 @@ final class RedisShards implements Piece {
   private void replaceAPausedPrimary() throws Exception {
     Child old = members.get(2).child();
     awaitReplica(2);
-    stage
-        .writer()
-        .rewind(
-            written -> {
-              old.signal("STOP");
-              promote(2, jedis -> jedis.clusterFailover(ClusterFailoverOption.FORCE));
-              return read(written);
-            });
+    stage.rewind(
+        () -> {
+          old.signal("STOP");
+          promote(2, jedis -> jedis.clusterFailover(ClusterFailoverOption.FORCE));
+        },
+        this::read);
     stage.waitOutAnOutage();
     old.signal("CONT");
   }

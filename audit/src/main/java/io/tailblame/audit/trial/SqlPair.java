@@ -175,13 +175,9 @@ final class SqlPair implements Piece {
   }
 
   private void rewind(String what, Task task) throws Exception {
-    stage
-        .writer()
-        .rewind(
-            written -> {
-              stage.striker.during(stage.backend.host(), what, Effect.BACKEND_DOWN, task);
-              return read(written);
-            });
+    stage.rewind(
+        () -> stage.striker.during(stage.backend.host(), what, Effect.BACKEND_DOWN, task),
+        this::read);
     Threads.runAll(afterRewind);
   }
 }

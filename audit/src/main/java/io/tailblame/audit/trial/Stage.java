@@ -42,6 +42,8 @@ final class Stage {
   /** Readers watch these keys, and only faults write them. */
   private static final int RESERVED_KEYS = 20;
 
+  private static final int RACING_KEYS = 1000;
+
   final Path root;
   final History history;
   final Verdict verdict;
@@ -167,6 +169,21 @@ final class Stage {
     return Key.range(backend, TrialLoad.WRITTEN_KEYS + 1, RESERVED_KEYS);
   }
 
+  /** Runs a fault that may take the data back, while keys that every server holds are written. */
+  void rewind(Task fault, Writer.Contents contents) throws Exception {
+    List<Key> racing = unreadKeys(RACING_KEYS);
+    read(Read.PLAIN, racing, fleet.servers);
+    writer().rewind(fault, racing, contents);
+    Thread reader =
+        Threads.start(
+            () -> {
+              read(Read.PLAIN, racing, fleet.servers);
+              Threads.sleep(backend.boundMs());
+              read(Read.PLAIN, racing, fleet.servers);
+            });
+    atEnd(reader::join);
+  }
+
   /** Stops some writers at that {@link #step}, while the others overtake them. */
   Task pauseWriters(String step) {
     return () -> {
@@ -207,8 +224,8 @@ final class Stage {
     }
   }
 
-  void drop(String key) {
-    try (Client client = fleet.client(striker.pick(fleet.servers))) {
+  void drop(String key, Server server) {
+    try (Client client = fleet.client(server)) {
       boolean taken = client.call("TB.DROP", key.getBytes(UTF_8)).isPresent();
       verdict.check(Promise.DROP, taken, () -> "the drop of " + key + " was refused");
     }

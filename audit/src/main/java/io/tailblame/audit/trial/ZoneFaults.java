@@ -41,7 +41,7 @@ final class ZoneFaults implements Piece {
   public List<Task> loneFaults() {
     return List.of(
         () -> herd("no fault", fleet.servers, 1),
-        this::dropWhatTheFeedOmits,
+        () -> dropWhatTheFeedOmits(fleet.servers),
         () -> stop(anyZone(), "STOP", child -> child.signal("STOP"), child -> child.signal("CONT")),
         () -> split(anyZone()),
         () -> isolate(anyZone()),
@@ -57,7 +57,7 @@ final class ZoneFaults implements Piece {
         Effect.SERVER_DOWN,
         () -> {
           Threads.forEach(children, begin).run();
-          herds("a zone's " + how, outside(zone), 1);
+          carryOnWithout(zone, how);
           Threads.forEach(children, undo).run();
           Threads.forEach(children, Child::awaitAnswer).run();
         });
@@ -74,7 +74,7 @@ final class ZoneFaults implements Piece {
     zone.forEach(server -> links.addAll(server.relays()));
     // A fetch that was held up on its way would reach the service late, and look like a second one.
     List<Link> toBackend = backend.circuit.from(TrialFleet.names(zone));
-    Task herds = () -> herds("a zone's isolation", outside(zone), 1);
+    Task herds = () -> carryOnWithout(zone, "isolation");
     record(
         zone,
         "isolated",
@@ -88,14 +88,23 @@ final class ZoneFaults implements Piece {
                 () -> cut(zone, "the backend", toBackend, "replies", herds)));
   }
 
+  /** The drops come before the others can know of the fault. */
+  private void carryOnWithout(List<Server> zone, String fault) throws InterruptedException {
+    List<Server> dropper = List.of(stage.striker.pick(outside(zone)));
+    Thread drops = Threads.start(() -> dropWhatTheFeedOmits(dropper));
+    herds("a zone's " + fault, outside(zone), 1);
+    drops.join();
+  }
+
   /** Only the drop can tell the other zones of these writes. */
-  private void dropWhatTheFeedOmits() {
+  private void dropWhatTheFeedOmits(List<Server> servers) {
     List<Key> keys = stage.reservedKeys();
+    stage.history.omitted.addAll(keys);
     Thread dropper = Thread.currentThread();
     backend.service.omits = key -> Thread.currentThread().equals(dropper);
     for (Key key : keys) {
       stage.writer().write(key);
-      stage.drop(key.toString());
+      stage.drop(key.toString(), servers.get(key.rank() % servers.size()));
     }
     backend.service.omits = key -> false;
   }
@@ -122,9 +131,10 @@ final class ZoneFaults implements Piece {
   private void record(List<Server> zone, String what, Effect effect, Task fault) throws Exception {
     double from = History.now();
     fault.run();
-    TrialFleet.names(zone)
-        .forEach(
-            name -> stage.history.faults.add(new Fault(name, what, effect, from, History.now())));
+    for (String name : TrialFleet.names(zone)) {
+      stage.history.faults.add(new Fault(name, what, effect, from, History.now()));
+      stage.history.faults.add(new Fault(name, "untold", Effect.UNTOLD, from, History.now()));
+    }
   }
 
   private void cut(List<Server> zone, String from, List<Link> links, String what, Task meanwhile)
