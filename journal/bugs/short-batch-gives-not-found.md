@@ -6,7 +6,7 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 43 
 
 **Fix.** Keys that a reply lacks are asked for again whenever it had other items. An empty reply counts only for as many keys as the service has been seen to read. `ReplyHabits` keeps that number, and lowers it when a second request finds a key. A feed renews the absence only if the request was no longer than a reply has been.
 
-**Rejected.** Only asking again. A service that reads the first five ids then answers nothing once five missing ids have gathered at the front. Asking for every absent key alone is a proof, but would multiply the load on a sparse backend. So one gap stays: a service that reorders ids before it cuts them can give a false "not found" that lasts under 2 s, until a cut has been seen.
+**Rejected.** Only asking again. A service that reads the first five ids then answers nothing once five missing ids have gathered at the front. Asking for every absent key alone is a proof, but would multiply the load on a sparse backend. That left a gap for a service that reorders ids before it cuts them, which [a later fix](grpc-zero-status-gives-not-found.md) closed.
 
 **Test.** `JsonBatchTest.noWayOfCuttingRepliesShortMakesAKeyNotFound` and `aLimitThatIsLoweredMakesNoKeyNotFound`.
 

@@ -14,7 +14,7 @@ import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ItemMatcher;
-import io.tailblame.sources.templates.ItemMatcher.KeyList;
+import io.tailblame.sources.templates.KeyList;
 import io.tailblame.sources.templates.OpenRequests;
 import io.tailblame.sources.templates.ReplySigns;
 import io.tailblame.sources.templates.WantedKey;
@@ -47,7 +47,8 @@ final class GrpcSource implements OpenSource {
     this.method = UnaryCall.method(shape.method());
     this.binding = binding;
     this.reader = new ReplyReader(binding, new Allowance());
-    this.matcher = new ItemMatcher(shape.places());
+    this.matcher =
+        new ItemMatcher(shape.places(), keys -> keys.size() <= concurrency.keysPerBatch());
     this.concurrency = concurrency;
     this.limit = new CallLimit(concurrency.batches(), channel.loop());
     this.dataset = dataset;
@@ -108,13 +109,13 @@ final class GrpcSource implements OpenSource {
         }
       }
       for (List<WantedKey> alike : shape.places().alike(keys)) {
-        send(new KeyList(alike, /* wereLeftOut= */ false));
+        matcher.begin(alike, open, this::send);
       }
       open.ended();
     }
 
     private void send(KeyList list) {
-      List<WantedKey> keys = list.keys();
+      List<WantedKey> keys = list.sent();
       try {
         byte[] request = bound.request(keys);
         TraceParent span = keys.get(0).item().batch().traceParent();
@@ -124,7 +125,7 @@ final class GrpcSource implements OpenSource {
             .whenComplete((reply, failure) -> end(list, reply, failure));
       } catch (Refusal e) {
         if (keys.size() == 1) {
-          fail(keys, e);
+          fail(list, e);
         } else { // One key that is out of range must not fail the others.
           list.cut((keys.size() + 1) / 2).forEach(this::send);
         }
@@ -134,7 +135,7 @@ final class GrpcSource implements OpenSource {
     private void end(KeyList list, byte[] reply, @Nullable Throwable failure) {
       if (failure != null) {
         endWith(
-            list.keys(),
+            list,
             failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
         return;
       }
@@ -142,24 +143,32 @@ final class GrpcSource implements OpenSource {
         boolean keptWhole = bound.splitter() == null && bound.printer() == null;
         reader.run(keptWhole ? 0 : reply.length, () -> read(list, reply));
       } catch (Refusal e) {
-        endWith(list.keys(), e);
+        endWith(list, e);
       }
     }
 
-    private void endWith(List<WantedKey> keys, Throwable failure) {
+    private void endWith(KeyList list, Throwable failure) {
       if (failure instanceof Refusal refusal) {
-        fail(keys, refusal);
+        fail(list, refusal);
       } else if (!(failure instanceof UnaryCall.NoSuchKey)) {
         open.noteLoss(String.valueOf(failure.getMessage()));
       } else if (bound.splitter() == null) {
-        keys.get(0).item().answer(Value.NOT_FOUND);
+        list.keys().get(0).item().answer(Value.NOT_FOUND);
       } else {
-        fail(
-            keys,
-            new Refusal(
-                "the service answered NOT_FOUND for a whole batch; use a method that leaves missing items out"));
+        readNotFound(list);
       }
       open.ended();
+    }
+
+    private void readNotFound(KeyList list) {
+      ReplySigns signs = new ReplySigns();
+      signs.noteNoList(
+          "the service answered NOT_FOUND for a whole batch; use a method that leaves missing items out");
+      try {
+        matcher.match(list, List.of(), signs, this::give).forEach(this::send);
+      } catch (Refusal e) {
+        fail(list, e);
+      }
     }
 
     private void read(KeyList list, byte[] reply) {
@@ -172,7 +181,7 @@ final class GrpcSource implements OpenSource {
           matcher.match(list, splitter.split(reply, signs), signs, this::give).forEach(this::send);
         }
       } catch (Refusal e) {
-        fail(list.keys(), e);
+        fail(list, e);
       }
       open.ended();
     }
@@ -181,8 +190,9 @@ final class GrpcSource implements OpenSource {
       reader.give(bound, key.item(), message, renewable);
     }
 
-    private static void fail(List<WantedKey> keys, Refusal refusal) {
-      keys.forEach(key -> key.item().fail(refusal));
+    private void fail(KeyList list, Refusal refusal) {
+      matcher.noteRefused(list);
+      list.keys().forEach(key -> key.item().fail(refusal));
     }
   }
 }

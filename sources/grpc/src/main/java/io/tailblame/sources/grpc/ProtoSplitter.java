@@ -71,14 +71,14 @@ final class ProtoSplitter {
     }
   }
 
-  /** A reply in another schema would look like one with no items, so that is refused. */
+  /** A reply in another schema would look like one with no items, so it is not taken for one. */
   private static void readNeighbours(UnknownFieldSet message, FieldDescriptor own, ReplySigns signs)
       throws Refusal, IOException {
     Descriptor type = own.getContainingType();
     boolean hasOwn = !message.getField(own.getNumber()).getLengthDelimitedList().isEmpty();
     for (int number : message.asMap().keySet()) {
       if (!hasOwn && (number == own.getNumber() || type.findFieldByNumber(number) == null)) {
-        throw misfit();
+        signs.noteNoList(Refusal.reasonFor(misfit()));
       }
     }
     for (FieldDescriptor field : type.getFields()) {
@@ -96,6 +96,10 @@ final class ProtoSplitter {
     if (field.isRepeated() || depth == MAX_DEPTH) {
       if (isFilled(sent)) {
         signs.noteOpaque(field.getName());
+      }
+    } else if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
+      if (isSent || !field.hasPresence()) {
+        noteEnum(field, FieldPath.lastOf(sent.getVarintList(), 0L), signs);
       }
     } else if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
       if (isSent || !field.hasPresence() || field.getType() == FieldDescriptor.Type.BOOL) {
@@ -116,17 +120,27 @@ final class ProtoSplitter {
     }
   }
 
-  /** An enum is known by its name, but for its zero, which is also what an unset field has. */
+  private static void noteEnum(FieldDescriptor field, long number, ReplySigns signs) {
+    EnumValueDescriptor value = field.getEnumType().findValueByNumber((int) number);
+    signs.noteEnum(
+        field.getName(),
+        value == null ? Long.toString(number) : shortName(value),
+        field.getEnumType().getValues().stream().map(ProtoSplitter::shortName).toList());
+  }
+
+  /** Protobuf's style starts each value with its type's name, as in {@code ERROR_CODE_NONE}. */
+  private static String shortName(EnumValueDescriptor value) {
+    String name = value.getName().replace("_", "");
+    String type = value.getType().getName();
+    boolean hasPrefix =
+        name.length() > type.length() && name.regionMatches(true, 0, type, 0, type.length());
+    return hasPrefix ? name.substring(type.length()) : name;
+  }
+
   private static String textOf(UnknownFieldSet.Field sent, FieldDescriptor field) {
-    long varint = FieldPath.lastOf(sent.getVarintList(), 0L);
-    return switch (field.getJavaType()) {
-      case BOOLEAN -> String.valueOf(varint != 0);
-      case ENUM -> {
-        EnumValueDescriptor named = field.getEnumType().findValueByNumber((int) varint);
-        yield named == null || varint == 0 ? Long.toString(varint) : named.getName();
-      }
-      default -> FieldPath.textOf(sent, field);
-    };
+    return field.getType() == FieldDescriptor.Type.BOOL
+        ? String.valueOf(FieldPath.lastOf(sent.getVarintList(), 0L) != 0)
+        : FieldPath.textOf(sent, field);
   }
 
   private static boolean isFilled(UnknownFieldSet.Field field) {

@@ -235,7 +235,7 @@ class GrpcSourceTest {
           """
           'status': 'ERROR'                  | failed
           'status': 'DEGRADED'               | failed
-          'code': 1                          | failed
+          'code': 1                          | (not found)
           'header': {'code': 14}             | failed
           'header': {'header': {'code': 14}} | failed
           'mood': 'sad'                      | expiring
@@ -253,6 +253,42 @@ class GrpcSourceTest {
     try (OpenSource source = batched().openSource()) {
       assertThat(Outcomes.of("a", "b").from(source).get(1)).startsWith(outcome);
       assertThat(Outcomes.of("b").from(source).get(0)).startsWith(outcome);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FAILURE, failed", "SHARD_AWAY, failed", "STATUS_OK, (not found)"})
+  void anEnumMeansSuccessOnlyIfItComesWithRepliesThatLackNoKey(String status, String outcome) {
+    server.handler =
+        (ask, replies) -> {
+          List<?> skus = (List<?>) PriceServer.field(ask, "skus");
+          String reply =
+              "{'prices': [%s], 'status': '%s'}"
+                  .formatted(
+                      skus.contains("a") ? "{'sku': 'a'}" : "",
+                      skus.contains("b") ? status : "STATUS_OK");
+          PriceServer.send(replies, message("Graded", reply));
+        };
+    try (OpenSource source = batched().method("shop.Prices/Grade").openSource()) {
+      assertThat(Outcomes.of("b").from(source).get(0)).startsWith(outcome);
+      assertThat(Outcomes.of("a", "b").from(source).get(1)).startsWith(outcome);
+      assertThat(Outcomes.of("b").renewable().from(source).get(0)).startsWith(outcome);
+    }
+  }
+
+  @Test
+  void notFoundForAWholeBatchIsBelievedOnceAKeyThatExistsHasGoneWithIt() {
+    server.handler =
+        (ask, replies) -> {
+          if (((List<?>) PriceServer.field(ask, "skus")).contains("a")) {
+            PriceServer.send(replies, message("Page", "{'prices': [{'sku': 'a'}]}"));
+          } else {
+            replies.onError(Status.NOT_FOUND.asException());
+          }
+        };
+    try (OpenSource source = batched().openSource()) {
+      assertThat(Outcomes.of("a", "b").from(source)).endsWith("expiring: " + NOT_FOUND);
+      assertThat(Outcomes.of("c").renewable().from(source)).containsExactly(NOT_FOUND);
     }
   }
 

@@ -67,9 +67,15 @@ final class PriceServer implements AutoCloseable {
             nested_type { name: "ByIdEntry" options { map_entry: true }
               field { name: "key" number: 1 type: TYPE_INT32 }
               field { name: "value" number: 2 type_name: "Price" } } }
+          message_type { name: "Graded"
+            field { name: "prices" number: 1 type_name: "Price" label: LABEL_REPEATED }
+            field { name: "status" number: 2 type_name: "Grade" }
+            enum_type { name: "Grade" value { name: "FAILURE" number: 0 }
+              value { name: "STATUS_OK" number: 1 } value { name: "SHARD_AWAY" number: 2 } } }
           service { name: "Prices"
             method { name: "Get" input_type: "Ask" output_type: "Price" }
             method { name: "BatchGet" input_type: "Ask" output_type: "Page" }
+            method { name: "Grade" input_type: "Ask" output_type: "Graded" }
             method { name: "Watch" input_type: "Ask" output_type: "Price" server_streaming: true } }
           """);
 
@@ -99,7 +105,10 @@ final class PriceServer implements AutoCloseable {
   PriceServer(InetSocketAddress address, UnaryOperator<NettyServerBuilder> options) {
     replyWith(new byte[0]);
     List<MethodDescriptor<byte[], byte[]>> methods =
-        List.of(UnaryCall.method("shop.Prices/Get"), UnaryCall.method("shop.Prices/BatchGet"));
+        List.of(
+            UnaryCall.method("shop.Prices/Get"),
+            UnaryCall.method("shop.Prices/BatchGet"),
+            UnaryCall.method("shop.Prices/Grade"));
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder("shop.Prices")
             .setSchemaDescriptor((ProtoFileDescriptorSupplier) () -> FILE);

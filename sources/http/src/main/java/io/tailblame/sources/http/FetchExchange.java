@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.source.Dating;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.sources.http.FetchUrl.Nonce;
 import io.tailblame.sources.support.Job.Item;
@@ -140,9 +141,15 @@ abstract class FetchExchange extends Exchange {
       fetch.open.noteLoss(Refusal.reasonFor(refusal));
     } else {
       failUnanswered(refusal);
+      if (refusal.fault() != Fault.GATEWAY) {
+        onRefused();
+      }
     }
     fetch.open.ended();
   }
+
+  /** Runs if it fails, and the service is not at work on it. */
+  void onRefused() {}
 
   @Override
   final void release() {

@@ -11,7 +11,6 @@ import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ItemMatcher;
-import io.tailblame.sources.templates.ItemMatcher.KeyList;
 import io.tailblame.sources.templates.WantedKey;
 import io.tailblame.time.Clock;
 import java.net.URI;
@@ -52,7 +51,9 @@ final class HttpSource implements OpenSource {
         splitter == null
             ? null
             : new JsonBatchExchange.Replies(
-                splitter, new ItemMatcher(requests.places()), new Spellings(requests.places()));
+                splitter,
+                new ItemMatcher(requests.places(), this::fitOneRequest),
+                new Spellings(requests.places()));
 
     Pool pool = newPool(example);
     URI batches = requireNonNullElse(settings.batchUrl(), example);
@@ -63,6 +64,10 @@ final class HttpSource implements OpenSource {
     ChangeFeed direct =
         settings.feedUrl() == null ? null : new FeedUrl(client, settings)::pollAndClose;
     this.log = new ServiceLog(direct, Clock.SYSTEM);
+  }
+
+  private boolean fitOneRequest(List<WantedKey> keys) {
+    return requests.group(keys, settings.maxKeys()).size() == 1;
   }
 
   private Pool newPool(URI to) {
@@ -85,8 +90,13 @@ final class HttpSource implements OpenSource {
     URI batches = settings.batchUrl();
     if (replies != null) {
       for (List<WantedKey> group : requests.group(keys, settings.maxKeys())) {
-        KeyList list = new KeyList(group, /* wereLeftOut= */ false);
-        fetch.send(new JsonBatchExchange(fetch, url, list, url.usualNonce(), replies));
+        replies
+            .matcher()
+            .begin(
+                group,
+                fetch.open,
+                list ->
+                    fetch.send(new JsonBatchExchange(fetch, url, list, url.usualNonce(), replies)));
       }
     } else if (batches != null && keys.size() > 1) {
       String target = Origin.target(batches);

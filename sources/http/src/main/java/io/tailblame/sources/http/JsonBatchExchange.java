@@ -9,8 +9,8 @@ import io.tailblame.data.Value;
 import io.tailblame.sources.http.FetchUrl.Nonce;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ItemMatcher;
-import io.tailblame.sources.templates.ItemMatcher.KeyList;
 import io.tailblame.sources.templates.ItemMatcher.ReplyItem;
+import io.tailblame.sources.templates.KeyList;
 import io.tailblame.sources.templates.ReplySigns;
 import io.tailblame.sources.templates.WantedKey;
 import java.nio.ByteBuffer;
@@ -31,11 +31,13 @@ final class JsonBatchExchange extends FetchExchange {
   private final ReplySigns signs = new ReplySigns();
   private boolean needsNonce;
 
-  /** Whether the feed is known to spell the parts that these keys share as we do. */
-  private boolean speltAlike;
+  private boolean hasList;
+
+  /** Whether it is dated, and the feed spells the parts that these keys share as we do. */
+  private boolean feedCovers;
 
   JsonBatchExchange(HttpFetch fetch, FetchUrl url, KeyList asked, Nonce nonce, Replies replies) {
-    super(fetch, url, asked.keys(), fetch.source.requests.fill(asked.keys()), nonce);
+    super(fetch, url, asked.keys(), fetch.source.requests.fill(asked.sent()), nonce);
     this.asked = asked;
     this.replies = replies;
   }
@@ -55,10 +57,17 @@ final class JsonBatchExchange extends FetchExchange {
 
   @Override
   void readHead(HttpResponse response) throws Refusal {
-    if (response.status().code() != 200) {
-      throw unexpected(response.status().code());
+    int status = response.status().code();
+    hasList = status == 200;
+    if (status == 204 || status == 404) {
+      signs.noteNoList(Refusal.reasonFor(unexpected(status)));
+    } else if (!hasList) {
+      throw unexpected(status);
     }
     needsNonce = url.needsNonce(nonce, response);
+    if (!hasList && fetch.hasFeed() && !response.headers().contains(Protocol.POSITION_HEADER)) {
+      return; // A framework's own 404 has no position, so nothing that it settles is renewed.
+    }
     if (!needsNonce) {
       requireFresh(response);
     }
@@ -67,7 +76,7 @@ final class JsonBatchExchange extends FetchExchange {
       signs.noteOpaque("next");
     }
     response.headers().getAll(Protocol.KEY_HEADER).forEach(replies.spellings()::noteEscaped);
-    speltAlike = !fetch.hasFeed() || replies.spellings().confirm(keys.get(0));
+    feedCovers = !fetch.hasFeed() || replies.spellings().confirm(asked.sent().get(0));
     makeRoom(HttpUtil.getContentLength(response, -1L));
   }
 
@@ -87,7 +96,8 @@ final class JsonBatchExchange extends FetchExchange {
 
   @Override
   void settle() throws Refusal {
-    List<ReplyItem> items = replies.splitter().split(body.array(), body.length(), signs);
+    List<ReplyItem> items =
+        hasList ? replies.splitter().split(body.array(), body.length(), signs) : List.of();
     boolean foundAny = items.stream().anyMatch(item -> item.value().found());
     if (needsNonce) {
       fetch.send(again(foundAny ? Nonce.ON_TRIAL : Nonce.ADDED));
@@ -103,11 +113,16 @@ final class JsonBatchExchange extends FetchExchange {
     }
   }
 
+  @Override
+  void onRefused() {
+    replies.matcher().noteRefused(asked);
+  }
+
   private void give(WantedKey key, Value value, boolean renewable) {
     if (!value.found() && source.requests.holdsSeparator(key)) {
       key.item().fail("the key holds the list's separator, so the service may have cut it up");
     } else {
-      answer(key.item(), value, renewable && speltAlike);
+      answer(key.item(), value, renewable && feedCovers);
     }
   }
 }

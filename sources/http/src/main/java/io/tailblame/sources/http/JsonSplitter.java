@@ -91,13 +91,11 @@ final class JsonSplitter {
       this.in = in;
     }
 
-    List<ReplyItem> result() throws Refusal {
+    List<ReplyItem> result() {
       if (!reachedItems) {
-        throw new Refusal(
-            signs.hasErrors()
-                ? "the reply reports an error, and has no items"
-                : "the reply has no array or object at %s; set items to where they are"
-                    .formatted(items.matches() ? "its top" : items));
+        signs.noteNoList(
+            "the reply has no array or object at %s; set items to where they are"
+                .formatted(items.matches() ? "its top" : items));
       }
       return pieces;
     }

@@ -269,7 +269,24 @@ class JsonBatchTest {
             .items("rows");
     try (OpenSource source = backend.openSource()) {
       assertThat(Outcomes.of("a").from(source)).containsExactly("1");
-      assertThat(Outcomes.of("b").from(source)).containsExactly("expiring: " + NOT_FOUND);
+      assertThat(Outcomes.of("b").from(source)).containsExactly(NOT_FOUND);
+      assertThat(asked).hasSize(2);
+    }
+  }
+
+  @Test
+  void aBatchTakesOneRequestAndItsAbsentKeysTakeExactlyOneMore() {
+    HttpBackend backend =
+        listing(query -> itemsFor(idsIn(query).filter(id -> id.length() > 1))).keyField("id");
+    try (OpenSource source = backend.openSource()) {
+      assertThat(Outcomes.of(numbered(20)).from(source)).startsWith(NOT_FOUND);
+      assertThat(asked).hasSize(2);
+      assertThat(Outcomes.of(numbered(19)).renewable().from(source)).startsWith(NOT_FOUND);
+      assertThat(asked).hasSize(4).endsWith("ids=1,2,3,4,5,6,7,8,9");
+      assertThat(Outcomes.of("10", "11").renewable().from(source)).doesNotContain(NOT_FOUND);
+      assertThat(asked).hasSize(5);
+      assertThat(Outcomes.of(numbered(9)).from(source)).containsOnly(NOT_FOUND);
+      assertThat(asked).hasSize(6);
     }
   }
 
@@ -323,9 +340,10 @@ class JsonBatchTest {
           'status':1                       | 'status':0                       | failed
           'code':0                         | 'code':1                         | failed
           'code':503                       | 'code':503                       | failed
-          'code':1                         | 'code':1                         | expiring
-          'mood':'fine'                    | 'mood':'sad'                     | expiring
-          'healthy':true                   | 'healthy':false                  | expiring
+          'code':1                         | 'code':1                         | (not found)
+          'mood':'fine'                    | 'mood':'sad'                     | failed
+          'healthy':true                   | 'healthy':false                  | failed
+          'request':'r1'                   | 'request':'r2'                   | expiring
           'code':200,'total':1             | 'code':200,'total':0             | (not found)
           """)
   void anAbsenceFailsOrIsNotRenewedUnlessItsEnvelopeIsUnderstood(
@@ -339,7 +357,9 @@ class JsonBatchTest {
             "ids=c",
             now + ",'rows':{'c':null}");
     try (OpenSource source =
-        listing(query -> json("{" + replies.get(query) + "}")).items("rows").openSource()) {
+        listing(query -> json("{" + replies.getOrDefault(query, now + ",'rows':{}") + "}"))
+            .items("rows")
+            .openSource()) {
       assertThat(Outcomes.of("a").from(source)).containsExactly("1");
 
       assertThat(Outcomes.of("b").from(source).get(0)).startsWith(outcome);

@@ -2,29 +2,31 @@ package io.tailblame.sources.templates;
 
 import io.tailblame.data.Value;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.KeyList.Company;
+import io.tailblame.sources.templates.KeyList.Trail;
+import io.tailblame.sources.templates.KnownKeys.Loan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Gives each key of a request its item of the reply. A source has one, and any thread may call it.
  *
- * <p>A key with no item is "not found" only if nothing else explains its absence:
- *
- * <ul>
- *   <li>It fails if the reply may report an error, or has an item that nobody asked for, which may
- *       be this key in another spelling.
- *   <li>It is asked for again if the reply had other items, since any reply may have been cut
- *       short. So it is if the request was longer than the service is known to read.
- * </ul>
- *
- * <p>Even so, a feed may renew that "not found" only if nothing in it was guessed.
+ * <p>A key with no item fails if the reply reports an error, or has an item that nobody asked for,
+ * which may be this key in another spelling. Otherwise {@link Absences} decides.
  */
 public final class ItemMatcher {
   /** A reply may have this many items. Millions of small ones would fill the heap. */
   public static final int MAX_ITEMS = 50_000;
+
+  private static final String UNASKED_ITEM =
+      "the reply has no item for this key, but has one that was not asked for; spell keys as"
+          + " the service does, and check the request, items and key_field";
 
   /**
    * One item of a reply.
@@ -38,22 +40,6 @@ public final class ItemMatcher {
     }
   }
 
-  /**
-   * The keys of one request.
-   *
-   * @param wereLeftOut whether an earlier reply had no item for them
-   */
-  public record KeyList(List<WantedKey> keys, boolean wereLeftOut) {
-    /** Returns the same keys, in lists of at most this size. */
-    public List<KeyList> cut(int size) {
-      List<KeyList> lists = new ArrayList<>();
-      for (int from = 0; from < keys.size(); from += size) {
-        lists.add(new KeyList(keys.subList(from, Math.min(keys.size(), from + size)), wereLeftOut));
-      }
-      return lists;
-    }
-  }
-
   /** Where values go. */
   @FunctionalInterface
   public interface Answers {
@@ -64,8 +50,13 @@ public final class ItemMatcher {
   private final KeyPlaces places;
   private final ReplyHabits habits = new ReplyHabits();
 
-  public ItemMatcher(KeyPlaces places) {
+  private final KnownKeys known;
+  private final Absences absences;
+
+  public ItemMatcher(KeyPlaces places, Predicate<List<WantedKey>> fitOneRequest) {
     this.places = places;
+    known = new KnownKeys(places);
+    absences = new Absences(habits, known, fitOneRequest);
   }
 
   public static Refusal tooManyItems() {
@@ -73,10 +64,37 @@ public final class ItemMatcher {
         "the reply has over " + MAX_ITEMS + " items; check that the request selects by its keys");
   }
 
+  /** Sends the first request for these keys. A key that another request has borrowed goes later. */
+  public void begin(List<WantedKey> keys, OpenRequests open, Consumer<KeyList> send) {
+    List<WantedKey> free = new ArrayList<>();
+    Map<CompletableFuture<?>, List<WantedKey>> waiting = new HashMap<>();
+    for (WantedKey key : keys) {
+      Loan loan = known.claim(key);
+      (loan == null ? free : waiting.computeIfAbsent(loan.ended(), it -> new ArrayList<>()))
+          .add(key);
+    }
+    if (!free.isEmpty()) {
+      send.accept(new KeyList(free, Trail.START));
+    }
+    waiting.forEach(
+        (loanEnded, lent) -> {
+          open.began();
+          var unused =
+              loanEnded
+                  .thenRun(() -> send.accept(new KeyList(lent, Trail.START)))
+                  .thenRun(open::ended);
+        });
+  }
+
+  /** Notes that a request has failed, and that the service is not at work on it. */
+  public void noteRefused(KeyList asked) {
+    known.giveBack(asked.loan, key -> true);
+  }
+
   /**
-   * Answers the keys that a reply settles.
+   * Answers or fails the keys that a reply settles.
    *
-   * @return the requests to send next. Each is shorter than this one, so they come to an end.
+   * @return the requests to send next
    * @throws Refusal for every key that is left unanswered
    */
   public List<KeyList> match(
@@ -85,72 +103,75 @@ public final class ItemMatcher {
     for (ReplyItem item : items) {
       byId.computeIfAbsent(item.id(), id -> new ArrayList<>(1)).add(item);
     }
-    learn(asked, byId, signs);
+    BatchReply reply = learn(asked, byId, signs);
+    if (asked.unjudged != null) {
+      return absences.judge(asked, asked.unjudged, answers);
+    }
     List<WantedKey> absent = new ArrayList<>();
     List<WantedKey> nulls = new ArrayList<>();
     for (WantedKey key : asked.keys()) {
-      List<ReplyItem> own = byId.remove(places.idOf(key));
+      List<ReplyItem> own = byId.get(places.idOf(key));
       if (own == null) {
         absent.add(key);
       } else if (own.size() > 1 && !own.stream().allMatch(own.get(0)::sameAs)) {
         key.item().fail("the reply has different items for this key; key_field must be unique");
       } else if (own.get(0).value().found()) {
+        known.add(key);
         answers.give(key, own.get(0).value(), /* renewable= */ true);
       } else {
         nulls.add(key);
       }
     }
-    if (!absent.isEmpty() || !nulls.isEmpty()) {
-      requireSuccess(signs);
-    }
-    nulls.forEach(key -> answers.give(key, Value.NOT_FOUND, signs.isUnderstood()));
-    if (absent.isEmpty()) {
+    if (absent.isEmpty() && nulls.isEmpty()) {
       return List.of();
     }
-    if (!byId.isEmpty()) {
-      throw new Refusal(
-          "the reply has no item for this key, but has one that was not asked for; spell keys as"
-              + " the service does, and check the request, items and key_field");
+    if (signs.hasErrors() && !asked.trail.showsServiceWorking()) {
+      throw new Refusal(signs.doubt());
     }
-    if (items.isEmpty() && signs.hasMore()) {
-      throw new Refusal("the reply has no items, but says that there are more");
+    Trail trail = absent.size() + nulls.size() == asked.keys().size() ? asked.trail : Trail.START;
+    List<KeyList> next = new ArrayList<>();
+    if (byId.size() > reply.items()) {
+      absent.forEach(key -> key.item().fail(UNASKED_ITEM));
+    } else if (items.isEmpty() && signs.hasMore()) {
+      absent.forEach(
+          key -> key.item().fail("the reply has no items, but says that there are more"));
+    } else {
+      next.addAll(pursue(new KeyList(absent, trail), reply, answers));
     }
-    int keysRead = habits.keysRead();
-    if (!items.isEmpty() || absent.size() > keysRead) {
-      return new KeyList(absent, /* wereLeftOut= */ true).cut(keysRead);
-    }
-    boolean renewable = signs.isUnderstood() && absent.size() <= habits.keysAnswered();
-    absent.forEach(key -> answers.give(key, Value.NOT_FOUND, renewable));
-    return List.of();
+    Trail ofNulls = new Trail(trail.company(), /* hadRoom= */ true, trail.witnesses());
+    next.addAll(pursue(new KeyList(nulls, ofNulls), reply, answers));
+    return next;
   }
 
-  private void learn(KeyList asked, Map<List<String>, List<ReplyItem>> byId, ReplySigns signs) {
-    int answered = 0;
-    int found = 0;
-    int lastPlace = 0;
-    for (int i = 0; i < asked.keys().size(); i++) {
-      List<ReplyItem> own = byId.get(places.idOf(asked.keys().get(i)));
-      if (own != null) {
-        answered++;
-        found += own.get(0).value().found() ? 1 : 0;
-        lastPlace = i + 1;
-      }
+  private List<KeyList> pursue(KeyList absent, BatchReply reply, Answers answers) {
+    if (absent.keys().isEmpty()) {
+      return List.of();
     }
+    return reply.foundAny()
+        ? absences.besideValues(absent, reply, answers)
+        : absences.alone(absent, reply, answers);
+  }
+
+  /** Notes what a reply shows of the service, and of the request's witnesses. */
+  private BatchReply learn(
+      KeyList asked, Map<List<String>, List<ReplyItem>> byId, ReplySigns signs) {
+    Predicate<WantedKey> hasItem = key -> byId.containsKey(places.idOf(key));
+    Predicate<WantedKey> hasValue =
+        key ->
+            byId.getOrDefault(places.idOf(key), List.of()).stream()
+                .anyMatch(it -> it.value().found());
+    List<WantedKey> sent = asked.sent();
+    int answered = (int) sent.stream().filter(hasItem).count();
+    long found = sent.stream().filter(hasValue).count();
     if (answered > 0) {
-      habits.noteItems(answered, lastPlace, asked.wereLeftOut());
+      habits.noteItems(
+          answered,
+          asked.trail.company() != Company.NONE && asked.keys().stream().anyMatch(hasItem));
     }
-    if (found == asked.keys().size() && !signs.hasErrors()) {
-      habits.noteFull(signs);
+    if (found == sent.size() && !signs.showsFailure()) {
+      habits.noteSuccess(signs);
     }
-  }
-
-  private void requireSuccess(ReplySigns signs) throws Refusal {
-    if (signs.hasErrors()) {
-      throw new Refusal("the reply reports an error, and has no item for this key");
-    }
-    if (!habits.succeeded(signs)) {
-      throw new Refusal(
-          "the reply has no item for this key, and a status or code that may be an error's");
-    }
+    known.giveBack(asked.loan, hasValue);
+    return new BatchReply(sent.size(), answered, found > 0, signs);
   }
 }

@@ -106,6 +106,11 @@ public final class KeyPlaces {
     return shared.stream().map(format.split(key)::get).toList();
   }
 
+  /** Returns whether two keys can share a request. */
+  boolean areAlike(WantedKey one, WantedKey other) {
+    return partsOf(one, shared).equals(partsOf(other, shared));
+  }
+
   /** Sorts keys into groups that can each share a request. */
   public Collection<List<WantedKey>> alike(List<WantedKey> keys) {
     Map<List<String>, List<WantedKey>> groups = new LinkedHashMap<>();

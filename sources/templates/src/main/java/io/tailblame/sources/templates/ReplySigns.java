@@ -1,20 +1,25 @@
 package io.tailblame.sources.templates;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the fields around a reply's items say of the items that it lacks. JSON and Protobuf are both
  * told to it field by field, so they are judged alike. For one thread at a time.
  *
- * <p>Services agree on no names for these, so the usual ones are listed. Names and statuses are
- * compared in lower case, with only their letters and digits. Any other field may be an error in
- * words that are not listed, so it leaves the reply {@linkplain #isUnderstood not understood}.
+ * <p>Services agree on no names for these, so {@link ReplyHabits} compares them with those of the
+ * service's own successes. The usual words are listed too, for an error that comes with a success
+ * and for a service that has had none yet. They are compared in lower case, with only their letters
+ * and digits.
  */
 public final class ReplySigns {
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}0-9-]|-(?!\\d)");
@@ -30,26 +35,32 @@ public final class ReplySigns {
   private static final Pattern STATUS = Pattern.compile("(status|result|ret)?code|status");
   private static final Pattern GOOD_STATUS =
       Pattern.compile(
-          "2\\d\\d|0+|true|ok|succe.*|complete.?|done|empty|(zero|no)results?|(not)?found");
+          "2\\d\\d|0+|true|(status|result|code)*"
+              + "(ok|succe.*|complete.?|done|empty|(zero|no)results?|(not)?found)");
 
-  /** HTTP's and gRPC's codes of errors, negative numbers, and names that hold a word for one. */
+  /** HTTP's and gRPC's codes of errors but "not found", negative numbers, and words for errors. */
   private static final Pattern BAD_STATUS =
-      Pattern.compile("[45]\\d\\d|[2-9]|1[0-6]|-\\d+|.*((?<!no)error|fail|partial|unavailable).*");
+      Pattern.compile(
+          "(?!404)[45]\\d\\d|[2-46-9]|1[0-6]|-\\d+"
+              + "|.*((?<!no)error|fail|partial|unavailable|degraded).*");
 
-  private static final int MAX_STATUSES = 64;
+  private static final int MAX_FIELDS = 128;
+  private static final String OPAQUE = "[]";
 
   /**
-   * The value of a field that may be the reply's status.
+   * The value of a field.
    *
-   * @param place a hash of the path to the field
+   * @param isStatus whether it may be the reply's status, by its name or its type
+   * @param isUsual whether most services would mean no harm by it
    */
-  record Status(int place, String word) {
-    boolean isGood() {
-      return GOOD_STATUS.matcher(word).matches();
+  record Field(String word, boolean isStatus, boolean isUsual) {
+    /** A zero is as often a failure. */
+    boolean saysSuccess() {
+      return isStatus && !word.equals("0") && isGood(word);
     }
 
-    boolean isBad() {
-      return BAD_STATUS.matcher(word).matches();
+    boolean isOpaque() {
+      return word.equals(OPAQUE);
     }
   }
 
@@ -57,11 +68,15 @@ public final class ReplySigns {
   private record Parent(String name, int place, int filledBefore) {}
 
   private final Deque<Parent> parents = new ArrayDeque<>();
-  private final List<Status> statuses = new ArrayList<>();
+
+  /** By a hash of the path to each. */
+  private final Map<Integer, Field> fields = new HashMap<>();
+
   private int filled;
   private boolean hasErrors;
   private boolean hasMore;
-  private boolean isUnderstood = true;
+  private boolean hasBadStatus;
+  private @Nullable String missingList;
 
   /** Notes a string, number or boolean. Returns whether it is other than false, zero or empty. */
   public boolean noteScalar(String name, String text) {
@@ -78,8 +93,9 @@ public final class ReplySigns {
       hasErrors |= isNo;
       noteStatus(name, word.equals("1") ? "true" : word);
     } else {
-      isUnderstood &=
-          isNo && Stream.of(ERRORS, MORE, COUNT).anyMatch(names -> names.matcher(field).matches());
+      boolean isKnown =
+          Stream.of(ERRORS, MORE, COUNT).anyMatch(names -> names.matcher(field).matches());
+      keep(name, new Field(word, false, isKnown && (isNo || COUNT.matcher(field).matches())));
     }
     if (!isNo) {
       noteFilled(name);
@@ -87,18 +103,48 @@ public final class ReplySigns {
     return !isNo;
   }
 
-  private void noteStatus(String name, String word) {
-    Status status = new Status(placeOf(name), word);
-    hasErrors |= ERRORS.matcher(word).matches();
-    isUnderstood &= status.isGood();
-    if (statuses.size() < MAX_STATUSES) {
-      statuses.add(status);
+  /**
+   * Notes an enum, which may be a status whatever its field is called.
+   *
+   * @param choices the names of all its values, of which the first is what an unset field has
+   */
+  public void noteEnum(String name, String value, List<String> choices) {
+    String word = plain(value);
+    boolean isUnset = value.equals(choices.get(0));
+    boolean hasBetter = choices.stream().anyMatch(choice -> isGood(plain(choice)));
+    boolean mayBeHarmless = isUnset || !STATUS.matcher(plain(name)).matches();
+    // A first value such as ERROR_NONE holds a word for an error too.
+    hasBadStatus |= !isUnset && BAD_STATUS.matcher(word).matches();
+    keep(name, new Field(word, true, isGood(word) || (mayBeHarmless && !hasBetter)));
+    if (!isUnset && !isGood(word)) {
+      noteFilled(name);
     }
+  }
+
+  private void noteStatus(String name, String word) {
+    hasErrors |= ERRORS.matcher(word).matches();
+    hasBadStatus |= BAD_STATUS.matcher(word).matches();
+    keep(name, new Field(word, true, isGood(word)));
+  }
+
+  private static boolean isGood(String word) {
+    return GOOD_STATUS.matcher(word).matches();
+  }
+
+  private void keep(String name, Field field) {
+    if (fields.size() < (field.isStatus() ? 2 * MAX_FIELDS : MAX_FIELDS)) {
+      fields.put(placeOf(name), field);
+    }
+  }
+
+  /** Notes that the reply has no list of items, which is how some services say that it is empty. */
+  public void noteNoList(String reason) {
+    missingList = reason;
   }
 
   /** Notes a field that holds something which is not looked into, such as a list. */
   public void noteOpaque(String name) {
-    isUnderstood = false;
+    keep(name, new Field(OPAQUE, false, false));
     noteFilled(name);
   }
 
@@ -133,7 +179,7 @@ public final class ReplySigns {
     return PUNCTUATION.matcher(start.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 
-  public boolean hasErrors() {
+  boolean hasErrors() {
     return hasErrors;
   }
 
@@ -142,12 +188,30 @@ public final class ReplySigns {
     return hasMore;
   }
 
-  /** Returns whether every field beside the items has a known meaning. */
-  boolean isUnderstood() {
-    return isUnderstood;
+  /** Returns whether it has a usual word or code for an error. */
+  boolean showsFailure() {
+    return hasErrors || hasBadStatus;
   }
 
-  List<Status> statuses() {
-    return statuses;
+  boolean lacksList() {
+    return missingList != null;
+  }
+
+  /** Returns whether {@link #fields} has them all. */
+  boolean isWhole() {
+    return fields.size() < MAX_FIELDS;
+  }
+
+  Map<Integer, Field> fields() {
+    return fields;
+  }
+
+  /** Returns why a key fails if this reply lacks it, and is not taken for a success. */
+  String doubt() {
+    if (hasErrors) {
+      return "the reply reports an error, and has no item for this key";
+    }
+    return requireNonNullElse(
+        missingList, "the reply has no item for this key, and a field that may be an error's");
   }
 }

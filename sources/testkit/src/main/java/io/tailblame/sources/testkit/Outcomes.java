@@ -39,6 +39,7 @@ public final class Outcomes implements Batch {
   private Duration lifetime = Duration.ofSeconds(20);
   private @Nullable Position notBefore;
   private boolean fresh;
+  private boolean renewable;
   private Duration maxAge = Duration.ZERO;
 
   public Outcomes(List<Key> keys) {
@@ -70,6 +71,17 @@ public final class Outcomes implements Batch {
   public Outcomes fresh() {
     fresh = true;
     return this;
+  }
+
+  /** Makes it the batch of a backend whose feed is not the source's own. */
+  public Outcomes renewable() {
+    renewable = true;
+    return this;
+  }
+
+  @Override
+  public boolean mayBeRenewed() {
+    return renewable || Batch.super.mayBeRenewed();
   }
 
   /** Fetches the keys, and waits for them all. */

@@ -1,0 +1,208 @@
+package io.tailblame.sources.http;
+
+import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a key that a batch's reply lacks is "not found", and how many requests that takes. */
+class AbsentKeysTest {
+  private static final String UNPROVED = "expiring: " + NOT_FOUND;
+
+  private final Set<String> existing = ConcurrentHashMap.newKeySet();
+  private final List<String> asked = new CopyOnWriteArrayList<>();
+
+  /** Gives JSON with single quotes, or else a status. */
+  private volatile Function<List<String>, String> replies = ids -> "{" + rows(ids) + "}";
+
+  @AutoClose private final Service service = new Service();
+
+  private final String url =
+      service.on(
+          "/prices",
+          exchange -> {
+            String ids = exchange.getRequestURI().getQuery().substring("ids=".length());
+            asked.add(ids);
+            String text = replies.apply(List.of(ids.split(",", -1))).replace('\'', '"');
+            boolean isJson = text.startsWith("{");
+            reply(exchange, isJson ? 200 : Integer.parseInt(text), isJson ? text : "");
+          });
+
+  private final HttpBackend backend = HttpBackend.at(url + "?ids={key...}").items("rows");
+  @AutoClose private final OpenSource source = backend.openSource();
+
+  AbsentKeysTest() {
+    existing.add("a");
+  }
+
+  private String rows(List<String> ids) {
+    return ids.stream()
+        .filter(existing::contains)
+        .map(id -> "'" + id + "':1")
+        .collect(joining(",", "'rows':{", "}"));
+  }
+
+  private List<String> fetch(String... keys) {
+    return Outcomes.of(keys).renewable().from(source);
+  }
+
+  private static String[] numbered(int from, int to) {
+    return IntStream.range(from, to).mapToObj(String::valueOf).toArray(String[]::new);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"404", "204", "{'took':3}", "{'code':404,'rows':[]}", "{'rows':[]}"})
+  void anyWayOfSayingThatThereAreNoItemsIsProvedByAKeyThatExists(String none) {
+    replies = ids -> ids.contains("a") ? "{" + rows(ids) + "}" : none;
+
+    assertThat(fetch("a", "b", "c")).containsExactly("1", UNPROVED, UNPROVED);
+    assertThat(fetch("b", "c")).containsOnly(NOT_FOUND);
+    asked.clear();
+    assertThat(fetch("d")).containsExactly(NOT_FOUND);
+    assertThat(asked).containsExactly("d", "d,a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'code':1", "'status':'STATUS_OK'", "'status':'GUT'", "'code':0"})
+  void anyWordForSuccessIsLearnedThoughEveryBatchLacksAKey(String status) {
+    replies = ids -> "{" + status + "," + rows(ids) + "}";
+
+    assertThat(fetch("a", "b")).containsExactly("1", UNPROVED);
+    assertThat(fetch("b")).containsExactly(NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'status':'SUCCESS', | ``
+          'mood':'fine',      | 'mood':'sad',
+          'rc':0,             | 'rc':77,
+          ``                  | 'message':'no database',
+          """)
+  void anOutageInAnyWordsFailsItsKeys(String well, String down) {
+    replies = ids -> "{" + well + rows(ids) + "}";
+    fetch("a");
+    replies = ids -> "{" + down + "'rows':[]}";
+
+    assertThat(Stream.of("b", "c", "a", "d").map(key -> fetch(key).get(0)))
+        .allMatch(outcome -> outcome.startsWith("failed: "));
+  }
+
+  @Test
+  void anOutageThatLooksLikeAnEmptyTableIsNotRenewed() {
+    fetch("a");
+    existing.clear();
+
+    assertThat(fetch("b")).containsExactly(UNPROVED);
+  }
+
+  @Test
+  void aWitnessThatWasDeletedFailsNoKey() {
+    replies = ids -> ids.stream().anyMatch(existing::contains) ? "{" + rows(ids) + "}" : "404";
+    existing.add("gone");
+    fetch("a", "gone");
+    existing.remove("gone");
+
+    assertThat(fetch("b")).containsExactly(NOT_FOUND);
+    assertThat(fetch("c")).containsExactly(NOT_FOUND);
+    assertThat(asked).containsExactly("a,gone", "b", "b,gone", "b,a", "c", "c,a");
+  }
+
+  @Test
+  void aFullBatchOfAbsentKeysIsRenewedAndNoRequestPassesMaxKeys() {
+    existing.add("b");
+    fetch("a", "b");
+
+    assertThat(fetch(numbered(0, 50))).containsOnly(NOT_FOUND);
+    assertThat(asked).allMatch(ids -> ids.split(",", -1).length <= 50);
+  }
+
+  @Test
+  void aSparseServiceIsShownToReadLongListsByKeysThatWereFoundApart() {
+    existing.addAll(List.of(numbered(0, 20)));
+    Stream.of(numbered(0, 20)).forEach(this::fetch);
+
+    eventually()
+        .untilAsserted(
+            () -> {
+              asked.clear();
+              assertThat(fetch(numbered(100, 120))).containsOnly(NOT_FOUND);
+              assertThat(asked).hasSize(2);
+            });
+  }
+
+  @Test
+  void aServiceThatReordersKeysBeforeItCutsThemMakesNoKeyNotFound() {
+    Random random = new Random(1);
+    for (int round = 0; round < 12; round++) {
+      int limit = 1 + random.nextInt(8);
+      existing.clear();
+      Stream.of(numbered(0, 20)).filter(id -> random.nextInt(5) == 0).forEach(existing::add);
+      replies =
+          ids ->
+              "{"
+                  + rows(ids.stream().sorted(Comparator.reverseOrder()).limit(limit).toList())
+                  + "}";
+      try (OpenSource cold = backend.openSource()) {
+        for (int again = 0; again < 2; again++) {
+          assertThat(Outcomes.of(numbered(0, 20)).renewable().from(cold))
+              .extracting(outcome -> outcome.replace(UNPROVED, NOT_FOUND))
+              .isEqualTo(
+                  Stream.of(numbered(0, 20))
+                      .map(id -> existing.contains(id) ? "1" : NOT_FOUND)
+                      .toList());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aKeyIsNotFetchedWhileItIsAWitness() {
+    CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    existing.add("c");
+    fetch("a");
+    replies =
+        ids -> {
+          if (ids.equals(List.of("b", "a"))) {
+            arrived.complete(true);
+            released.join();
+          }
+          return "{" + rows(ids) + "}";
+        };
+    Outcomes own = Outcomes.of("a");
+    try {
+      source.fetch(Outcomes.of("b").renewable());
+      assertThat(arrived).succeedsWithin(10, TimeUnit.SECONDS);
+      source.fetch(own);
+      fetch("c");
+      assertThat(asked).containsExactly("a", "b", "b,a", "c");
+    } finally {
+      released.complete(true);
+    }
+    assertThat(own.await()).containsExactly("1");
+  }
+}
