@@ -24,6 +24,7 @@ backends:
       brokers: ${KAFKA}
       proof: service
       topics: {price-events: $key}
+      restores_announced: true # These toy services have no database. Name yours under `database` instead.
 
   - name: stock # A gRPC service, with events too.
     type: grpc
@@ -38,3 +39,4 @@ backends:
       brokers: ${KAFKA}
       proof: service
       topics: {stock-events: $key}
+      restores_announced: true

@@ -8,4 +8,4 @@
 
 **Cost.** A lock on our own table for over 0.5 s makes the feed reconnect.
 
-**Test.** `ProbeTableTest.aProbeThatMeetsALockOnItsOwnTableLeavesNoSessionWaiting`.
+**Tests.** `ProbeTableTest.aProbeWaitsForNoLockOnTheUsersTables`, and `ProbeTableTest.aProbeThatMeetsALockOnItsOwnTableLeavesNoSessionWaiting`.

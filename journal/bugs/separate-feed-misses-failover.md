@@ -13,4 +13,4 @@ That left two cases, and tests against real servers showed both to be stale.
 
 **Cost.** With a database's own feed, entries that are fetched in the 1.5 s after a restart is seen are fetched once more.
 Under a separate feed, a server that cannot reach the database, or one shard of a cluster, has no hits after 1.5 s. It used to keep them.
-The fix does not help a service in front of the database, a Redis user without `+info`, or a server that stops with its cache before its next check. Those need a record that names `{}*`.
+The fix does not help a service in front of the database, a Redis user without `+info`, or a server that stops with its cache before its next check. [A later fix](kafka-feed-misses-database-restore.md) has the feed watch the database.

@@ -37,6 +37,12 @@
     </dependency>
     <dependency>
       <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-source-postgres</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tailblame</groupId>
       <artifactId>tailblame-fuzz</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -9,6 +9,8 @@ module tailblame.source.mysql {
   exports io.tailblame.sources.mysql.internal to
       org.mariadb.jdbc;
 
+  provides io.tailblame.sources.support.sql.DatabaseIdentity.Reader with
+      io.tailblame.sources.mysql.MysqlIdentity;
   provides io.tailblame.plugin.SourcePlugin with
       io.tailblame.sources.mysql.MysqlPlugin;
   provides io.tailblame.plugin.FeedPlugin with

@@ -13,6 +13,8 @@ module tailblame.source.postgres {
 
   opens io.tailblame.sources.postgres.driver;
 
+  provides io.tailblame.sources.support.sql.DatabaseIdentity.Reader with
+      io.tailblame.sources.postgres.PostgresIdentity;
   provides io.tailblame.plugin.SourcePlugin with
       io.tailblame.sources.postgres.PostgresPlugin;
   provides io.tailblame.plugin.FeedPlugin with

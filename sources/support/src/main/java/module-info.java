@@ -7,4 +7,6 @@ module tailblame.source.support {
 
   exports io.tailblame.sources.support;
   exports io.tailblame.sources.support.sql;
+
+  uses io.tailblame.sources.support.sql.DatabaseIdentity.Reader;
 }

@@ -37,7 +37,7 @@ public final class OutboxPublisher {
             DriverManager.getConnection(args[2], Postgres.ADMINISTRATOR, "")) {
           database.setAutoCommit(false);
           while (true) {
-            echo.after(() -> publish(database, producer));
+            echo.after(database, () -> publish(database, producer));
             Threads.sleep(PERIOD_MS);
           }
         } catch (Exception e) {

@@ -19,6 +19,7 @@ final class EventPipeline implements Piece {
   private static final String BEFORE_RECORD = "between their commits and their records";
 
   private final Stage stage;
+  private final SqlPair database;
   private final Brokers brokers;
   private final boolean carriesValues;
   private volatile Producer<String, String> producer;
@@ -26,6 +27,7 @@ final class EventPipeline implements Piece {
   EventPipeline(Stage stage, SqlPair database, Brokers brokers, boolean carriesValues)
       throws Exception {
     this.stage = stage;
+    this.database = database;
     this.brokers = brokers;
     this.carriesValues = carriesValues;
     brokers.createTopic(TOPIC, Brokers.PARTITIONS);
@@ -38,7 +40,8 @@ final class EventPipeline implements Piece {
   @Override
   public String setting() {
     String values = carriesValues ? ", value_versions: {events: $header.version}" : "";
-    return brokers.feed("proof: service, topics: {events: $key}" + values);
+    return brokers.feed(
+        "proof: service, topics: {events: $key}, database: {" + database.login() + "}" + values);
   }
 
   @Override

@@ -37,7 +37,10 @@ final class OutboxPipeline implements Piece {
 
   @Override
   public String setting() {
-    return brokers.feed("proof: outbox, probes: probes, topics: {events: $value.id}");
+    return brokers.feed(
+        "proof: outbox, probes: probes, topics: {events: $value.id}, database: {"
+            + database.login()
+            + "}");
   }
 
   @Override

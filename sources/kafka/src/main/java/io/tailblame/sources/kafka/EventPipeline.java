@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param outboxes the names of those that must each echo a probe. A sole one's may be empty.
  * @param timeToLive how often every key is to be named, or null if each write is sure to have its
  *     record
+ * @param databases those behind the service, or none if their restores are announced
  */
 record EventPipeline(
     SortedMap<String, EventFormat> formats,
     @Nullable String probeTopic,
     List<String> outboxes,
-    @Nullable Duration timeToLive)
+    @Nullable Duration timeToLive,
+    List<WatchedDatabase> databases)
     implements Pipeline {
   @Override
   public Set<String> topics() {
@@ -36,6 +38,6 @@ record EventPipeline(
       throw new Refusal(
           "a feed's topics must have under " + Position.MAX_LOGS + " partitions in all");
     }
-    return new ProbedTopics(this, topics, reason, clock);
+    return new ProbedTopics(this, topics, DatabaseHistory.of(databases, clock), reason, clock);
   }
 }

@@ -2,10 +2,12 @@ package io.tailblame.sources.kafka;
 
 import io.tailblame.sources.support.OpenFeed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * at a time.
  *
  * <pre>{@code
- * OpenFeed feed = KafkaFeed.ofService(kafka).topic("price-events", "$key").openFeed();
+ * OpenFeed feed =
+ *     KafkaFeed.ofService(kafka)
+ *         .topic("price-events", "$key")
+ *         .database("jdbc:postgresql://db.internal/shop", "cache", () -> password)
+ *         .openFeed();
  * }</pre>
  *
  * <p>The feed's probes pass through every partition of its topics. Other consumers must skip each
@@ -29,6 +35,8 @@ public final class KafkaFeed {
   private final @Nullable String probeTopic;
   private final List<String> outboxes;
   private final SortedMap<String, EventFormat> formats = new TreeMap<>();
+  private final List<WatchedDatabase> databases = new ArrayList<>();
+  private boolean restoresAnnounced;
   private @Nullable Duration timeToLive;
 
   private KafkaFeed(KafkaCluster cluster, @Nullable String probeTopic, List<String> outboxes) {
@@ -91,6 +99,33 @@ public final class KafkaFeed {
     return this;
   }
 
+  /**
+   * Names a database that the service reads, so that the feed sees its restores and failovers. Call
+   * this for each shard. With no database the feed renews nothing, unless {@link
+   * #restoresAnnounced}.
+   *
+   * @param url the JDBC URL of a PostgreSQL, MySQL or MariaDB primary. It needs {@code
+   *     tailblame-source-postgres} or {@code tailblame-source-mysql}.
+   * @param password is asked for at each login
+   * @param tables those that the service reads. With none, all entries are dropped whenever any
+   *     table of the database is made, dropped or rewritten.
+   */
+  public KafkaFeed database(
+      String url, String user, @Nullable Supplier<String> password, String... tables) {
+    databases.add(new WatchedDatabase(url, user, password, Stream.of(tables).distinct().toList()));
+    return this;
+  }
+
+  /**
+   * Says that after each restore or failover of a store that {@link #database} cannot name, a
+   * record names the key <code>{}*</code> before the service answers again. The feed cannot check
+   * that.
+   */
+  public KafkaFeed restoresAnnounced() {
+    restoresAnnounced = true;
+    return this;
+  }
+
   KafkaFeed add(String topic, EventFormat format) {
     if (checkTopic(topic).equals(probeTopic)) {
       throw new IllegalArgumentException(
@@ -118,13 +153,17 @@ public final class KafkaFeed {
 
   /** Returns a feed that connects in the background, and again whenever it must. */
   public OpenFeed openFeed() {
-    return TopicFollower.start(cluster, pipeline());
+    EventPipeline pipeline = pipeline();
+    return databases.isEmpty() && !restoresAnnounced
+        ? new BlindFeed()
+        : TopicFollower.start(cluster, pipeline);
   }
 
   EventPipeline pipeline() {
     if (formats.isEmpty()) {
       throw new IllegalStateException("add a topic");
     }
-    return new EventPipeline(new TreeMap<>(formats), probeTopic, outboxes, timeToLive);
+    return new EventPipeline(
+        new TreeMap<>(formats), probeTopic, outboxes, timeToLive, List.copyOf(databases));
   }
 }

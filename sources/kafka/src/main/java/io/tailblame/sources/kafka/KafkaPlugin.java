@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** A {@code feed} of {@code type: kafka}. */
 public final class KafkaPlugin implements FeedPlugin {
   private static final String DEBEZIUM = "debezium";
+  private static final String EXAMPLE_URL = "jdbc:postgresql://db/shop";
   private static final String CHOICES =
       "reaching the end of a topic does not show that every write is in it, so say how writes get there. Write 'service' if the service commits, waits for Kafka to take the record, and only then acknowledges the write; 'outbox' if a publisher sends the records later, and can echo probes; or 'debezium'. If nobody waits for the records, nothing can prove that entries are fresh: use a change table, or max_staleness with no feed";
 
@@ -62,7 +63,7 @@ public final class KafkaPlugin implements FeedPlugin {
         DebeziumFeed.of(
             cluster,
             feed.get("topic_prefix").parse(KafkaFeed::checkTopic),
-            database.get("url").parseSecret(DebeziumFeed::checkUrl, "jdbc:postgresql://db/shop"),
+            database.get("url").parseSecret(DebeziumFeed::checkUrl, EXAMPLE_URL),
             database.get("user").text());
     Map<String, ? extends Setting> tables = feed.get("watch").entries();
     if (tables.isEmpty()) {
@@ -124,6 +125,21 @@ public final class KafkaPlugin implements FeedPlugin {
               Duration length = Duration.ofNanos(time.durationNanos());
               time.parse(text -> events.timeToLive(length));
             });
+    feed.find("database").ifPresent(database -> addDatabase(events, database));
+    feed.get("databases").list().forEach(database -> addDatabase(events, database));
+    if (feed.get("restores_announced").or("false").flag()) {
+      events.restoresAnnounced();
+    }
     return configured(events.dataset(), events::openFeed);
+  }
+
+  private static void addDatabase(KafkaFeed events, Setting database) {
+    String user = database.get("user").text();
+    Supplier<String> password = database.find("password").map(Setting::secret).orElse(null);
+    String[] tables =
+        database.get("tables").list().stream().map(Setting::text).toArray(String[]::new);
+    database
+        .get("url")
+        .parseSecret(url -> events.database(url, user, password, tables), EXAMPLE_URL);
   }
 }

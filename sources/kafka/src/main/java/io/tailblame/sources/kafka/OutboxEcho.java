@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.DatabaseIdentity;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * <pre>{@code
  * OutboxEcho echo = OutboxEcho.of(kafka, "price-probes", "price-events");
  * // Every 100 ms or so:
- * echo.after(() -> publishUntilEmpty());
+ * echo.after(connection, () -> publishUntilEmpty(connection));
  * }</pre>
  *
  * <p>It takes the probes that have arrived, has the outbox drained, and then copies those probes to
@@ -61,9 +64,9 @@ public final class OutboxEcho implements AutoCloseable {
   private final Set<String> topics;
   private final Thread thread;
 
-  // Each holds the latest probe of each reader.
-  private final Map<String, byte[]> arrived = new ConcurrentHashMap<>();
-  private final Map<String, byte[]> drained = new ConcurrentHashMap<>();
+  // For the latest probe of each reader: its stamp, and then its echo's headers.
+  private final Map<String, String> arrived = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, String>> drained = new ConcurrentHashMap<>();
 
   private volatile boolean closed;
 
@@ -94,12 +97,45 @@ public final class OutboxEcho implements AutoCloseable {
     return echo;
   }
 
-  /** Drains the outbox and, unless that throws, echoes the probes that had arrived before. */
-  public <E extends Exception> void after(Drain<E> drain) throws E {
-    Map<String, byte[]> taken = new HashMap<>(arrived);
+  /**
+   * Drains the outbox and, unless that throws, echoes the probes that had arrived before. The
+   * echoes name the database's server, so a publisher that is left on an old primary proves
+   * nothing.
+   *
+   * @param connection the one through which the drain reads the outbox, to PostgreSQL, MySQL or
+   *     MariaDB. This first runs one query on it, which reads no table.
+   */
+  public <E extends Exception> void after(Connection connection, Drain<E> drain)
+      throws E, SQLException {
+    Map<String, String> taken = new HashMap<>(arrived); // The query may fix the drain's snapshot.
+    String server = DatabaseIdentity.serverOf(connection);
     drain.run();
-    taken.forEach(arrived::remove);
-    drained.putAll(taken);
+    pass(taken, server);
+  }
+
+  /**
+   * Does the same for a feed whose {@linkplain KafkaFeed#restoresAnnounced restores are announced}.
+   */
+  public <E extends Exception> void after(Drain<E> drain) throws E {
+    Map<String, String> taken = new HashMap<>(arrived);
+    drain.run();
+    pass(taken, "");
+  }
+
+  private void pass(Map<String, String> taken, String server) {
+    taken.forEach(
+        (reader, stamp) -> {
+          arrived.remove(reader, stamp);
+          drained.put(
+              reader,
+              Map.of(
+                  Probes.HEADER,
+                  stamp,
+                  Probes.OUTBOX_HEADER,
+                  name,
+                  Probes.DATABASE_HEADER,
+                  server));
+        });
   }
 
   private void run() {
@@ -132,9 +168,9 @@ public final class OutboxEcho implements AutoCloseable {
         untilNanos = Clock.SYSTEM.nanos() + TopicFollower.RECONNECT_NANOS;
       }
       for (String reader : List.copyOf(drained.keySet())) {
-        byte[] stamp = requireNonNull(drained.remove(reader));
+        Map<String, String> headers = requireNonNull(drained.remove(reader));
         for (String topic : topics) {
-          sender.send(sender.partitionsOf(topic), reader, stamp, name);
+          sender.send(sender.partitionsOf(topic), reader, headers);
         }
       }
     }
@@ -146,7 +182,7 @@ public final class OutboxEcho implements AutoCloseable {
       if (arrived.size() >= MAX_READERS) {
         arrived.clear(); // Readers have come and gone while nothing was drained.
       }
-      arrived.put(new String(record.key(), UTF_8), stamp);
+      arrived.put(new String(record.key(), UTF_8), new String(stamp, UTF_8));
     }
   }
 

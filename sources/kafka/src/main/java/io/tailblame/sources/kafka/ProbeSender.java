@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailblame.sources.support.Refusal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -29,9 +30,9 @@ final class ProbeSender {
   /**
    * Sends one probe to each partition, or throws if an earlier probe was refused for good.
    *
-   * @param outbox the name of the outbox that echoes it, or empty
+   * @param headers by name. Those that are empty are left out.
    */
-  void send(Collection<TopicPartition> partitions, String reader, byte[] stamp, String outbox)
+  void send(Collection<TopicPartition> partitions, String reader, Map<String, String> headers)
       throws Refusal {
     Exception earlier = refusal;
     if (earlier != null) {
@@ -41,10 +42,12 @@ final class ProbeSender {
       var probe =
           new ProducerRecord<byte[], byte[]>(
               to.topic(), to.partition(), reader.getBytes(UTF_8), null);
-      probe.headers().add(Probes.HEADER, stamp);
-      if (!outbox.isEmpty()) {
-        probe.headers().add(Probes.OUTBOX_HEADER, outbox.getBytes(UTF_8));
-      }
+      headers.forEach(
+          (name, text) -> {
+            if (!text.isEmpty()) {
+              probe.headers().add(name, text.getBytes(UTF_8));
+            }
+          });
       var unused = producer.send(probe, (sent, failure) -> note(failure));
     }
   }

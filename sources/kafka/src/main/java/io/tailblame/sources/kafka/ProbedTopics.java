@@ -35,6 +35,7 @@ final class ProbedTopics implements TopicReader {
   private static final int TRIM_EVERY_RECORDS = 4096;
 
   private final EventPipeline pipeline;
+  private final DatabaseHistory history;
   private final String reason;
   private final Clock clock;
   private final Probes probes;
@@ -43,9 +44,16 @@ final class ProbedTopics implements TopicReader {
   private final ProbeLog probeLog;
   private final NamedLogs feed;
   private long taken;
+  private long refusedEchoNanos = Probes.NEVER;
   private long warnedNanos = Probes.NEVER;
 
-  ProbedTopics(EventPipeline pipeline, List<TopicFacts> topics, String reason, Clock clock) {
+  ProbedTopics(
+      EventPipeline pipeline,
+      List<TopicFacts> topics,
+      DatabaseHistory history,
+      String reason,
+      Clock clock) {
+    this.history = history;
     this.pipeline = pipeline;
     this.reason = reason;
     this.clock = clock;
@@ -62,7 +70,9 @@ final class ProbedTopics implements TopicReader {
     }
     firstPartition = logs.keySet().iterator().next();
     Duration timeToLive = pipeline.timeToLive();
-    probeLog = new ProbeLog(timeToLive == null ? null : new Sweep(timeToLive), reason, clock);
+    probeLog =
+        new ProbeLog(
+            history.epoch(), timeToLive == null ? null : new Sweep(timeToLive), reason, clock);
     byName.put(ProbeLog.NAME, probeLog.feed());
     feed = new NamedLogs(() -> byName);
   }
@@ -99,7 +109,8 @@ final class ProbedTopics implements TopicReader {
 
   private Prober prober(Producer<byte[], byte[]> producer, Set<TopicPartition> targets) {
     ProbeSender sender = new ProbeSender(producer);
-    return nanos -> sender.send(targets, name(), Long.toString(nanos).getBytes(UTF_8), "");
+    return history.guard(
+        nanos -> sender.send(targets, name(), Map.of(Probes.HEADER, Long.toString(nanos))));
   }
 
   @Override
@@ -117,7 +128,7 @@ final class ProbedTopics implements TopicReader {
     }
     try {
       if (Probes.isProbe(record)) {
-        log.takeProbe(outboxOf(record), pipeline.outboxes().size(), probes.sentNanos(record));
+        log.takeProbe(outboxOf(record), pipeline.outboxes().size(), provenBy(record));
         if (partition.equals(firstPartition)) {
           probeLog.take(record, probes.sentNanos(record));
         }
@@ -132,6 +143,15 @@ final class ProbedTopics implements TopicReader {
         LOG.warn("Reset a feed: {}", why);
       }
     }
+  }
+
+  private long provenBy(ConsumerRecord<byte[], byte[]> probe) {
+    long sentNanos = probes.sentNanos(probe);
+    if (pipeline.probeTopic() == null || history.accepts(probe)) {
+      return sentNanos;
+    }
+    refusedEchoNanos = Math.max(refusedEchoNanos, sentNanos);
+    return Probes.NEVER;
   }
 
   private String outboxOf(ConsumerRecord<byte[], byte[]> probe) throws LostChanges {
@@ -155,6 +175,9 @@ final class ProbedTopics implements TopicReader {
 
   @Override
   public String whyStalled() {
+    if (refusedEchoNanos > settle()) {
+      return "an outbox's publisher does not show that it reads the database's primary. Have it pass its connection to OutboxEcho.after, or send the header tailblame-database. After a failover, have it connect again";
+    }
     TopicPartition last =
         Collections.min(
                 logs.entrySet(), Comparator.comparingLong(log -> log.getValue().provenNanos()))

@@ -21,6 +21,9 @@ final class Probes {
   /** The header in which a publisher names the outbox that it has drained, if there are several. */
   static final String OUTBOX_HEADER = "tailblame-outbox";
 
+  /** The header in which a publisher names the database server whose outbox it has drained. */
+  static final String DATABASE_HEADER = "tailblame-database";
+
   /** Is before any reading of a clock. */
   static final long NEVER = Long.MIN_VALUE / 2;
 

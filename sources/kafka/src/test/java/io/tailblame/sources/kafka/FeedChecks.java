@@ -18,7 +18,9 @@ final class FeedChecks {
 
   /** Returns a service's feed that names no slice, for a test that lists every change. */
   static KafkaFeed unsweptService(KafkaCluster cluster) {
-    return KafkaFeed.ofService(cluster).timeToLive(Duration.ofMillis(Long.MAX_VALUE));
+    return KafkaFeed.ofService(cluster)
+        .restoresAnnounced()
+        .timeToLive(Duration.ofMillis(Long.MAX_VALUE));
   }
 
   /** Checks that, for the next 2 s, the feed vouches for no write that is acknowledged from now. */

@@ -28,7 +28,7 @@ class KafkaRestoreTest {
   private static final Bookmarks CUT_OFF = new Bookmarks();
 
   private static OpenFeed open() {
-    return KafkaFeed.ofService(KAFKA.cluster()).topic(TOPIC, "$key").openFeed();
+    return KafkaFeed.ofService(KAFKA.cluster()).restoresAnnounced().topic(TOPIC, "$key").openFeed();
   }
 
   private static void restartAfter(String command) throws Exception {

@@ -52,6 +52,7 @@ class OutboxSimulationTest {
           new ProbedTopics(
               PIPELINE,
               List.of(new TopicFacts("t", Uuid.ONE_UUID, PARTITIONS, 0, 0)),
+              DatabaseHistory.UNWATCHED,
               "",
               () -> nowNanos);
       Arrays.setAll(offsets[relay], partition -> Math.max(0, ends[partition] - random.nextInt(40)));

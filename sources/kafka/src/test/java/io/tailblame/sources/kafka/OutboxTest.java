@@ -65,6 +65,7 @@ class OutboxTest implements FeedContract {
 
   private OpenFeed open(String... outboxes) {
     return KafkaFeed.ofOutbox(kafka.cluster(), probes, outboxes)
+        .restoresAnnounced()
         .topic(topic, "$value.sku")
         .openFeed();
   }

@@ -30,7 +30,8 @@ class RecordFloodTest {
             .topicWithValues("t", "$key", "$header.v")
             .pipeline();
     List<TopicFacts> topics = List.of(new TopicFacts("t", Uuid.ONE_UUID, PARTITIONS, 0, 0));
-    ProbedTopics reader = new ProbedTopics(pipeline, topics, "", Clock.SYSTEM);
+    ProbedTopics reader =
+        new ProbedTopics(pipeline, topics, DatabaseHistory.UNWATCHED, "", Clock.SYSTEM);
     String padding = "x".repeat(250);
     for (int number = 0; number < 2_000_000; number++) {
       reader.take(

@@ -26,7 +26,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServiceEventsTest implements FeedContract {
   private final ScratchKafka kafka = ScratchKafka.shared();
@@ -96,6 +95,7 @@ class ServiceEventsTest implements FeedContract {
     Duration timeToLive = Duration.ofSeconds(5);
     try (OpenFeed swept =
             KafkaFeed.ofService(kafka.cluster())
+                .restoresAnnounced()
                 .topic(topic, "$key")
                 .timeToLive(timeToLive)
                 .openFeed();
@@ -191,17 +191,7 @@ class ServiceEventsTest implements FeedContract {
   }
 
   @Test
-  @ExpectedToFail("A restore of the database behind a service sends no record")
-  void aRestoreOfTheDatabaseThatNoRecordAnnouncesIsSeenWithinTheBound() throws Exception {
-    assertThat(readAfterRestore(() -> {})).contains("restored");
-  }
-
-  @Test
   void aRestoreOfTheDatabaseThatARecordAnnouncesIsSeenWithinTheBound() throws Exception {
-    assertThat(readAfterRestore(() -> write("{}*", ""))).contains("restored");
-  }
-
-  private Optional<String> readAfterRestore(Runnable operatorsStep) throws InterruptedException {
     Map<String, String> database = new ConcurrentHashMap<>(Map.of("key", "undone"));
     try (Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
       FeedReader.caughtUp(feed);
@@ -212,9 +202,9 @@ class ServiceEventsTest implements FeedContract {
           .until(() -> cached.get("key").equals(Optional.of("undone")));
 
       database.put("key", "restored");
-      operatorsStep.run();
+      write("{}*", "");
       Thread.sleep(2000);
-      return cached.get("key");
+      assertThat(cached.get("key")).contains("restored");
     }
   }
 
@@ -223,6 +213,7 @@ class ServiceEventsTest implements FeedContract {
     kafka.create(new NewTopic("prices", 2, (short) 1).configs(Map.of("cleanup.policy", "compact")));
     try (OpenFeed prices =
             KafkaFeed.ofService(kafka.cluster())
+                .restoresAnnounced()
                 .topicWithValues("prices", "$key", "$header.version")
                 .openFeed();
         Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {

@@ -96,7 +96,9 @@ class TopicReadingTest {
 
   private ProbedTopics reader(KafkaFeed feed, int partitions) {
     var topic = new TopicFacts("t", Uuid.ONE_UUID, partitions, 0, DAYS.toNanos(1));
-    ProbedTopics reader = new ProbedTopics(feed.pipeline(), List.of(topic), "", () -> nowNanos);
+    ProbedTopics reader =
+        new ProbedTopics(
+            feed.pipeline(), List.of(topic), DatabaseHistory.UNWATCHED, "", () -> nowNanos);
     for (int partition = 0; partition < partitions; partition++) {
       probe(reader, partition, 0);
     }

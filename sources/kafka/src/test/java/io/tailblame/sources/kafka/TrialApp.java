@@ -76,7 +76,7 @@ final class TrialApp {
       throws Exception {
     try (OutboxEcho echo = OutboxEcho.of(kafka, "probes", "events")) {
       while (true) {
-        echo.after(() -> drain(producer, sql));
+        echo.after(sql.getConnection(), () -> drain(producer, sql));
         Thread.sleep(50);
       }
     }

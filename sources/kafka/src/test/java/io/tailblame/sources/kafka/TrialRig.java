@@ -31,7 +31,7 @@ final class TrialRig implements AutoCloseable {
         - name: p
           type: postgres
           source: {url: "%s", user: postgres, query: "SELECT id, id || '=' || v FROM p WHERE id = ANY(?)"}
-          feed: {type: kafka, brokers: "%s", proof: %s, %s}
+          feed: {type: kafka, brokers: "%s", proof: %s, %s, database: {url: "%3$s", user: postgres}}
       """;
 
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
@@ -88,9 +88,7 @@ final class TrialRig implements AutoCloseable {
   private void startFleet(String proof) throws IOException {
     String fields =
         switch (proof) {
-          case "debezium" ->
-              "topic_prefix: shop, watch: {p: id}, database: {url: '%s', user: postgres}"
-                  .formatted(database.url());
+          case "debezium" -> "topic_prefix: shop, watch: {p: id}";
           case "outbox" -> "probes: probes, topics: {events: $key}";
           default -> "topics: {events: $key}";
         };

@@ -1,0 +1,75 @@
+package io.tailblame.sources.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.data.Key;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.ChangeTable;
+import io.tailblame.sources.support.sql.DatabaseIdentity;
+import io.tailblame.time.Clock;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * The history that a feed's databases were in as one reading began. The reading ends with that
+ * history, and its positions name it, so a kept cache or another relay cannot go on across a
+ * restore. Any thread may call it.
+ */
+final class DatabaseHistory {
+  private final Map<WatchedDatabase, DatabaseIdentity> identities;
+
+  /** This may be a new primary, and until then the service may still read the old primary. */
+  private final long settledNanos;
+
+  /** Is for a feed whose restores are announced. */
+  static final DatabaseHistory UNWATCHED = new DatabaseHistory(Map.of(), Probes.NEVER);
+
+  private DatabaseHistory(Map<WatchedDatabase, DatabaseIdentity> identities, long settledNanos) {
+    this.identities = identities;
+    this.settledNanos = settledNanos;
+  }
+
+  static DatabaseHistory of(List<WatchedDatabase> databases, Clock clock) throws Refusal {
+    Map<WatchedDatabase, DatabaseIdentity> identities = new HashMap<>();
+    for (WatchedDatabase database : databases) {
+      identities.put(database, database.look().identity());
+    }
+    return databases.isEmpty()
+        ? UNWATCHED
+        : new DatabaseHistory(identities, clock.nanos() + ChangeTable.SETTLING.toNanos());
+  }
+
+  long epoch() {
+    return identities.values().stream().mapToLong(each -> Key.of(each.history()).hash()).sum();
+  }
+
+  /** Returns a prober whose probes vouch only for instants at which this history still held. */
+  TopicReader.Prober guard(TopicReader.Prober prober) {
+    return nanos -> {
+      long checkedNanos = nanos;
+      for (var known : identities.entrySet()) {
+        WatchedDatabase.Look look = known.getKey().look();
+        if (!look.identity().equals(known.getValue())) {
+          throw new LostChanges(
+              known.getKey()
+                  + " has restarted, failed over or been restored, or a table of it was made, dropped or rewritten. If the service does not read that table, list those that it reads in the database's tables");
+        }
+        checkedNanos = Math.min(checkedNanos, look.beganNanos());
+      }
+      if (checkedNanos >= settledNanos) {
+        prober.send(checkedNanos);
+      }
+    };
+  }
+
+  /** Returns whether an echo is from a publisher that drained the outbox of a current primary. */
+  boolean accepts(ConsumerRecord<byte[], byte[]> echo) {
+    byte[] server = EventFormat.header(echo, Probes.DATABASE_HEADER);
+    return identities.isEmpty()
+        || identities.values().stream()
+            .anyMatch(each -> Arrays.equals(server, each.server().getBytes(UTF_8)));
+  }
+}

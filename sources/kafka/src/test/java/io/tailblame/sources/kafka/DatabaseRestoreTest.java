@@ -1,0 +1,136 @@
+package io.tailblame.sources.kafka;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Tailblame;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Forwarder;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A service's database is restored or fails over, and no record says so. */
+class DatabaseRestoreTest {
+  private final ScratchKafka kafka = ScratchKafka.shared();
+  private final String topic = kafka.newTopic(2);
+  @AutoClose private final ScratchPostgres database = shop();
+
+  private static ScratchPostgres shop() {
+    ScratchPostgres shop = new ScratchPostgres();
+    shop.sql("CREATE USER cache; CREATE TABLE prices AS SELECT 'restored' AS price");
+    return shop;
+  }
+
+  private OpenFeed open(String... tables) {
+    return KafkaFeed.ofService(kafka.cluster())
+        .topic(topic, "$key")
+        .database(database.url(), "cache", null, tables)
+        .openFeed();
+  }
+
+  @Test
+  void aValueThatARestoreUndidIsNotServedPastTheBound() throws InterruptedException {
+    copyFiles("data", "backup");
+    database.sql("UPDATE prices SET price = 'undone'");
+    try (OpenFeed feed = open();
+        Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      FeedReader.caughtUp(feed);
+      BackendCache<String> cached =
+          cache
+              .backend("prices", Codec.utf8())
+              .feed(feed)
+              .build(key -> database.sql("TABLE prices"));
+      eventually()
+          .during(Duration.ofSeconds(3))
+          .until(() -> cached.get("key").equals(Optional.of("undone")));
+
+      copyFiles("backup", "data");
+      Thread.sleep(2000);
+      FeedReader.caughtUp(feed);
+      Thread.sleep(500);
+
+      assertThat(cached.get("key")).contains("restored");
+    }
+  }
+
+  private void copyFiles(String from, String to) {
+    database.shutDown();
+    database.copy(from, to);
+    database.restart();
+  }
+
+  @Test
+  void aNewRelayGoesOnFromAKeptPositionUnlessADumpWasLoadedMeanwhile() {
+    Position kept;
+    try (OpenFeed first = open("prices")) {
+      kept = FeedReader.caughtUp(first).position();
+    }
+    database.sql("CREATE TABLE report (); UPDATE prices SET price = 'undone'; ANALYZE");
+    try (OpenFeed second = open("prices")) {
+      assertThat(new FeedReader(second, kept).catchUp()).doesNotContain(FeedReader.EVERYTHING);
+    }
+    database.sql("DROP TABLE prices; CREATE TABLE prices AS SELECT 'restored' AS price");
+    try (OpenFeed third = open("prices")) {
+      assertThat(new FeedReader(third, kept).catchUp()).contains(FeedReader.EVERYTHING);
+    }
+  }
+
+  @Test
+  void afterAFailoverAnOutboxIsResetAndWaitsForItsPublisherToFollow() throws Exception {
+    String probes = kafka.newTopic(1);
+    ScheduledExecutorService publisher = Executors.newSingleThreadScheduledExecutor();
+    try (ScratchPostgres successor = shop();
+        Forwarder address = new Forwarder(database);
+        Connection oldPrimary = database.connect();
+        Connection newPrimary = successor.connect();
+        OutboxEcho echo = OutboxEcho.of(kafka.cluster(), probes, topic);
+        OpenFeed feed =
+            KafkaFeed.ofOutbox(kafka.cluster(), probes)
+                .topic(topic, "$key")
+                .database(
+                    "jdbc:postgresql://127.0.0.1:" + address.port() + "/postgres", "cache", null)
+                .openFeed()) {
+      AtomicReference<Connection> outbox = new AtomicReference<>(oldPrimary);
+      var unused =
+          publisher.scheduleWithFixedDelay(
+              () ->
+                  assertThatCode(() -> echo.after(outbox.get(), () -> {}))
+                      .doesNotThrowAnyException(),
+              0,
+              50,
+              MILLISECONDS);
+      FeedReader reader = FeedReader.caughtUp(feed);
+
+      address.moveTo(successor);
+      FeedChecks.assertStopsVouching(feed, reader.position());
+      FeedReader.awaitRefusal(feed, "does not show that it reads the database's primary");
+
+      outbox.set(newPrimary);
+      assertThat(reader.catchUp()).contains(FeedReader.EVERYTHING);
+    } finally {
+      publisher.shutdownNow();
+    }
+  }
+
+  @Test
+  void aFeedThatCannotSeeRestoresVouchesForNothingAndSaysWhy() {
+    try (OpenFeed blind = KafkaFeed.ofService(kafka.cluster()).topic(topic, "$key").openFeed();
+        OpenFeed mistyped = open("public.prices", "prizes")) {
+      FeedReader.awaitRefusal(blind, "Name that in the feed's database");
+      FeedReader.awaitRefusal(mistyped, "has no table prizes");
+    }
+  }
+}

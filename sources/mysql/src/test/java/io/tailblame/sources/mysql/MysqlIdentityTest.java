@@ -1,0 +1,37 @@
+package io.tailblame.sources.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tailblame.sources.support.sql.DatabaseIdentity;
+import io.tailblame.sources.testkit.ScratchMysql;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class MysqlIdentityTest {
+  @ParameterizedTest
+  @EnumSource(ScratchMysql.Flavour.class)
+  void aTableThatIsMadeAgainOrARestartStartsAHistoryAndAWriteDoesNot(ScratchMysql.Flavour flavour)
+      throws Exception {
+    assumeTrue(flavour.isInstalled());
+    try (ScratchMysql server = new ScratchMysql(flavour)) {
+      server.sql("CREATE TABLE prices (id int PRIMARY KEY)");
+      Callable<DatabaseIdentity> login =
+          DatabaseIdentity.readerFor(server.url())
+              .at(server.url(), ScratchMysql.USER, null, List.of());
+      DatabaseIdentity first = login.call();
+
+      server.sql("DO SLEEP(1); INSERT INTO prices VALUES (1); ANALYZE TABLE prices; FLUSH TABLES");
+      assertThat(login.call()).isEqualTo(first);
+
+      server.sql("DROP TABLE prices; CREATE TABLE prices (id int PRIMARY KEY)");
+      DatabaseIdentity loaded = login.call();
+      assertThat(loaded).isNotEqualTo(first);
+
+      server.restart();
+      assertThat(login.call()).isNotEqualTo(loaded);
+    }
+  }
+}
