@@ -2,8 +2,10 @@
 
 **Found by** an independent, model-run test of the allocator. It held two thirds of the cache, and hit 11%.
 
-**Cause.** The store's ranking appears to count uses that missed because the key changed.
+**Cause.** The store's ranking counts uses that missed because the key changed.
 
-**Open.** No fix has been tried. Scale the miss cost by the part of uses that find the key unchanged. A test of miss costs on `ToyFleet` did not show the bug, so a test may need a real store.
+**Fix.** The cost that servers are given is scaled by the part of repeated uses that find their key unchanged.
 
-No test shows the bug yet.
+**Test.** `DisturbanceTest.aSlowBackendWhoseKeysChangeBeforeTheyAreReadAgainLeavesTheSpaceToOthers`. It needs a real store: `ToyFleet` did not show the bug.
+
+**Cost.** The part is one for the whole backend. If only its hottest keys change, its cold keys are priced too low by that factor.

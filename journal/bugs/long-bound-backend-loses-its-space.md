@@ -4,6 +4,8 @@
 
 **Cause.** All sampled keys expire together.
 
-**Open.** No fix has been tried. Expire each sampled key by its own age, in the shadow cache too.
+**Fix.** Each sampled key, and each entry of the shadow cache, keeps the time at which its value arrived, and expires by its own age.
 
-`RecorderTest.aValueIsWorthItsSpaceUntilItsOwnBoundHasPassed` shows the bug, and is expected to fail.
+**Tests.** `RecorderTest.aValueIsWorthItsSpaceUntilItsOwnBoundHasPassed` and `ShadowCacheTest.aValueExpiresThereByItsOwnAge`.
+
+**Cost.** Each measurement of a backend with no feed reads its two samples, of up to 8,192 slots each.

@@ -4,6 +4,10 @@
 
 **Cause.** `ReportMerger` is not told of absent servers.
 
-**Open.** No fix has been tried. Count absent servers as unheard, unless they were replaced, which the inherited list does not say.
+**Fix.** The merger counts the inherited servers as unheard until they report. Only a server that is not on the list can replace one.
 
-`LostServerTest.aSilentServerLowersTheCoverageOfARestartedController` shows the bug, and is expected to fail.
+Counting every absent server would count a replaced server's pages twice, and so prove throughput that no backend had. The list therefore names the replaced servers first. That needs no new format, which 0.7.0's servers could not carry.
+
+**Tests.** `LostServerTest.aSilentServerLowersTheCoverageOfARestartedController` and `aServerThatWasReplacedLowersTheCoverageOfNoController`.
+
+**Cost.** A server that stops while no controller runs slows the moves for ten minutes, unless it is replaced. A list from 0.7.0 has no such order, so the first new controller may misjudge a silent server for as long.

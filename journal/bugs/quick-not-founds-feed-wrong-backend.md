@@ -4,6 +4,9 @@
 
 **Cause.** `LatencyModel` takes one quick window as usual.
 
-**Open.** No fix has been tried. Remember the former latency and return to it, but never to a cold start's queue.
+**Fix.** When answers turn quick, the model sets its `Baseline` aside, with the throughput that was proved against it. The baseline returns when the latency does, unless the quick answers have lasted longer than it stood.
+So a cold start's queue is soon forgotten. A successor inherits the baseline that was set aside. A usual latency can now be outvoted in time as well as in number, since no later traffic outnumbers a flood.
 
-`LatencyModelTest.aFloodOfQuickAnswersIsForgottenSoonAfterItEnds` shows the bug, and is expected to fail.
+**Tests.** `LatencyModelTest.aFloodOfQuickAnswersIsForgottenSoonAfterItEnds` and the five after it.
+
+**Cost.** After a backend becomes quicker for good, a slowdown within the next few hours is judged against its old latency.

@@ -13,6 +13,11 @@ public final class Average implements Inheritable {
     weight = weight * kept + itsWeight;
   }
 
+  void setTo(Average other) {
+    sum = other.sum;
+    weight = other.weight;
+  }
+
   boolean isEmpty() {
     return weight == 0;
   }

@@ -5,6 +5,7 @@ import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Series;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class BackendModel implements Inheritable {
   static final double RECENT_SECONDS = 3;
   static final double FILL_SECONDS = 30;
-  private static final double USUAL_SECONDS = 3600;
+  static final double USUAL_SECONDS = 3600;
 
   /** A queue this early is from empty caches, and says nothing of how backends are sized. */
   private static final double COLD_SECONDS = 60;
@@ -33,7 +34,7 @@ public final class BackendModel implements Inheritable {
   final SpellHistory surges = new SpellHistory();
   final Average hopNanos = new Average();
   final Average lookupsPerSecond = new Average();
-  final Average usualLookupsPerSecond = new Average();
+  final UsualTraffic usualLookupsPerSecond = new UsualTraffic();
 
   /**
    * Its part of the pages near p99, with those that it would have put there anyway, each weighed by
@@ -81,7 +82,7 @@ public final class BackendModel implements Inheritable {
     double rate = backend.perSecond(Counter.LOOKUPS);
     double recent = Average.kept(heardSeconds, RECENT_SECONDS);
     lookupsPerSecond.add(rate, heardSeconds, recent);
-    usualLookupsPerSecond.add(rate, heardSeconds, Average.kept(heardSeconds, USUAL_SECONDS));
+    usualLookupsPerSecond.add(rate, lookupsPerSecond.get(), heardSeconds);
     fillPerSecond.add(fleet.fillPerSecond(backend), heardSeconds, recent);
     fetchedPerSecond.add(
         fleet.fillPerSecond(backend) * backend.fetchedPart(),
@@ -126,6 +127,19 @@ public final class BackendModel implements Inheritable {
     double misses = homes.missesAt(sizeBytes);
     boolean mightGoNegative = misses < predicted && real < predicted;
     return mightGoNegative ? misses * real / predicted : misses + real - predicted;
+  }
+
+  /** Returns whether all that it would hand on, and all that it says of the present, is finite. */
+  boolean isSound() {
+    return Arrays.stream(numbers()).allMatch(Inheritable::isSound)
+        && Double.isFinite(
+            fetchRatioAt(0)
+                + copies.missesAt(0)
+                + sharedFetchRatio()
+                + speed.slowdown()
+                + urgentBlame()
+                + hopNanos()
+                + fillPerSecond());
   }
 
   /** Returns the fetches for each lookup if all backends shared one cache. */

@@ -54,6 +54,8 @@ public final class FleetModel {
                         observation,
                         goalNanos,
                         turnoverSeconds));
+    // Each backend is priced against the others, so one bad number would spoil every price.
+    models.values().removeIf(model -> !model.isSound());
     List<BackendModel> all = backends.stream().map(this::of).toList();
     return new FleetForecast(
         goalNanos,

@@ -5,6 +5,7 @@ import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.internal.stats.Support;
 import java.util.Optional;
 import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What can be told of a backend from the latency of its fetches: how fast it is when well, how much
@@ -50,24 +51,19 @@ public final class LatencyModel implements Inheritable {
 
   private final Support support = new Support();
 
-  private double usualNanos;
+  private Baseline well = new Baseline();
 
-  /** The logarithm of the usual 90th percentile over the 10th. */
-  private double usualSpread;
-
-  private double provenPerSecond;
-
-  /** The throughput, when well, at which it last queued; or 0. */
-  private double queuedAtPerSecond;
+  /**
+   * What was believed before the answers turned quick, until they have been quick for as long as
+   * that stood. A crawler's absent keys pass sooner, and a cold start's queue is soon outlasted.
+   */
+  private @Nullable Baseline former;
 
   private final Average servedWhileQueueing = new Average();
 
   private double slowdown = 1;
   private boolean queueing;
   private long queuedWindows;
-
-  /** The backend's part of the median latency when raw throughput last raised the proof. */
-  private double provenAtNanos;
 
   private double lastStretch = 1;
   private long steadyWindows;
@@ -118,12 +114,12 @@ public final class LatencyModel implements Inheritable {
     double median = fetches.quantileNanos(0.5);
     return fetches.perSecond() * seconds < FEWEST_FETCHES
         ? Optional.empty()
-        : Optional.of(new OwnDelay(median, median - CALM * usualNanos));
+        : Optional.of(new OwnDelay(median, median - CALM * well.usualNanos));
   }
 
   /** Returns its median latency when well, or 0 before enough fetches. */
   public double usualNanos() {
-    return usualNanos;
+    return well.usualNanos;
   }
 
   /** Returns how many times its usual time it takes to serve a fetch now, queueing aside. */
@@ -137,7 +133,7 @@ public final class LatencyModel implements Inheritable {
 
   /** Returns the spread of these latencies over its usual one. A queue or a delay lowers it. */
   public double relativeSpread(Latencies fetches) {
-    return spread(fetches) / Math.max(LEAST_SPREAD, usualSpread);
+    return spread(fetches) / Math.max(LEAST_SPREAD, well.usualSpread);
   }
 
   private static double spread(Latencies fetches) {
@@ -146,12 +142,12 @@ public final class LatencyModel implements Inheritable {
 
   /** Returns the most fetches a second that it is known to manage when well. */
   public double provenPerSecond() {
-    return provenPerSecond;
+    return well.provenPerSecond;
   }
 
   /** Returns whether it has queued at about {@link #provenPerSecond}, so can do no more. */
   public boolean hasKnownCeiling() {
-    return queuedAtPerSecond * CALM > provenPerSecond;
+    return well.queuedAtPerSecond * CALM > well.provenPerSecond;
   }
 
   /**
@@ -161,15 +157,16 @@ public final class LatencyModel implements Inheritable {
   boolean hasQueuedOnlyWhenSlow() {
     return !queuedAtColdStart()
         && !servedWhileQueueing.isEmpty()
-        && CALM * servedWhileQueueing.get() < provenPerSecond;
+        && CALM * servedWhileQueueing.get() < well.provenPerSecond;
   }
 
   /** Returns the part of its fetches that take longer than this when well, by a log-normal fit. */
   double partOver(double nanos) {
-    if (usualNanos == 0) {
+    if (well.usualNanos == 0) {
       return 0;
     }
-    double z = Math.log(nanos / usualNanos) * 2 * Z90 / Math.max(LEAST_SPREAD, usualSpread);
+    double z =
+        Math.log(nanos / well.usualNanos) * 2 * Z90 / Math.max(LEAST_SPREAD, well.usualSpread);
     return 1 / (1 + Math.exp(1.5976 * z + 0.070566 * z * z * z));
   }
 
@@ -177,10 +174,11 @@ public final class LatencyModel implements Inheritable {
     double count = fetches.perSecond();
     double median = fetches.quantileNanos(0.5);
     double spread = spread(fetches);
-    double calm = CALM * Math.exp(usualSpread / Math.sqrt(count));
+    double calm = CALM * Math.exp(well.usualSpread / Math.sqrt(count));
+    reviewFormer(count, median, calm);
     reviewUsual(count, median, spread, calm);
-    double stretch = median / usualNanos;
-    if (stretch > calm && own.explains(median - usualNanos)) {
+    double stretch = median / well.usualNanos;
+    if (stretch > calm && own.explains(median - well.usualNanos)) {
       slowdown = 1;
       queueing = false;
       queuedWindows = 0;
@@ -192,42 +190,66 @@ public final class LatencyModel implements Inheritable {
     windowsSinceQueue = queueing ? 0 : windowsSinceQueue + 1;
     queuedWindows = queueing ? queuedWindows + 1 : 0;
     double perSecond = count / windowSeconds;
-    provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
+    well.provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
     if (wholeFleet) {
       prove(perSecond, Math.min(stretch, lastStretch), own.backendsPartOf(median));
     }
     lastStretch = stretch;
     if (queueing) {
-      slowdown = Math.max(1, Math.min(stretch, provenPerSecond / perSecond));
+      slowdown = Math.max(1, Math.min(stretch, well.provenPerSecond / perSecond));
       return;
     }
     slowdown = stretch < calm ? 1 : stretch;
     double memory = stretch < calm ? CALM_MEMORY_SECONDS : SLOW_MEMORY_SECONDS;
     double news =
         1 - Average.kept(windowSeconds, stretch * calm < 1 ? FAST_MEMORY_SECONDS : memory);
-    usualNanos *= Math.pow(stretch, news);
-    usualSpread += (spread - usualSpread) * news;
+    well.usualNanos *= Math.pow(stretch, news);
+    well.usualSpread += (spread - well.usualSpread) * news;
+  }
+
+  /** Sets the baseline aside when answers turn quick, and goes back to it if that passes. */
+  private void reviewFormer(double count, double median, double calm) {
+    if (well.standingSeconds == 0 && well.usualNanos > 0) {
+      well.standingSeconds = CALM_MEMORY_SECONDS; // It was inherited.
+    }
+    if (former != null && median * calm >= former.usualNanos && !isFailing(count)) {
+      well = former;
+      former = null;
+      support.reset(0, 0);
+    }
+    if (former != null) {
+      former.standingSeconds -= windowSeconds;
+      former = former.standingSeconds > 0 ? former : null;
+    }
+    if (median * calm < well.usualNanos) {
+      if (former == null || former.standingSeconds < well.standingSeconds) {
+        former = well.copy();
+      }
+      well.standingSeconds = 0;
+    }
+    well.standingSeconds =
+        well.standingSeconds * Average.kept(windowSeconds, SLOW_MEMORY_SECONDS) + windowSeconds;
   }
 
   /** Starts the usual latency afresh if this window is far quicker, or outvotes it. */
   private void reviewUsual(double count, double median, double spread, double calm) {
     support.presume(count / windowSeconds);
-    if (usualNanos == 0 || median * calm * calm < usualNanos) {
+    if (well.usualNanos == 0 || median * calm * calm < well.usualNanos) {
       takeAsUsual(count, median, spread);
-    } else if (median < calm * usualNanos) {
+    } else if (median < calm * well.usualNanos) {
       support.agree(count, windowSeconds);
-    } else if (!isFailing(count) && support.isOutvotedBy(count)) {
+    } else if (!isFailing(count) && support.isOutvotedBy(count, windowSeconds)) {
       takeAsUsual(count, median, spread);
       // The queues and slowdowns behind these were judged against the wrong latency.
-      provenPerSecond = 0;
-      queuedAtPerSecond = 0;
+      well.provenPerSecond = 0;
+      well.queuedAtPerSecond = 0;
     }
   }
 
   private void takeAsUsual(double count, double median, double spread) {
-    usualNanos = median;
-    usualSpread = spread;
-    support.reset(count);
+    well.usualNanos = median;
+    well.usualSpread = spread;
+    support.reset(count, windowSeconds);
   }
 
   private boolean isFailing(double count) {
@@ -237,11 +259,11 @@ public final class LatencyModel implements Inheritable {
   /** Counts the windows in a row that look alike, and returns whether this one looks queued. */
   private boolean judgeShape(double count, double stretch, double spread) {
     boolean failing = isFailing(count);
-    double tolerance = Math.max(0.25, usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(count)));
-    boolean sameShape = !failing && Math.abs(spread - usualSpread) < tolerance;
+    double tolerance = Math.max(0.25, well.usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(count)));
+    boolean sameShape = !failing && Math.abs(spread - well.usualSpread) < tolerance;
     boolean sameSpeed = stretch < lastStretch * CALM && lastStretch < stretch * CALM;
     steadyWindows = sameShape ? (sameSpeed ? steadyWindows + 1 : 1) : 0;
-    boolean bunched = !sameShape && (failing || spread < usualSpread);
+    boolean bunched = !sameShape && (failing || spread < well.usualSpread);
     return bunched || (queueing && steadyWindows < STEADY_WINDOWS && stretch > CALM * slowdown);
   }
 
@@ -249,30 +271,27 @@ public final class LatencyModel implements Inheritable {
     double proof = perSecond * stretch;
     if (steadyWindows < SETTLED_WINDOWS) {
       boolean mayCreep = steadyWindows >= STEADY_WINDOWS && windowsSinceQueue > SETTLED_WINDOWS;
-      proof = mayCreep ? Math.min(proof, CREEP * provenPerSecond) : 0;
+      proof = mayCreep ? Math.min(proof, CREEP * well.provenPerSecond) : 0;
     }
-    if (Math.max(perSecond, proof) > provenPerSecond) {
-      provenPerSecond = Math.max(perSecond, proof);
-      provenAtNanos = perSecond > proof ? medianNanos : 0;
+    if (Math.max(perSecond, proof) > well.provenPerSecond) {
+      well.provenPerSecond = Math.max(perSecond, proof);
+      well.provenAtNanos = perSecond > proof ? medianNanos : 0;
     }
     if (queuedWindows > 1) {
       servedWhileQueueing.add(perSecond, windowSeconds, 1);
     }
     if (queuedWindows > 1 || queuedAtColdStart()) {
-      queuedAtPerSecond = provenPerSecond;
+      well.queuedAtPerSecond = well.provenPerSecond;
     }
   }
 
   /** Returns whether its proof comes from a queue, before the usual latency was known. */
   private boolean queuedAtColdStart() {
-    return provenAtNanos > 4 * usualNanos;
+    return well.provenAtNanos > 4 * well.usualNanos;
   }
 
   @Override
   public void exchange(DoubleUnaryOperator exchange) {
-    usualNanos = exchange.applyAsDouble(usualNanos);
-    usualSpread = exchange.applyAsDouble(usualSpread);
-    provenPerSecond = exchange.applyAsDouble(provenPerSecond);
-    queuedAtPerSecond = exchange.applyAsDouble(queuedAtPerSecond);
+    (former == null ? well : former).exchange(exchange);
   }
 }

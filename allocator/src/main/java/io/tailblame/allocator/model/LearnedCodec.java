@@ -10,12 +10,11 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.TreeMap;
-import java.util.stream.DoubleStream;
 
 /** The bytes of what {@code TailBlame} has learned: a version, then each backend's numbers. */
 final class LearnedCodec {
   private static final int VERSION = 2;
-  private static final int NUMBERS = numbers(new BackendModel()).length;
+  private static final int NUMBERS = new BackendModel().numbers().length;
 
   private LearnedCodec() {}
 
@@ -26,7 +25,8 @@ final class LearnedCodec {
       out.writeShort(models.size());
       for (Map.Entry<String, BackendModel> model : models.entrySet()) {
         out.writeUTF(model.getKey());
-        for (double number : numbers(model.getValue())) {
+        BackendModel saved = model.getValue().isSound() ? model.getValue() : new BackendModel();
+        for (double number : saved.numbers()) {
           out.writeFloat((float) number);
         }
       }
@@ -60,7 +60,7 @@ final class LearnedCodec {
     double[] numbers = new double[NUMBERS];
     for (int i = 0; i < NUMBERS; i++) {
       numbers[i] = in.readFloat();
-      if (!Double.isFinite(numbers[i]) || numbers[i] < 0) {
+      if (!Inheritable.isSound(numbers[i])) {
         throw new IllegalArgumentException("the learned state holds the number " + numbers[i]);
       }
     }
@@ -68,15 +68,5 @@ final class LearnedCodec {
     var model = new BackendModel();
     model.exchange(unused -> next.nextDouble());
     return model;
-  }
-
-  private static double[] numbers(Inheritable memory) {
-    DoubleStream.Builder numbers = DoubleStream.builder();
-    memory.exchange(
-        number -> {
-          numbers.add(number);
-          return number;
-        });
-    return numbers.build().toArray();
   }
 }

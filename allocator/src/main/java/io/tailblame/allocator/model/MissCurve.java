@@ -19,6 +19,9 @@ public final class MissCurve implements Inheritable {
   private static final int CLASSES = HeatScale.CLASSES;
   private static final double MARGIN = 0.3;
 
+  /** A thin sample's count of first sightings can be short by this part. */
+  private static final double NOISE = 0.25;
+
   /** A class whose mean size has decayed to this is empty. Its density would grow without bound. */
   private static final double EMPTY_BYTES = 1e-6;
 
@@ -33,6 +36,9 @@ public final class MissCurve implements Inheritable {
 
   private final double[] bytes = new double[CLASSES];
   private final double[] density = new double[CLASSES];
+
+  /** The part of recent uses that the sample did not count, less the part that it could explain. */
+  private final Average unexplained = new Average();
 
   MissCurve(Series usesSeries, Series bytesSeries) {
     this.usesSeries = usesSeries;
@@ -50,7 +56,8 @@ public final class MissCurve implements Inheritable {
     double[] sampledBytes = backend.get(bytesSeries);
     double newLookups = backend.perSecond(Counter.LOOKUPS) * seconds;
     lookups = lookups * kept + newLookups;
-    double uncounted = (usesPerSecond - Arrays.stream(sampledUses).sum()) * seconds;
+    double counted = Arrays.stream(sampledUses).sum();
+    double uncounted = (usesPerSecond - counted) * seconds;
     for (int heat = 0; heat < CLASSES; heat++) {
       double newUses = heat == HeatScale.HOTTEST ? uncounted : sampledUses[heat] * seconds;
       uses[heat] = uses[heat] * kept + newUses;
@@ -59,6 +66,25 @@ public final class MissCurve implements Inheritable {
     }
     uses[HeatScale.HOTTEST] = Math.max(0, uses[HeatScale.HOTTEST]);
     fitDensities();
+    double explained = counted - (1 - NOISE) * sampledUses[HeatScale.UNSEEN];
+    unexplained.add(
+        (usesPerSecond - counted - explained) / Math.max(1, usesPerSecond),
+        seconds,
+        Average.kept(seconds, BackendModel.RECENT_SECONDS));
+  }
+
+  /**
+   * Returns whether most repeated uses are of keys of which the sample has none, so that nothing
+   * says how much space they take. A scan of many keys can thin a sample that far.
+   */
+  public boolean lacksItsHotKeys() {
+    return bytes[HeatScale.HOTTEST] == 0 && unexplained.get() > 0;
+  }
+
+  /** Returns the part of repeated uses that find their key neither changed nor expired. */
+  public double unchangedPart() {
+    double repeats = Arrays.stream(uses, HeatScale.CHANGED, CLASSES).sum();
+    return repeats > 0 ? 1 - uses[HeatScale.CHANGED] / repeats : 1;
   }
 
   /** Returns whether it has yet to see a lookup. */

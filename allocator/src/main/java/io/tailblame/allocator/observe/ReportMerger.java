@@ -3,8 +3,10 @@ package io.tailblame.allocator.observe;
 import io.tailblame.internal.stats.Measurements;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,10 @@ public final class ReportMerger {
   /** A shorter stretch has too few events to give a rate, so it waits for the next report. */
   private static final long SHORTEST_NANOS = 50_000_000L;
 
+  private record Silent(String name, long receivedNanos, double pagesPerSecond) {}
+
   private static final class Server {
-    final long appearedNanos;
+    long appearedNanos;
     long incarnation;
     long sequence;
     long receivedNanos;
@@ -56,6 +60,11 @@ public final class ReportMerger {
   }
 
   private final Map<String, Server> servers = new TreeMap<>();
+
+  /** When each server that only another controller has heard was last heard. */
+  private final Map<String, Long> expected = new TreeMap<>();
+
+  private final Set<String> replaced = new HashSet<>();
   private long observedNanos = -1;
 
   /**
@@ -76,6 +85,7 @@ public final class ReportMerger {
     if (known == null) {
       known = new Server(measurements, nowNanos);
       servers.put(server, known);
+      known.appearedNanos = expected.remove(server) == null ? nowNanos : Long.MIN_VALUE;
     } else if (known.incarnation != incarnation) {
       known.from = null;
       known.to = measurements;
@@ -99,6 +109,31 @@ public final class ReportMerger {
   /** Stops counting a server that has left. One that is silent for ten minutes goes by itself. */
   public void forget(String server) {
     servers.remove(server);
+    expected.remove(server);
+  }
+
+  /**
+   * Takes the servers that another controller counted, and when it last heard each. They are
+   * unheard until they report, and replace nobody. Any other silent server had been replaced.
+   */
+  public void expect(Map<String, Long> heardNanos, long nowNanos) {
+    servers.keySet().removeIf(name -> !hears(name, nowNanos) && !heardNanos.containsKey(name));
+    expected.clear();
+    heardNanos.forEach(
+        (name, nanos) -> {
+          Server known = servers.get(name);
+          if (known == null) {
+            expected.put(name, nanos);
+          } else {
+            known.appearedNanos = Long.MIN_VALUE;
+          }
+        });
+  }
+
+  /** Returns whether a server counts as part of the fleet, heard or not. */
+  public boolean counts(String server) {
+    return (servers.containsKey(server) || expected.containsKey(server))
+        && !replaced.contains(server);
   }
 
   /** Returns whether a server's reports are recent enough to be in an observation. */
@@ -112,8 +147,10 @@ public final class ReportMerger {
     long sinceNanos = observedNanos < 0 ? 0 : nowNanos - observedNanos;
     observedNanos = nowNanos;
     servers.values().removeIf(server -> nowNanos - server.receivedNanos > FORGOTTEN_NANOS);
+    expected.values().removeIf(nanos -> nowNanos - nanos > FORGOTTEN_NANOS);
     var sum = new FleetSum();
-    List<Server> silent = new ArrayList<>();
+    List<Silent> silent = new ArrayList<>();
+    expected.forEach((name, nanos) -> silent.add(new Silent(name, nanos, 0)));
     for (Map.Entry<String, Server> entry : servers.entrySet()) {
       Server server = entry.getValue();
       boolean isNew = server.hasNewStretch();
@@ -125,7 +162,7 @@ public final class ReportMerger {
         server.pagesPerSecond =
             sum.add(entry.getKey(), server.from, server.to, nowNanos - server.measuredNanos);
       } else if (server.isSilent(nowNanos)) {
-        silent.add(server);
+        silent.add(new Silent(entry.getKey(), server.receivedNanos, server.pagesPerSecond));
       } else {
         sum.addUnheard(server.pagesPerSecond);
       }
@@ -135,7 +172,8 @@ public final class ReportMerger {
   }
 
   /** Pairs the latest to fall silent with the latest to appear, and so on back. */
-  private void addUnlessReplaced(List<Server> silent, FleetSum sum, long nowNanos) {
+  private void addUnlessReplaced(List<Silent> silent, FleetSum sum, long nowNanos) {
+    replaced.clear();
     if (silent.isEmpty()) {
       return;
     }
@@ -146,10 +184,11 @@ public final class ReportMerger {
             .sorted()
             .toArray();
     int unpaired = appeared.length;
-    silent.sort(Comparator.<Server>comparingLong(server -> server.receivedNanos).reversed());
-    for (Server server : silent) {
+    silent.sort(Comparator.comparingLong(Silent::receivedNanos).reversed());
+    for (Silent server : silent) {
       if (unpaired > 0 && appeared[unpaired - 1] > server.receivedNanos) {
         unpaired--;
+        replaced.add(server.name);
       } else {
         sum.addUnheard(server.pagesPerSecond);
       }

@@ -142,6 +142,14 @@ final class ShareBounds {
     return steepest / Math.max(1e-3, model.lookupsPerSecond());
   }
 
+  /**
+   * Returns the part of its keys' uses that space can turn into hits. A store counts every use,
+   * even one that finds its key changed.
+   */
+  double curablePart() {
+    return model.homes().unchangedPart();
+  }
+
   boolean canBePriced() {
     return model.canBePriced();
   }
@@ -193,7 +201,7 @@ final class ShareBounds {
    * and changed keys. The miss curve can tell.
    */
   double most(double copies) {
-    if (model.homes().isBlank()) {
+    if (model.homes().isBlank() || model.homes().lacksItsHotKeys()) {
       return rule.ceiling();
     }
     double enough = fetchRatio(1) * (1 + NEGLIGIBLE_CUT);

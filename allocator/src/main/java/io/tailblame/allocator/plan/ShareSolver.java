@@ -81,7 +81,7 @@ final class ShareSolver {
         new Terms(
             Math.min(all, Split.millionths(least[backend])),
             Math.min(Share.WHOLE, Split.millionths(most[backend])),
-            relative(costs[backend]));
+            relative(costs[backend] * its.curablePart()));
     return new Share(
         all,
         Math.min(all, Split.millionths(copies[backend])),

@@ -12,7 +12,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LatencyModelTest {
   private LatencyModel speed = new LatencyModel();
@@ -114,13 +113,59 @@ class LatencyModelTest {
   }
 
   @Test
-  @ExpectedToFail("one quick window becomes the usual, and must then be outvoted 100 to 1")
   void aFloodOfQuickAnswersIsForgottenSoonAfterItEnds() {
     run(120, 200, 1, 0);
     run(4, 2000, 0.05, 0);
     run(90, 200, 1, 0);
 
     assertIsWellAt(10, 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.4, 0.6})
+  void quickerAnswersForAWhileLeaveNoSpellBehind(double factor) {
+    run(600, 200, 1, 0);
+    run(200, 200, factor, 0);
+    run(2, 200, 1, 0);
+
+    assertIsWellAt(10, 200);
+  }
+
+  @Test
+  void aSuccessorThatStartsInAFloodOfQuickAnswersForgetsItToo() {
+    run(120, 200, 1, 0);
+    run(4, 2000, 0.05, 0);
+    handOver();
+    run(20, 2000, 0.05, 0);
+    run(2, 200, 1, 0);
+
+    assertIsWellAt(10, 200);
+  }
+
+  @Test
+  void aFloodOfQuickAnswersThatCameFirstIsOutlasted() {
+    run(2, 100_000, 0.05, 0);
+    run(210, 200, 1, 0);
+
+    assertIsWellAt(10, 200);
+  }
+
+  @Test
+  void aBackendThatHasBecomeQuickerForGoodIsSlowAtItsOldLatency() {
+    run(120, 200, 1, 0);
+    run(130, 200, 0.25, 0);
+    run(10, 200, 1, 0);
+
+    assertThat(speed.slowdown()).isCloseTo(4, withinPercentage(15));
+  }
+
+  @Test
+  void aColdStartsQueueIsNotUsualWhenItComesAgain() {
+    run(10, 4000, 1, 400);
+    run(15, 1000, 1, 0);
+    run(10, 4000, 1, 400);
+
+    assertThat(speed.isQueueing()).isTrue();
   }
 
   private void handOver() {

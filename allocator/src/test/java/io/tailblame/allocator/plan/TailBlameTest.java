@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.within;
 
 import io.tailblame.allocator.Allocators;
+import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.observe.ReportMerger;
 import io.tailblame.allocator.observe.ToyFleet;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Series;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
 import java.util.Arrays;
@@ -298,6 +300,20 @@ class TailBlameTest {
     assertThat(heir.run(60).part("reviews")).isCloseTo(fleet.run(60).part("reviews"), within(0.01));
     assertThat(stranger.run(60).part("reviews")).isLessThan(heir.part("reviews") - 0.03);
     assertThat(fleet.allocator.learned().length).isLessThan(4 * 1024);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {Double.NaN, Double.POSITIVE_INFINITY, 1e300})
+  void aBadNumberInOneModelNeitherSpreadsNorIsSaved(double bad) {
+    fleet.run(60).backend("reviews").slowdown = 5;
+    Observation spoilt = fleet.run(30).observe();
+    spoilt.backends().get("ads").get(Series.HOME_BYTES)[10] = bad;
+
+    fleet.allocation = fleet.allocator.step(spoilt, fleet.allocation).allocation();
+
+    assertThat(fleet.terms("reviews").missCost()).isGreaterThan(fleet.terms("media").missCost());
+    fleet(SETTINGS).allocator.restore(fleet.allocator.learned());
+    assertThat(fleet.run(60).part("ads")).isCloseTo(fleet.part("media"), within(0.03));
   }
 
   @Test

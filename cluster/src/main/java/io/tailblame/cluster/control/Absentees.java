@@ -31,6 +31,10 @@ final class Absentees {
     return expected == null ? null : expected.server();
   }
 
+  boolean includes(String name) {
+    return absent.containsKey(name);
+  }
+
   void stopped(String name, long nowNanos) {
     absent.remove(name);
     stoppedNanos.put(name, nowNanos);

@@ -2,6 +2,7 @@ package io.tailblame.cluster.control;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.observe.RecentObservations;
@@ -122,7 +123,7 @@ public final class Controller {
     Learned learned = report.learned();
     if (learned != null && learned.steps() > learner.steps()) {
       learner.adopt(learned);
-      roster.expect(learned.servers(), nowNanos).forEach(merger::forget);
+      expectServersOf(learned, nowNanos);
     }
     if (report.leaving()) {
       roster.remove(server, nowNanos);
@@ -147,6 +148,18 @@ public final class Controller {
     if (roster.add(report, ageNanos, arrivedNanos)) {
       boolean wantsLearned = report.learnedSteps() > learner.steps();
       direct(server, report.applied().version(), null, wantsLearned, planCells(nowNanos), nowNanos);
+    }
+  }
+
+  private void expectServersOf(Learned learned, long nowNanos) {
+    roster.expect(learned.servers(), nowNanos).forEach(merger::forget);
+    // An earlier release sends no list.
+    if (!learned.servers().isEmpty()) {
+      merger.expect(
+          learned.counted().stream()
+              .filter(it -> roster.knows(it.server().name()))
+              .collect(toMap(it -> it.server().name(), it -> nowNanos - it.agoNanos(), Math::max)),
+          nowNanos);
     }
   }
 
@@ -246,7 +259,9 @@ public final class Controller {
     CellPlan cells = listCells ? planCells(nowNanos) : CellPlan.EMPTY;
     for (Roster.Entry entry : roster.all()) {
       Learned learned =
-          entry.id().equals(keeper) ? learner.learned(roster.sightings(nowNanos)) : null;
+          entry.id().equals(keeper)
+              ? learner.learned(Learned.inOrder(roster.sightings(nowNanos), merger::counts))
+              : null;
       direct(entry.id(), entry.applied(), learned, entry.id().equals(teacher), cells, nowNanos);
     }
   }

@@ -158,6 +158,10 @@ final class Roster {
         .toList();
   }
 
+  boolean knows(String server) {
+    return entries.containsKey(server) || absentees.includes(server);
+  }
+
   boolean hasJustJoined(ServerId server, long nowNanos) {
     Entry entry = entries.get(server.name());
     return entry != null && nowNanos - entry.joinedNanos() <= HEARD_NANOS;

@@ -45,9 +45,6 @@ public final class BackendRecorder {
   /** Null until the first measurement. */
   private volatile @Nullable ShadowPartition shadow;
 
-  /** Guarded by the recorder. */
-  private long expiredAtNanos;
-
   BackendRecorder(Recorder recorder, String name, int slot, long opening, long salt) {
     this.recorder = recorder;
     this.name = name;
@@ -264,13 +261,24 @@ public final class BackendRecorder {
             copyKeys.usesByHeat(),
             homeKeys.bytesByHeat(),
             copyKeys.bytesByHeat());
-    if (feedAgeNanos < 0 && nowNanos - expiredAtNanos >= unrenewedNanos) {
-      expiredAtNanos = nowNanos;
-      homeKeys.expireAll();
-      copyKeys.expireAll();
-      itsShadow.expireAll();
-    }
+    expire(itsShadow, nowNanos);
     return new BackendMeasurements(
         opening, counts.sums(0, COUNTERS), series, usage, feedAgeNanos, conditions);
+  }
+
+  /**
+   * A silent feed costs any cache its hits, so the shadow misses too. But the entries are still
+   * worth their space, since the feed renews them when it returns.
+   */
+  private void expire(ShadowPartition itsShadow, long nowNanos) {
+    long oldestNanos = nowNanos - unrenewedNanos;
+    boolean hasFeed = feedAgeNanos >= 0;
+    itsShadow.advanceTo(nowNanos, hasFeed && feedAgeNanos < unrenewedNanos ? 0 : oldestNanos);
+    for (KeySample keys : List.of(homeKeys, copyKeys)) {
+      keys.advanceTo(nowNanos);
+      if (!hasFeed) {
+        keys.expireBefore(oldestNanos);
+      }
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.internal.stats;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Measures a miss curve, for sizes above the present one as well as below, in a fixed space.
@@ -24,6 +25,9 @@ final class KeySample {
   private static final int MAX_SHIFT = 30;
   private static final float HOT_USES = 64;
   private static final float FORGOTTEN_USES = 0.1f;
+
+  /** A tick is 2^28 ns, so 30 bits of them last nine years. */
+  private static final int TICK_SHIFT = 28;
 
   /** Uses halve in four steps. */
   private static final float AGEING_STEP = 0.84f;
@@ -49,7 +53,10 @@ final class KeySample {
   private SampledKeys table = new SampledKeys(16);
   private int keys;
 
-  private long filledBytes;
+  /** Of all keys, since a sample that is too thin may have none of those that arrive. */
+  private final LongAdder filledBytes = new LongAdder();
+
+  private int tick;
   private long capacityMisses;
 
   /** Written only so that the loads which it sums are not dropped. */
@@ -85,6 +92,7 @@ final class KeySample {
   }
 
   void filled(long keyHash, int sizeBytes) {
+    filledBytes.add((long) sizeBytes + OVERHEAD_BYTES);
     long mixed = mix(keyHash);
     if (isSampled(mixed)) {
       fill(tag(mixed), sizeBytes);
@@ -117,6 +125,7 @@ final class KeySample {
     int slot = table.slot(tag);
     if (tag >>> 27 > shift && table.tag(slot) == 0) {
       set(slot, tag, Math.min(HOT_USES, uses), sizeBytes, false);
+      table.setFilledTick(slot, tick);
       keys++;
       makeRoom();
     }
@@ -139,15 +148,20 @@ final class KeySample {
     }
   }
 
-  /** Notes that no value fetched so far may be served again, so none is worth its space. */
-  synchronized void expireAll() {
+  /** Sets the time that values are taken to arrive at, until the next call. */
+  synchronized void advanceTo(long nowNanos) {
+    tick = (int) (nowNanos >> TICK_SHIFT);
+  }
+
+  /** Notes that no value which came before this may be served again, so none is worth its space. */
+  synchronized void expireBefore(long nanos) {
     catchUp();
     for (int slot = 0; slot < table.slots(); slot++) {
-      if (table.tag(slot) != 0) {
+      if (table.bytes(slot) > 0 && table.filledTick(slot) < nanos >> TICK_SHIFT) {
+        tally(slot, -1);
         table.set(slot, table.tag(slot), table.uses(slot), 0, true);
       }
     }
-    Arrays.fill(bytesByHeat, 0);
   }
 
   /**
@@ -156,10 +170,10 @@ final class KeySample {
    * that size would, which for small values is very long.
    */
   synchronized void ageEvery(long spanBytes) {
-    if (filledBytes < spanBytes) {
+    if (filledBytes.sum() < spanBytes) {
       return;
     }
-    filledBytes = 0;
+    filledBytes.reset();
     catchUp();
     rebuild(table.slots(), AGEING_STEP);
     if (shift > 0 && keys < MAX_KEYS / 8) {
@@ -171,7 +185,7 @@ final class KeySample {
   /** Writes the keys that it follows, in at most {@link #MAX_SAVED_BYTES}. */
   synchronized void save(ByteBuffer out) {
     catchUp();
-    out.putLong(salt).putLong(shift).putLong(filledBytes).putInt(keys);
+    out.putLong(salt).putLong(shift).putLong(filledBytes.sum()).putInt(keys);
     for (int slot = 0; slot < table.slots(); slot++) {
       if (table.tag(slot) != 0) {
         out.putInt(table.tag(slot)).putFloat(table.uses(slot)).putInt(table.bytes(slot));
@@ -184,7 +198,7 @@ final class KeySample {
   synchronized void load(ByteBuffer in) {
     salt = in.getLong();
     shift = in.getLong();
-    filledBytes = in.getLong();
+    filledBytes.add(in.getLong());
     for (int left = in.getInt(); left > 0; left--) {
       int tag = in.getInt();
       table.set(table.slot(tag), tag, in.getFloat(), in.getInt(), in.get() != 0);
@@ -261,17 +275,18 @@ final class KeySample {
     boolean isNew = table.tag(slot) == 0;
     set(slot, tag, Math.min(HOT_USES, table.uses(slot) + 1), sizeBytes, false);
     if (isNew) {
+      table.setFilledTick(slot, tick);
       keys++;
       makeRoom();
     }
   }
 
   private synchronized void fill(int tag, int sizeBytes) {
-    filledBytes += (long) Math.max(0, sizeBytes) << shift;
     if (table.isChanged(table.slot(tag))) {
       catchUp();
     }
     update(tag, sizeBytes, false);
+    table.setFilledTick(table.slot(tag), tick);
   }
 
   private void update(int tag, int sizeBytes, boolean changed) {
@@ -321,7 +336,9 @@ final class KeySample {
       int tag = table.tag(slot);
       float uses = table.uses(slot) * factor;
       if (tag >>> 27 > shift && uses >= FORGOTTEN_USES) {
-        next.set(next.slot(tag), tag, uses, table.bytes(slot), table.isChanged(slot));
+        int place = next.slot(tag);
+        next.set(place, tag, uses, table.bytes(slot), table.isChanged(slot));
+        next.setFilledTick(place, table.filledTick(slot));
         keys++;
       }
     }

@@ -8,7 +8,10 @@ final class SampledKeys {
   private static final int TAG = 0;
   private static final int USES = 1;
   private static final int BYTES = 2;
-  private static final int CHANGED = 3;
+
+  /** The tick at which its value arrived, above a bit for whether the key has changed since. */
+  private static final int STATE = 3;
+
   private static final int FIELDS = 4;
 
   private final int[] fields;
@@ -47,13 +50,21 @@ final class SampledKeys {
   }
 
   boolean isChanged(int slot) {
-    return fields[FIELDS * slot + CHANGED] != 0;
+    return (fields[FIELDS * slot + STATE] & 1) != 0;
+  }
+
+  int filledTick(int slot) {
+    return fields[FIELDS * slot + STATE] >> 1;
+  }
+
+  void setFilledTick(int slot, int tick) {
+    fields[FIELDS * slot + STATE] = tick << 1 | (isChanged(slot) ? 1 : 0);
   }
 
   void set(int slot, int tag, float uses, int bytes, boolean changed) {
     fields[FIELDS * slot + TAG] = tag;
     fields[FIELDS * slot + USES] = Float.floatToRawIntBits(uses);
     fields[FIELDS * slot + BYTES] = bytes;
-    fields[FIELDS * slot + CHANGED] = changed ? 1 : 0;
+    fields[FIELDS * slot + STATE] = filledTick(slot) << 1 | (changed ? 1 : 0);
   }
 }

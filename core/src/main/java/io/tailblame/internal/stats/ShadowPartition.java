@@ -6,7 +6,6 @@ import io.tailblame.data.ValueSink;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +34,11 @@ final class ShadowPartition {
   private final long salt;
   private final int shift;
 
-  /** The stamp of the entries that could be served now. */
-  private final AtomicLong fresh = new AtomicLong(CHANGED + 1);
+  /** The stamp of a value that arrives now. Stamps rise with the time of arrival. */
+  private volatile long arriving = stampAt(0);
+
+  /** The lowest stamp that could be served now. */
+  private volatile long leastFresh = stampAt(0);
 
   private volatile boolean hasFilled;
   private volatile boolean stopped;
@@ -68,7 +70,7 @@ final class ShadowPartition {
     boolean firstUse = markUsed(key);
     if (hitSizeBytes < 0) {
       count(tier, Counter.SAMPLED_MISSES);
-      if (stamp != fresh.get()) {
+      if (stamp < leastFresh) {
         count(tier, Counter.SHADOW_MISSES);
       }
       return false;
@@ -100,8 +102,10 @@ final class ShadowPartition {
   /** Notes that a sampled key's value arrived. */
   void filled(long keyHash, Tier tier, int sizeBytes, boolean handedOver) {
     Key key = key(keyHash);
-    if (entries.peek(key, ValueSink.DISCARD) != fresh.get()) {
+    if (entries.peek(key, ValueSink.DISCARD) < leastFresh) {
       offer(key, tier, sizeBytes, handedOver);
+    } else {
+      entries.restamp(key, unused -> arriving);
     }
   }
 
@@ -113,9 +117,14 @@ final class ShadowPartition {
     entries.restamp(key(keyHash), stamp -> CHANGED);
   }
 
-  /** Notes that no value fetched so far may be served again. */
-  void expireAll() {
-    fresh.incrementAndGet();
+  /** Sets the time, and the earliest arrival whose value may still be served. */
+  void advanceTo(long nowNanos, long servedSinceNanos) {
+    arriving = stampAt(nowNanos);
+    leastFresh = stampAt(servedSinceNanos);
+  }
+
+  private static long stampAt(long nanos) {
+    return CHANGED + 1 + Math.max(0, nanos);
   }
 
   void close() {
@@ -126,9 +135,9 @@ final class ShadowPartition {
     Value value = Value.standIn(NO_TOKEN, sizeBytes);
     try {
       if (handedOver) {
-        entries.takeOver(key, value, fresh.get());
+        entries.takeOver(key, value, arriving);
       } else {
-        entries.write(key, value, fresh.get(), tier);
+        entries.write(key, value, arriving, tier);
       }
     } catch (OutOfMemoryError e) {
       // The shadow takes direct memory as it grows, and no lookup should fail for its sake.

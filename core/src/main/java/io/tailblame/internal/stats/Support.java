@@ -5,8 +5,8 @@ package io.tailblame.internal.stats;
  * since.
  *
  * <p>The quickest latency seen is taken as usual, and anything slower as a spell. But a few health
- * checks or absent keys can be far quicker than real traffic, which must then outvote them. Not
- * thread-safe.
+ * checks or absent keys can be far quicker than real traffic, which must then outvote them, in
+ * number or in time. Not thread-safe.
  */
 public final class Support {
   /** Only about the last minute of calm counts, so a steady spell outvotes it in 100 minutes. */
@@ -17,9 +17,13 @@ public final class Support {
 
   private double agreeing;
   private double slower;
+  private double agreeingSeconds;
+  private double slowerSeconds;
 
   /** Starts again, from a window of this many fetches. */
-  public void reset(double fetches) {
+  public void reset(double fetches, double seconds) {
+    agreeingSeconds = seconds;
+    slowerSeconds = 0;
     agreeing = fetches;
     slower = 0;
   }
@@ -27,19 +31,22 @@ public final class Support {
   /** If nothing has been counted, as for an inherited latency, presumes a calm at this rate. */
   public void presume(double fetchesPerSecond) {
     if (agreeing == 0) {
-      agreeing = fetchesPerSecond * MEMORY_SECONDS;
+      reset(fetchesPerSecond * MEMORY_SECONDS, MEMORY_SECONDS);
     }
   }
 
   /** Takes a window that was at about the usual latency. */
   public void agree(double fetches, double seconds) {
-    reset(agreeing * Math.exp(-seconds / MEMORY_SECONDS) + fetches);
+    double kept = Math.exp(-seconds / MEMORY_SECONDS);
+    reset(agreeing * kept + fetches, agreeingSeconds * kept + seconds);
   }
 
   /** Takes a window that was slower than usual, and returns whether the usual is now outvoted. */
-  public boolean isOutvotedBy(double fetches) {
-    agreeing = agreeing > 0 ? agreeing : fetches;
+  public boolean isOutvotedBy(double fetches, double seconds) {
+    slowerSeconds += seconds;
     slower += fetches;
-    return fetches > OUTVOTED_AT_ONCE * agreeing || slower > OUTVOTED * agreeing;
+    return fetches > OUTVOTED_AT_ONCE * agreeing
+        || slower > OUTVOTED * agreeing
+        || slowerSeconds > OUTVOTED * agreeingSeconds;
   }
 }

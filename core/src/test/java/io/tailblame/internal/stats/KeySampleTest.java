@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeySampleTest {
   private final KeySample sample = new KeySample(42);
@@ -30,7 +29,7 @@ class KeySampleTest {
     sample.filled(1, 952);
     sample.changed(1);
     sample.use(1, -1);
-    sample.expireAll();
+    sample.expireBefore(1_000_000_000);
     sample.use(1, -1);
 
     assertThat(sample.usesByHeat()).isEqualTo(Counts.of(1, 2));
@@ -84,7 +83,6 @@ class KeySampleTest {
   }
 
   @Test
-  @ExpectedToFail("a thinned sample widens only when sampled keys fill bytes")
   void findsAFewRealKeysAgainAfterAScanOfAbsentOnes() {
     new SplittableRandom(1).longs(3_200_000).forEach(hash -> sample.use(hash, -1));
 

@@ -10,7 +10,6 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecorderTest {
   private static final long MS = 1_000_000;
@@ -193,7 +192,6 @@ class RecorderTest {
   }
 
   @Test
-  @ExpectedToFail("all sampled keys expire together, once in each max_staleness")
   void aValueIsWorthItsSpaceUntilItsOwnBoundHasPassed() {
     reviews.extendUnrenewed(118_000 * MS);
     recorder.measure(store, 110_000 * MS);

@@ -102,6 +102,37 @@ class ShadowCacheTest {
   }
 
   @Test
+  void aValueExpiresThereByItsOwnAge() {
+    Store real = sampleEveryKey();
+    starved.extendUnrenewed(118_000_000_000L);
+    note(starved, 7, false);
+    recorder.measure(real, 100_000_000_000L);
+    note(starved, 8, false);
+    recorder.measure(real, 125_000_000_000L);
+
+    note(starved, 8, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(2);
+    note(starved, 7, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(3);
+  }
+
+  @Test
+  void entriesMissThereWhileTheFeedIsSilentAndHitOnceItIsBack() {
+    Store real = sampleEveryKey();
+    note(starved, 7, false);
+    note(starved, 8, false);
+    starved.feedAge(5_000_000_000L);
+    recorder.measure(real, 5_000_000_000L);
+    note(starved, 7, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(3);
+
+    starved.feedAge(0);
+    recorder.measure(real, 6_000_000_000L);
+    note(starved, 8, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(3);
+  }
+
+  @Test
   void aCopyThatTheRealStoreIsNotOfferedStaysOutOfTheModel() {
     sampleEveryKey();
     starved.filled(7, Tier.COPY, VALUE_BYTES);

@@ -1,6 +1,7 @@
 package io.tailblame.server.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,23 @@ class LostServerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aServerThatWasReplacedLowersTheCoverageOfNoController(int restartsBefore) {
+    fleet.run(10);
+    fleet.silence("s2");
+    for (int restart = 0; restart < 3; restart++) {
+      if (restart == restartsBefore) {
+        fleet.start("s4");
+      }
+      fleet.run(10);
+      fleet.restartController();
+
+      assertThat(fleet.run(10).coverage())
+          .isCloseTo(restart < restartsBefore ? 0.67 : 1, within(0.02));
+    }
+  }
+
   @Test
   void aResumedServerAccusesNoBackend() {
     // It wakes at each point of the controller's round in turn.
@@ -118,7 +136,6 @@ class LostServerTest {
   }
 
   @Test
-  @ExpectedToFail("the merger is not told of the servers that a new controller has yet to hear")
   void aSilentServerLowersTheCoverageOfARestartedController() {
     fleet.run(10);
     fleet.silence("s3");
