@@ -6,7 +6,7 @@
 
 **Cause.** Spring prefers a configurer's manager to a primary bean.
 
-**Fix.** The interceptor's resolver is replaced. A configurer's resolver still chooses the names.
+**Fix.** The interceptor's resolver is replaced. A configurer's resolver still chooses the cache. Taking only that cache's name [merged tenants](resolver-tenants-share-cache.md).
 
 **Cost.** None.
 

@@ -8,8 +8,8 @@
 
 **Fix.** If a bean of the app's holds another manager that no annotation names, nothing is renewed, and the log names both beans.
 
-**Still open.** Spring records no holder of a manager that is looked up at each use, and a manager that an annotation names is taken to have its own caches. Forwarding the old manager's evictions was weighed and not built: `CaffeineCache` has final methods, so it cannot be proxied, and any other wrapper fails the app's casts.
+A manager that is looked up or named was [mended later](named-manager-takes-evictions.md).
 
 **Cost.** An app that uses a second manager only by hand loses its long entries too.
 
-**Test.** `AppSetupsTest.nothingLastsWhileABeanHoldsTheOldManagerOrAWatchedTableMayBeAnother`; expected to fail, `anEvictionThroughAnOldManagerThatIsLookedUpEndsTheValue`.
+**Test.** `AppSetupsTest.nothingLastsWhileABeanHoldsTheOldManagerOrAWatchedTableMayBeAnother` and `anEvictionThroughAnOldManagerThatIsLookedUpEndsTheValue`.

@@ -156,11 +156,11 @@ final class AppChangeTables implements AutoCloseable {
   }
 
   /** An instance that has no watch for this cache evicts only through the shared table. */
-  ChangeFeed feedOf(String cache) {
+  ChangeFeed feedOf(String cache, Parts parts) {
     if (properties.of(cache).watch().isEmpty()) {
-      return new CacheFeed(shared.feed(), cache);
+      return new CacheFeed(shared.feed(), cache, parts);
     }
-    return new CacheFeed(new NamedLogs(() -> logsOfWatcher(cache)), cache);
+    return new CacheFeed(new NamedLogs(() -> logsOfWatcher(cache)), cache, parts);
   }
 
   private Map<String, OpenFeed> logsOfWatcher(String cache) {
@@ -185,7 +185,7 @@ final class AppChangeTables implements AutoCloseable {
     rows.put(shared.table(), evictions.stream().map(Eviction::row).toList());
     for (Eviction eviction : evictions) {
       // A fleet may still have instances of 0.7.0, whose watching caches read only their own table.
-      Followed own = ofWatchers.get(eviction.cache().getName());
+      Followed own = ofWatchers.get(eviction.cache().name());
       if (own != null) {
         rows.computeIfAbsent(own.table(), table -> new ArrayList<>()).add(eviction.row());
       }

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One cache's view of the change table: its own evictions, and the writes to its tables. */
-record CacheFeed(ChangeFeed table, String cache) implements ChangeFeed, NonBlocking {
+record CacheFeed(ChangeFeed table, String cache, Parts parts) implements ChangeFeed, NonBlocking {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     return ChangeFeed.askThen(table, since, changes -> changes.withKeys(own(changes.keys())));
@@ -23,7 +23,7 @@ record CacheFeed(ChangeFeed table, String cache) implements ChangeFeed, NonBlock
     for (Key key : rows) {
       String row = key.toString();
       if (row.startsWith(prefix)) {
-        changes.add(Key.of(row.substring(prefix.length())));
+        changes.add(Key.of(parts.widen(row.substring(prefix.length()))));
       } else if (row.startsWith("{")) {
         changes.add(
             row.equals(CacheKey.EVERY_KEY) ? key : Key.of(CacheKey.groupOf(row.substring(1))));

@@ -32,8 +32,9 @@ import org.springframework.util.ObjectUtils;
  *
  * @param change what the change table must say to evict it
  * @param id its first part, if that is a plain value, as a column's is
+ * @param part which of its cache's {@link Parts} it is in
  */
-record CacheKey(Object original, String text, String change, @Nullable Object id) {
+record CacheKey(Object original, String text, String change, @Nullable Object id, long part) {
   static final String EVERY_KEY = "{}*";
 
   /** Other processes could not spell these keys, so evicting one evicts them all. */
@@ -75,15 +76,26 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
     if (group == null || rest == null) {
       String braces = group == null ? UNSPELT : braces(group);
       return new CacheKey(
-          key, braces + '#' + key.hashCode(), braces + '*', isPlain(first) ? first : null);
+          key,
+          braces + '#' + key.hashCode(),
+          braces + '*',
+          isPlain(first) ? first : null,
+          Parts.FIRST);
     }
     String text = braces(group) + tidy(group.contains("}") ? group + rest : rest);
-    return new CacheKey(key, text, text, isPlain(first) ? first : null);
+    return new CacheKey(key, text, text, isPlain(first) ? first : null, Parts.FIRST);
   }
 
   /** Returns whether every process spells it alike, so that it can be evicted singly. */
   boolean isSpelt() {
-    return text.equals(change);
+    return !change.endsWith("*");
+  }
+
+  /** No other text has a second closing brace, so no two parts share an entry. */
+  CacheKey in(long otherPart) {
+    return otherPart == part
+        ? this
+        : new CacheKey(original, text + '}' + otherPart, change, id, otherPart);
   }
 
   /** Returns the change that names each key whose first part is this column's value. */

@@ -8,13 +8,14 @@ import io.tailblame.Tailblame;
 import io.tailblame.spring.SpringTransactions;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import io.tailblame.spring.TailblameProperties;
-import io.tailblame.spring.cache.ServedCaches.Takeover;
 import java.sql.SQLException;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.support.AbstractBeanFactoryPointcutAdvisor;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
+import org.springframework.beans.BeanWrapperImpl;
+import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanPostProcessor;
@@ -26,9 +27,9 @@ import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitializat
 import org.springframework.cache.interceptor.BeanFactoryCacheOperationSourceAdvisor;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperationSource;
+import org.springframework.cache.interceptor.CacheResolver;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Lazy;
-import org.springframework.context.annotation.Primary;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.Ordered;
 import org.springframework.core.env.Environment;
@@ -77,18 +78,24 @@ public class CacheableAutoConfiguration {
     }
   }
 
+  @Bean
+  static ReplacedManager tailblameReplacedManager() {
+    return new ReplacedManager(MANAGER);
+  }
+
   @Bean(MANAGER)
-  @Primary
   TailblameCacheManager tailblameCacheManager(
       Tailblame cache,
       TailblameProperties properties,
       Environment environment,
-      ObjectProvider<AppChangeTables> table) {
+      ObjectProvider<AppChangeTables> table,
+      ReplacedManager replaced) {
     return new TailblameCacheManager(
         cache,
         properties.cacheable(),
         environment.getProperty("spring.cache.caffeine.spec", ""),
-        table.getIfAvailable());
+        table.getIfAvailable(),
+        replaced);
   }
 
   @Bean
@@ -97,24 +104,31 @@ public class CacheableAutoConfiguration {
       CacheInterceptor springs,
       TailblameCacheManager manager,
       ConfigurableListableBeanFactory beans) {
+    Takeover takeover = new Takeover(manager, springs.getCacheResolver());
+    springs.setCacheResolver(takeover::resolve);
+    tellJCache(beans, "cacheManager", takeover.asManager());
+    return takeover;
+  }
+
+  /** The app may lack the classes of JCache's operations. */
+  private static void tellJCache(BeanFactory beans, String property, Object value) {
     if (beans.containsBean(JCACHE_SOURCE)) {
-      Takeover.ofJCache(beans.getBean(JCACHE_SOURCE), manager);
+      new BeanWrapperImpl(beans.getBean(JCACHE_SOURCE)).setPropertyValue(property, value);
     }
-    return Takeover.of(springs, manager);
   }
 
   @Bean
   SmartInitializingSingleton tailblameRenewalSurvey(
       ServedCaches caches,
-      TailblameCacheManager manager,
+      Takeover takeover,
       ConfigurableListableBeanFactory beans,
       CacheOperationSource annotations) {
     return () -> {
-      RenewalSurvey survey = new RenewalSurvey(beans, annotations);
+      RenewalSurvey survey = new RenewalSurvey(beans, annotations, takeover.oldManagers());
       // The app may write as it stops, so its beans stop first.
       survey.annotatedBeans().forEach(it -> beans.registerDependentBean(MANAGER, it));
       try {
-        caches.start(manager, survey);
+        caches.start(takeover, survey);
       } catch (SQLException e) {
         throw new IllegalStateException("the watched tables could not be read", e);
       }
@@ -143,7 +157,11 @@ public class CacheableAutoConfiguration {
   @Bean
   @Role(ROLE_INFRASTRUCTURE)
   static Advisor tailblameCallAdvisor(
-      BeanFactoryCacheOperationSourceAdvisor springs, ConfigurableListableBeanFactory beans) {
+      BeanFactoryCacheOperationSourceAdvisor springs,
+      ServedCaches caches,
+      ConfigurableListableBeanFactory beans) {
+    // Each of its operations keeps the resolver that there was when its bean was made.
+    tellJCache(beans, "cacheResolver", (CacheResolver) caches::resolveForJCache);
     mark(springs);
     if (beans.containsBean(JCACHE_ADVISOR_BEAN_NAME)) {
       mark(beans.getBean(JCACHE_ADVISOR_BEAN_NAME, AbstractBeanFactoryPointcutAdvisor.class));

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
@@ -150,15 +151,15 @@ final class CallScope {
   }
 
   /** Removes and returns the load that a {@code put} completes, if there is one. */
-  static @Nullable OpenLoad take(TailblameCache cache, Object key) {
+  static @Nullable OpenLoad take(Predicate<OpenLoad> isItsOwn) {
     CallScope scope = ofAnnotation();
     if (scope == null) {
       OpenLoad last = BY_HAND.get();
       BY_HAND.remove();
-      return last != null && last.isFor(cache, key) ? last : null;
+      return last != null && isItsOwn.test(last) ? last : null;
     }
     for (int i = 0; i < scope.loads.size(); i++) {
-      if (scope.loads.get(i).isFor(cache, key)) {
+      if (isItsOwn.test(scope.loads.get(i))) {
         return scope.loads.remove(i);
       }
     }

@@ -145,8 +145,11 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
     private List<Eviction> of(String change) {
       List<Eviction> evictions = new ArrayList<>();
       for (Cache cache : getCaches()) {
-        if (cache instanceof TailblameCache ours) {
+        TailblameCache ours = caches.backendOf(cache);
+        if (ours != null) {
           evictions.add(new Eviction(ours, change));
+        } else if (!caches.hasStarted()) {
+          caches.clearAtStart(List.of(cache.getName()));
         }
       }
       return evictions;

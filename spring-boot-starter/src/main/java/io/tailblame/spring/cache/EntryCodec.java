@@ -31,8 +31,8 @@ final class EntryCodec {
   }
 
   /** Returns the key under which an entry is looked up and stored. */
-  CacheKey keyOf(Object original) {
-    return texts.of(original);
+  CacheKey keyOf(long part, Object original) {
+    return texts.of(part, original);
   }
 
   byte[] encode(CacheKey key, @Nullable Object value) {

@@ -8,7 +8,7 @@ record Eviction(TailblameCache cache, String change) {
   }
 
   String row() {
-    return prefixOf(cache.getName()) + change;
+    return prefixOf(cache.name()) + change;
   }
 
   Eviction ofWholeCache() {
@@ -16,6 +16,6 @@ record Eviction(TailblameCache cache, String change) {
   }
 
   void dropHere() {
-    cache.getNativeCache().drop(change);
+    cache.drop(change);
   }
 }

@@ -9,6 +9,7 @@ import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,12 +46,22 @@ final class RenewalSurvey {
 
   private final Set<String> annotatedBeans = new HashSet<>();
   private final Set<String> namedManagers = new HashSet<>();
+  private final Set<String> namesOfReplaced = new HashSet<>();
   private final @Nullable String rivalManager;
 
   /** For each cache that has one, a method that may evict with no transaction. */
   private final Map<String, String> unsafeMethods = new HashMap<>();
 
-  RenewalSurvey(ConfigurableListableBeanFactory beans, CacheOperationSource annotations) {
+  RenewalSurvey(
+      ConfigurableListableBeanFactory beans,
+      CacheOperationSource annotations,
+      List<CacheManager> replaced) {
+    for (String manager : beans.getBeanNamesForType(CacheManager.class)) {
+      if (replaced.stream().anyMatch(it -> it.equals(beans.getSingleton(manager)))) {
+        namesOfReplaced.add(manager);
+        namesOfReplaced.addAll(List.of(beans.getAliases(manager)));
+      }
+    }
     transactions = beans.getBeanProvider(TransactionAttributeSource.class).getIfUnique();
     for (String bean : beans.getBeanDefinitionNames()) {
       Class<?> target = AutoProxyUtils.determineTargetClass(beans, bean);
@@ -65,6 +76,7 @@ final class RenewalSurvey {
         }
       }
     }
+    namedManagers.removeAll(namesOfReplaced);
     rivalManager = findRival(beans, namedManagers);
   }
 
@@ -82,7 +94,7 @@ final class RenewalSurvey {
         if (type != null
             && !type.getName().startsWith("org.springframework.")
             && !CacheResolver.class.isAssignableFrom(type)) {
-          return "the bean %s holds the CacheManager %s, whose evictions reach no annotated cache. Inject a plain CacheManager there"
+          return "the bean %s holds the CacheManager %s, whose evictions may reach no annotated cache. Keep one manager, and inject it there as a plain CacheManager"
               .formatted(holder, manager);
         }
       }
@@ -92,22 +104,33 @@ final class RenewalSurvey {
 
   private void note(Class<?> type, Method method, CacheOperation operation) {
     namedManagers.add(operation.getCacheManager());
-    if (!operation.getCacheManager().isEmpty() || !operation.getCacheResolver().isEmpty()) {
-      return;
+    boolean isServed =
+        operation.getCacheManager().isEmpty() && operation.getCacheResolver().isEmpty();
+    if (isServed) {
+      named.addAll(operation.getCacheNames());
     }
-    String name = method.getDeclaringClass().getSimpleName() + '.' + method.getName();
-    named.addAll(operation.getCacheNames());
     if (!EarlyEvictions.evicts(operation)) {
-      if (isAsync(method)) {
+      if (isServed && isAsync(method)) {
         throw new IllegalStateException(
             "tailblame cannot tell how old the result of %s is, since that comes on another thread; cache a method that returns the value, or name another cacheManager in its annotation"
-                .formatted(name));
+                .formatted(nameOf(method)));
       }
-    } else if (!isAsync(method) && writesInTransaction(type, method)) {
+    } else if (isServed || namesOfReplaced.contains(operation.getCacheManager())) {
       evicted.addAll(operation.getCacheNames());
-    } else {
-      operation.getCacheNames().forEach(cache -> unsafeMethods.put(cache, name));
+      noteIfUnsafe(type, method, operation);
+    } else if (!operation.getCacheResolver().isEmpty()) {
+      noteIfUnsafe(type, method, operation); // That resolver may lead to the same caches.
     }
+  }
+
+  private void noteIfUnsafe(Class<?> type, Method method, CacheOperation operation) {
+    if (isAsync(method) || !writesInTransaction(type, method)) {
+      operation.getCacheNames().forEach(cache -> unsafeMethods.put(cache, nameOf(method)));
+    }
+  }
+
+  private static String nameOf(Method method) {
+    return method.getDeclaringClass().getSimpleName() + '.' + method.getName();
   }
 
   private static boolean isAsync(Method method) {

@@ -7,16 +7,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.springframework.beans.BeanWrapper;
-import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.BeansException;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.cache.Cache;
-import org.springframework.cache.interceptor.AbstractCacheResolver;
-import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperationInvocationContext;
-import org.springframework.cache.interceptor.CacheResolver;
-import org.springframework.cache.interceptor.SimpleCacheResolver;
+import org.springframework.cache.support.NoOpCache;
 
 /**
  * Leads annotations to tailblame's caches. Advice is made before any other bean, so this finds the
@@ -24,32 +19,6 @@ import org.springframework.cache.interceptor.SimpleCacheResolver;
  */
 final class ServedCaches {
   private static final Logger LOG = LoggerFactory.getLogger(ServedCaches.class);
-
-  /** The resolver that Spring's interceptor has been given in place of its own. */
-  record Takeover(CacheResolver resolver) {
-    /** A {@code CachingConfigurer} outranks a primary bean. It still chooses the caches' names. */
-    static Takeover of(CacheInterceptor springs, TailblameCacheManager manager) {
-      CacheResolver apps = springs.getCacheResolver();
-      CacheResolver ours =
-          apps == null
-              ? new SimpleCacheResolver(manager)
-              : call ->
-                  apps.resolveCaches(call).stream()
-                      .map(cache -> manager.getCache(cache.getName()))
-                      .toList();
-      springs.setCacheResolver(ours);
-      return new Takeover(ours);
-    }
-
-    /** Does the same for JCache's operations, whose classes the app may lack. */
-    static void ofJCache(Object operationSource, TailblameCacheManager manager) {
-      BeanWrapper source = new BeanWrapperImpl(operationSource);
-      source.setPropertyValue("cacheManager", manager);
-      if (source.getPropertyValue("cacheResolver") instanceof AbstractCacheResolver made) {
-        made.setCacheManager(manager);
-      }
-    }
-  }
 
   private final BeanFactory beans;
   private volatile @Nullable Takeover takeover;
@@ -84,7 +53,24 @@ final class ServedCaches {
     if (known == null) {
       throw new IllegalStateException("the caches are not made yet");
     }
-    return known.resolver().resolveCaches(call);
+    return known.resolve(call);
+  }
+
+  /** JCache's interceptor is at work even while the app starts. */
+  Collection<? extends Cache> resolveForJCache(CacheOperationInvocationContext<?> call) {
+    openEarly();
+    if (takeover != null) {
+      return resolve(call);
+    }
+    clearAtStart(call.getOperation().getCacheNames());
+    return call.getOperation().getCacheNames().stream().map(NoOpCache::new).toList();
+  }
+
+  /** Returns the backend of a cache that an annotation was given, if it has one yet. */
+  @Nullable TailblameCache backendOf(Cache cache) {
+    Takeover known = takeover;
+    CachePart part = known == null ? null : known.caches().recognise(cache);
+    return part == null ? null : part.whole();
   }
 
   synchronized void clearAtStart(Collection<String> names) {
@@ -94,13 +80,15 @@ final class ServedCaches {
   }
 
   /** Starts the manager, once all the app's beans are made. */
-  void start(TailblameCacheManager manager, RenewalSurvey survey) throws SQLException {
-    takeover = beans.getBean(Takeover.class);
+  void start(Takeover made, RenewalSurvey survey) throws SQLException {
+    TailblameCacheManager manager = made.manager();
+    takeover = made;
+    made.caches().moveInto(made.oldManagers(), survey.cacheNames());
     manager.start(survey);
     synchronized (this) {
       started = true;
       toClear.retainAll(survey.cacheNames());
-      toClear.forEach(name -> manager.getCache(name).clear());
+      toClear.forEach(name -> manager.backendOf(name).announce(CacheKey.EVERY_KEY));
     }
   }
 }

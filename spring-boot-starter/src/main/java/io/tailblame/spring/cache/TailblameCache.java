@@ -23,14 +23,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.cache.Cache;
+import org.springframework.cache.Cache.ValueRetrievalException;
+import org.springframework.cache.Cache.ValueWrapper;
 
 /**
- * One of Spring's caches, as a backend. Thread-safe.
+ * All of Spring's caches that have one name, as a backend. Thread-safe.
  *
  * <p>Only a value that follows its own miss is stored, since only then is its age known. Any other
  * {@code put} is a write, and evicts.
  */
-final class TailblameCache implements Cache {
+final class TailblameCache {
   private static final Logger LOG = LoggerFactory.getLogger(TailblameCache.class);
 
   /** How long a miss waits for another thread's load, which may need a lock that it holds. */
@@ -53,6 +55,7 @@ final class TailblameCache implements Cache {
 
   private final String name;
   private final AsideCache entries;
+  private final Parts parts;
   private final EntryCodec codec;
   private final @Nullable AppChangeTables changeTables;
   private final Map<String, OpenLoad> running = new ConcurrentHashMap<>();
@@ -61,16 +64,20 @@ final class TailblameCache implements Cache {
   /** How long the change table may renew an entry. */
   private volatile long spanNanos;
 
+  private volatile boolean neverRenewed;
+
   /** Which ids its triggers can name, if it watches a column. */
   private volatile @Nullable Predicate<Object> watchedIds;
 
   TailblameCache(
       String name,
       AsideCache entries,
+      Parts parts,
       Function<Consumer<String>, EntryCodec> codec,
       @Nullable AppChangeTables changeTables) {
     this.name = name;
     this.entries = entries;
+    this.parts = parts;
     this.changeTables = changeTables;
     this.codec =
         codec.apply(why -> explain("keeps some values on the heap, outside its capacity", why));
@@ -80,6 +87,11 @@ final class TailblameCache implements Cache {
   void renew(long spanNanos, @Nullable Predicate<Object> onlyIds) {
     this.watchedIds = onlyIds;
     this.spanNanos = spanNanos;
+  }
+
+  void neverRenew(String why) {
+    neverRenewed = true;
+    explain("does not renew its values", why);
   }
 
   @Nullable AppChangeTables changeTables() {
@@ -93,41 +105,36 @@ final class TailblameCache implements Cache {
     }
   }
 
-  @Override
-  public String getName() {
+  String name() {
     return name;
   }
 
-  @Override
-  public AsideCache getNativeCache() {
-    return entries;
+  Parts parts() {
+    return parts;
   }
 
-  @Override
-  public @Nullable ValueWrapper get(Object key) {
+  /** Returns the part that holds what a store of the app's would. */
+  CachePart partFor(Object store, @Nullable Cache replaced) {
+    return new CachePart(this, parts.numberOf(store, () -> drop(CacheKey.EVERY_KEY)), replaced);
+  }
+
+  void drop(String change) {
+    entries.drop(parts.widen(change));
+  }
+
+  @Nullable ValueWrapper get(long part, Object key) {
     boolean willEnd = CallScope.ofAnnotation() != null;
-    Found found = find(codec.keyOf(key), willEnd, /* sync= */ false);
+    Found found = find(codec.keyOf(part, key), willEnd, /* sync= */ false);
     if (found.load() != null) {
       CallScope.begin(found.load());
     }
     return found.value();
   }
 
-  @Override
   @SuppressWarnings("unchecked")
-  public <T> @Nullable T get(Object key, @Nullable Class<T> type) {
-    ValueWrapper hit = get(key);
-    Object value = hit == null ? null : hit.get();
-    if (value != null && type != null && !type.isInstance(value)) {
-      throw new IllegalStateException("the cached value is no " + type.getName());
-    }
-    return (T) value;
-  }
-
-  @Override
-  @SuppressWarnings("unchecked")
-  public <T> @Nullable T get(Object key, Callable<T> loader) {
-    Found found = find(codec.keyOf(key), /* willEnd= */ true, /* sync= */ !CallScope.isLoading());
+  <T> @Nullable T get(long part, Object key, Callable<T> loader) {
+    Found found =
+        find(codec.keyOf(part, key), /* willEnd= */ true, /* sync= */ !CallScope.isLoading());
     OpenLoad load = found.load();
     if (load == null) {
       return found.value() == null ? null : (T) found.value().get();
@@ -162,7 +169,9 @@ final class TailblameCache implements Cache {
     for (boolean patient = !mustLoad;
         value == null;
         patient = sync && uselessLoads < MAX_USELESS_LOADS) {
-      OpenLoad load = new OpenLoad(this, key, snapshotNanos(lookup));
+      OpenLoad load =
+          new OpenLoad(
+              this, key, key.part() == Parts.NONE ? OpenLoad.UNDATED : snapshotNanos(lookup));
       if (!willEnd) {
         lookup.close();
         return new Found(null, load);
@@ -239,15 +248,15 @@ final class TailblameCache implements Cache {
         : null;
   }
 
-  @Override
-  public void put(Object key, @Nullable Object value) {
-    OpenLoad load = CallScope.take(this, key);
+  /** Returns false if the value follows no miss, so that it must be taken for a write. */
+  boolean completeLoad(long part, Object key, @Nullable Object value) {
+    OpenLoad load = CallScope.take(open -> open.isFor(this, part, key));
     // The app's own put may be a write, though it follows a miss.
     if (load == null || (spanNanos > 0 && CallScope.ofAnnotation() == null)) {
-      evict(key);
-      return;
+      return false;
     }
     finish(load, value);
+    return true;
   }
 
   /** Ends a load, and stores its value once the call's own transaction has committed. */
@@ -281,6 +290,15 @@ final class TailblameCache implements Cache {
       return 0;
     }
     long span = spanNanos; // It is set last, so it is read first.
+    if (span == 0 || neverRenewed) {
+      return 0;
+    }
+    if (!parts.isHeard(load.key.part())) {
+      explain(
+          "does not renew its values",
+          "the app may evict from a cache of its own unheard. Use one CaffeineCacheManager or none, and put any tenant in the key");
+      return 0;
+    }
     Predicate<Object> ids = watchedIds;
     if (ids != null && !CallScope.beginsWithArgument(load.key)) {
       explain(
@@ -299,17 +317,7 @@ final class TailblameCache implements Cache {
     return span;
   }
 
-  @Override
-  public void evict(Object key) {
-    announce(CacheKey.of(key).change());
-  }
-
-  @Override
-  public void clear() {
-    announce(CacheKey.EVERY_KEY);
-  }
-
-  private void announce(String change) {
+  void announce(String change) {
     Eviction eviction = new Eviction(this, change);
     CallScope scope = CallScope.ofAnnotation();
     if (scope != null && scope.hasJustAnnounced(eviction)) {

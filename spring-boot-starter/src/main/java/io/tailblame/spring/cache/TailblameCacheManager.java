@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 
 /** Makes each of Spring's caches a backend, and decides which the change table may renew. */
@@ -25,6 +26,8 @@ final class TailblameCacheManager implements CacheManager {
   private final Tailblame tailblame;
   private final CacheableProperties properties;
   private final @Nullable AppChangeTables table;
+  private final ReplacedManager replaced;
+  private final AppCaches appCaches = new AppCaches(this::backendOf);
   private final Duration timeToLive;
   private final long maxOnHeap;
   private final PlainData plain = new PlainData();
@@ -37,11 +40,13 @@ final class TailblameCacheManager implements CacheManager {
       Tailblame tailblame,
       CacheableProperties properties,
       String caffeineSpec,
-      @Nullable AppChangeTables table) {
+      @Nullable AppChangeTables table,
+      ReplacedManager replaced) {
     Policy<Object, Object> before = Caffeine.from(caffeineSpec).build(key -> key).policy();
     this.tailblame = tailblame;
     this.properties = properties;
     this.table = table;
+    this.replaced = replaced;
     this.maxOnHeap = before.eviction().map(Policy.Eviction::getMaximum).orElse(DEFAULT_MAX_ON_HEAP);
     this.timeToLive =
         requireNonNullElse(
@@ -58,10 +63,10 @@ final class TailblameCacheManager implements CacheManager {
     }
     survey = found;
     caches.values().forEach(cache -> judge(cache, found));
-    found.cacheNames().forEach(this::getCache);
+    found.cacheNames().forEach(this::backendOf);
     for (String name : properties.caches().keySet()) {
       if (!found.cacheNames().contains(name)) {
-        getCache(name)
+        backendOf(name)
             .explain(
                 "has properties, but may be misspelt", "annotations name " + found.cacheNames());
       }
@@ -69,7 +74,19 @@ final class TailblameCacheManager implements CacheManager {
   }
 
   @Override
-  public TailblameCache getCache(String name) {
+  public @Nullable Cache getCache(String name) {
+    return appCaches.inPlaceOf(replaced(), name);
+  }
+
+  @Nullable CacheManager replaced() {
+    return replaced.get();
+  }
+
+  AppCaches appCaches() {
+    return appCaches;
+  }
+
+  TailblameCache backendOf(String name) {
     TailblameCache cache = caches.get(name);
     return cache != null ? cache : open(name);
   }
@@ -78,10 +95,13 @@ final class TailblameCacheManager implements CacheManager {
     TailblameCache cache = caches.get(name);
     if (cache == null) {
       Duration bound = requireNonNullElse(properties.of(name).maxStaleness(), USUAL_BOUND);
+      Parts parts = new Parts();
       cache =
           new TailblameCache(
               name,
-              new AsideCache(tailblame, name, table == null ? null : table.feedOf(name), bound),
+              new AsideCache(
+                  tailblame, name, table == null ? null : table.feedOf(name, parts), bound),
+              parts,
               whyOnHeap -> new EntryCodec(plain, maxOnHeap, timeToLive.plus(bound), whyOnHeap),
               table);
       if (survey != null) {
@@ -93,7 +113,7 @@ final class TailblameCacheManager implements CacheManager {
   }
 
   private void judge(TailblameCache cache, RenewalSurvey found) {
-    String name = cache.getName();
+    String name = cache.name();
     String flaw = flawOf(name, found);
     if (flaw == null) {
       cache.renew(

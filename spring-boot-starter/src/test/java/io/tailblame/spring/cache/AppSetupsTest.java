@@ -2,6 +2,7 @@ package io.tailblame.spring.cache;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static io.tailblame.spring.cache.Shop.lasts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.zaxxer.hikari.HikariDataSource;
@@ -75,17 +76,6 @@ class AppSetupsTest {
 
   private static boolean isEvicted(String row) {
     return count("tailblame.evictions WHERE key = '" + row + "'") > 0;
-  }
-
-  /** Returns a value that is new at each load. */
-  private static UUID find(Shop shop, Object id) {
-    return shop.sales().find(id, UUID::randomUUID);
-  }
-
-  private static boolean lasts(Supplier<Object> lookup) {
-    Object first = lookup.get();
-    letTheBoundPass();
-    return lookup.get().equals(first);
   }
 
   static class Seeder {
@@ -215,7 +205,7 @@ class AppSetupsTest {
       assertThat(shop.jdbc().queryForList("SELECT id FROM sales", Long.class)).containsExactly(1L);
       letTheBoundPass();
       letTheBoundPass();
-      assertThat(lasts(() -> find(shop, 2L))).isFalse();
+      assertThat(lasts(() -> shop.find(2L))).isFalse();
     }
   }
 
@@ -233,13 +223,13 @@ class AppSetupsTest {
   void aWatchingCacheHearsAnInstanceThatHasNoWatch() {
     try (Shop old = start();
         Shop watching = start(WATCH + "sales=id")) {
-      eventually().until(() -> lasts(() -> find(watching, 1L)));
-      UUID before = find(watching, 1L);
+      watching.awaitRenewals();
+      UUID before = watching.find(1L);
 
       old.sales().write(1, () -> {});
 
       letTheBoundPass();
-      assertThat(find(watching, 1L)).isNotEqualTo(before);
+      assertThat(watching.find(1L)).isNotEqualTo(before);
     }
   }
 
@@ -253,17 +243,16 @@ class AppSetupsTest {
   @Test
   void aWatchRenewsJCachesLoadsButNoIdThatItsColumnCannotSpell() {
     try (Shop shop = start(Standard.class, WATCH + "sales=id")) {
-      eventually().until(() -> lasts(() -> find(shop, 1L)));
+      shop.awaitRenewals();
       Standard standard = shop.context().getBean(Standard.class);
-      UUID ofOrdinal = find(shop, DayOfWeek.MONDAY);
+      UUID ofOrdinal = shop.find(DayOfWeek.MONDAY);
       UUID ofJCache = standard.find(2);
 
       letTheBoundPass();
 
       assertThat(
               List.of(
-                  find(shop, DayOfWeek.MONDAY).equals(ofOrdinal),
-                  standard.find(2).equals(ofJCache)))
+                  shop.find(DayOfWeek.MONDAY).equals(ofOrdinal), standard.find(2).equals(ofJCache)))
           .containsExactly(false, true);
     }
   }
@@ -317,9 +306,9 @@ class AppSetupsTest {
   @Test
   void aCachingConfigurersManagerIsReplaced() {
     try (Shop shop = start(Configurer.class, Standard.class)) {
-      eventually().until(() -> lasts(() -> find(shop, 1L)));
+      shop.awaitRenewals();
       Supplier<List<UUID>> lookups =
-          () -> List.of(find(shop, 1L), shop.context().getBean(Standard.class).find(2));
+          () -> List.of(shop.find(1L), shop.context().getBean(Standard.class).find(2));
       List<UUID> before = lookups.get();
 
       postgres.sql("INSERT INTO tailblame.evictions VALUES ('sales::{}*')");
@@ -335,8 +324,8 @@ class AppSetupsTest {
     try (Shop holding = start(Configurer.class, HolderOfOldManager.class);
         Shop unsure = start(WATCH + "twin=id");
         Shop plain = start()) {
-      eventually().until(() -> lasts(() -> find(plain, 1L)));
-      Supplier<List<UUID>> lookups = () -> List.of(find(holding, 1L), find(unsure, 1L));
+      plain.awaitRenewals();
+      Supplier<List<UUID>> lookups = () -> List.of(holding.find(1L), unsure.find(1L));
       List<UUID> before = lookups.get();
 
       letTheBoundPass();
@@ -346,16 +335,15 @@ class AppSetupsTest {
   }
 
   @Test
-  @ExpectedToFail("Spring records no holder of a bean that is looked up at each use")
   void anEvictionThroughAnOldManagerThatIsLookedUpEndsTheValue() {
     try (Shop shop = start(Configurer.class)) {
-      eventually().until(() -> lasts(() -> find(shop, 1L)));
-      UUID before = find(shop, 1L);
+      shop.awaitRenewals();
+      UUID before = shop.find(1L);
 
       shop.context().getBean(CaffeineCacheManager.class).getCache("sales").evict(1L);
 
       letTheBoundPass();
-      assertThat(find(shop, 1L)).isNotEqualTo(before);
+      assertThat(shop.find(1L)).isNotEqualTo(before);
     }
   }
 
@@ -367,13 +355,13 @@ class AppSetupsTest {
     try (Shop reader = start();
         Shop writer = Shop.start(postgres.url(), "demoted", "spring.datasource.password=word")) {
       postgres.sql("ALTER ROLE demoted NOSUPERUSER");
-      eventually().until(() -> lasts(() -> find(reader, 1L)));
-      UUID before = find(reader, 1L);
+      reader.awaitRenewals();
+      UUID before = reader.find(1L);
 
       writer.sell(1);
 
       letTheBoundPass();
-      assertThat(find(reader, 1L)).isNotEqualTo(before);
+      assertThat(reader.find(1L)).isNotEqualTo(before);
     }
   }
 }

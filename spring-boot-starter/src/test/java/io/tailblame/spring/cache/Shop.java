@@ -1,7 +1,12 @@
 package io.tailblame.spring.cache;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+
 import io.tailblame.spring.TailblameAutoConfiguration;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.springframework.boot.WebApplicationType;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
@@ -125,6 +130,21 @@ record Shop(ConfigurableApplicationContext context) implements AutoCloseable {
 
   Sales sales() {
     return context.getBean(Sales.class);
+  }
+
+  /** Returns a value that is new at each load. */
+  UUID find(Object id) {
+    return sales().find(id, UUID::randomUUID);
+  }
+
+  static boolean lasts(Supplier<Object> lookup) {
+    Object first = lookup.get();
+    letTheBoundPass();
+    return lookup.get().equals(first);
+  }
+
+  void awaitRenewals() {
+    eventually().until(() -> lasts(() -> find(1L)));
   }
 
   Cache cache() {

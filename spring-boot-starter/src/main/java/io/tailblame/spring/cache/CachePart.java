@@ -1,0 +1,79 @@
+package io.tailblame.spring.cache;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.springframework.cache.Cache;
+
+/**
+ * The cache that Spring and the app are given: one of the {@link Parts} of a backend. Thread-safe.
+ *
+ * @param replaced the app's own cache, if its code may still read that. It gets the evictions too.
+ */
+record CachePart(TailblameCache whole, long number, @Nullable Cache replaced) implements Cache {
+  @Override
+  public String getName() {
+    return whole.name();
+  }
+
+  @Override
+  public CachePart getNativeCache() {
+    return this;
+  }
+
+  @Override
+  public @Nullable ValueWrapper get(Object key) {
+    return whole.get(number, key);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> @Nullable T get(Object key, @Nullable Class<T> type) {
+    ValueWrapper hit = get(key);
+    Object value = hit == null ? null : hit.get();
+    if (value != null && type != null && !type.isInstance(value)) {
+      throw new IllegalStateException("the cached value is no " + type.getName());
+    }
+    return (T) value;
+  }
+
+  @Override
+  public <T> @Nullable T get(Object key, Callable<T> loader) {
+    return whole.get(number, key, loader);
+  }
+
+  /** A value that comes on another thread has no known age, so none is kept. */
+  @Override
+  public @Nullable CompletableFuture<?> retrieve(Object key) {
+    return null;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> retrieve(Object key, Supplier<CompletableFuture<T>> loader) {
+    return loader.get();
+  }
+
+  @Override
+  public void put(Object key, @Nullable Object value) {
+    if (!whole.completeLoad(number, key, value)) {
+      evict(key);
+    }
+  }
+
+  @Override
+  public void evict(Object key) {
+    whole.announce(CacheKey.of(key).change());
+    if (replaced != null) {
+      replaced.evict(key);
+    }
+  }
+
+  @Override
+  public void clear() {
+    whole.announce(CacheKey.EVERY_KEY);
+    if (replaced != null) {
+      replaced.clear();
+    }
+  }
+}

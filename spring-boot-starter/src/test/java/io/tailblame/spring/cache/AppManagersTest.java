@@ -1,0 +1,321 @@
+package io.tailblame.spring.cache;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
+import org.springframework.cache.annotation.CacheEvict;
+import org.springframework.cache.annotation.Cacheable;
+import org.springframework.cache.annotation.CachingConfigurer;
+import org.springframework.cache.caffeine.CaffeineCache;
+import org.springframework.cache.caffeine.CaffeineCacheManager;
+import org.springframework.cache.concurrent.ConcurrentMapCache;
+import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
+import org.springframework.cache.interceptor.CacheResolver;
+import org.springframework.cache.support.CompositeCacheManager;
+import org.springframework.cache.support.NoOpCache;
+import org.springframework.cache.support.SimpleCacheManager;
+import org.springframework.cache.transaction.TransactionAwareCacheManagerProxy;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Primary;
+import org.springframework.transaction.annotation.Transactional;
+
+/** Apps that have managers, resolvers or caches of their own. */
+@Timeout(120)
+class AppManagersTest {
+  /** So that only an eviction ends a value, however slow the machine is. */
+  private static final String LAX = "tailblame.cacheable.caches.sales.max-staleness=1h";
+
+  private static final ThreadLocal<String> TENANT = new ThreadLocal<>();
+
+  private static ScratchPostgres postgres;
+
+  @BeforeAll
+  static void startDatabase() {
+    postgres = new ScratchPostgres();
+    postgres.sql(Shop.SCHEMA);
+  }
+
+  @AfterAll
+  static void stopDatabase() {
+    postgres.close();
+  }
+
+  private static Shop start(Object... extras) {
+    return Shop.start(postgres.url(), ScratchPostgres.USER, extras);
+  }
+
+  private static <T> T as(String tenant, Supplier<T> work) {
+    TENANT.set(tenant);
+    try {
+      return work.get();
+    } finally {
+      TENANT.remove();
+    }
+  }
+
+  private static Cache prefixingKeys(Cache shared) {
+    ProxyFactory decorator =
+        new ProxyFactory(
+            Cache.class,
+            (MethodInterceptor)
+                call -> {
+                  Object[] arguments = call.getArguments();
+                  if (arguments.length > 0) {
+                    arguments[0] = TENANT.get() + ':' + arguments[0];
+                  }
+                  return call.proceed();
+                });
+    decorator.setTarget(shared);
+    return (Cache) decorator.getProxy();
+  }
+
+  static class ManagerPerTenant implements CacheManager {
+    private final Map<String, CacheManager> managers = new ConcurrentHashMap<>();
+
+    @Override
+    public Cache getCache(String name) {
+      return managers
+          .computeIfAbsent(TENANT.get(), it -> new CaffeineCacheManager())
+          .getCache(name);
+    }
+
+    @Override
+    public List<String> getCacheNames() {
+      return List.of();
+    }
+  }
+
+  static class NamePerTenant extends CaffeineCacheManager {
+    @Override
+    public Cache getCache(String name) {
+      return super.getCache(TENANT.get().concat(name));
+    }
+  }
+
+  static class ResolverPerTenant implements CachingConfigurer {
+    private final CacheManager managers = new ManagerPerTenant();
+
+    @Override
+    public CacheResolver cacheResolver() {
+      return call ->
+          List.of(TENANT.get() == null ? new NoOpCache("sales") : managers.getCache("sales"));
+    }
+  }
+
+  static class BeanPerTenant implements CachingConfigurer {
+    @Autowired CacheManager north;
+    @Autowired CacheManager south;
+
+    @Bean
+    static CacheManager north() {
+      return new CaffeineCacheManager();
+    }
+
+    @Bean
+    static CacheManager south() {
+      return new CaffeineCacheManager();
+    }
+
+    @Override
+    public CacheResolver cacheResolver() {
+      return call -> List.of((TENANT.get().equals("north") ? north : south).getCache("sales"));
+    }
+  }
+
+  static class DecoratingResolver implements CachingConfigurer {
+    @Autowired CacheManager injected;
+
+    @Override
+    public CacheResolver cacheResolver() {
+      return call -> List.of(prefixingKeys(injected.getCache("sales")));
+    }
+  }
+
+  static class DecoratingManager extends CaffeineCacheManager {
+    @Override
+    public Cache getCache(String name) {
+      return prefixingKeys(super.getCache(name));
+    }
+  }
+
+  static class ManagerOfDecorators extends ConcurrentMapCacheManager {
+    @Override
+    protected Cache createConcurrentMapCache(String name) {
+      return prefixingKeys(super.createConcurrentMapCache(name));
+    }
+  }
+
+  /** Spring Boot would make a manager of this cache. */
+  static class DecoratorBean {
+    @Bean
+    Cache salesCache() {
+      return prefixingKeys(new ConcurrentMapCache("sales"));
+    }
+  }
+
+  /** Looks up a key in each of four ways, for each of two tenants. */
+  private static List<UUID> valuesOfTenants(Shop shop) {
+    Supplier<Stream<UUID>> lookups =
+        () ->
+            Stream.of(
+                shop.find(1L),
+                shop.sales().findOnce(2L, UUID::randomUUID),
+                shop.context().getBean(AppSetupsTest.Standard.class).find(3),
+                shop.find(List.of(4L, "EUR")));
+    return Stream.of("north", "south").flatMap(tenant -> as(tenant, lookups)).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        ResolverPerTenant.class,
+        BeanPerTenant.class,
+        ManagerPerTenant.class,
+        NamePerTenant.class,
+        DecoratingResolver.class,
+        DecoratingManager.class
+      })
+  void eachTenantHitsItsOwnValuesUntilAnyInstanceEvictsThem(Class<?> setup) {
+    try (Shop reader = start(setup, AppSetupsTest.Standard.class, LAX);
+        Shop writer = start(setup)) {
+      Supplier<UUID> second = () -> as("south", () -> reader.find(1L));
+      assertThat(valuesOfTenants(reader)).doesNotHaveDuplicates();
+      eventually().until(() -> Shop.lasts(() -> valuesOfTenants(reader)));
+      assertThat(valuesOfTenants(reader)).doesNotHaveDuplicates();
+
+      UUID before = second.get();
+      as("south", () -> writer.sales().create(() -> new Long[] {1L}));
+      letTheBoundPass();
+      UUID after = second.get();
+      as("south", () -> reader.sales().create(() -> new Long[] {1L}));
+
+      assertThat(List.of(before, after, second.get())).doesNotHaveDuplicates();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ManagerPerTenant.class, ManagerOfDecorators.class, DecoratorBean.class})
+  void noTenantGetsAnothersValueByAnnotationOrByHand(Class<?> setup) {
+    try (Shop shop = start(setup, AppSetupsTest.Standard.class, LAX)) {
+      assertThat(valuesOfTenants(shop)).doesNotHaveDuplicates();
+      for (String tenant : List.of("north", "south")) {
+        assertThat(as(tenant, () -> shop.cache().get(9, TENANT::get))).isEqualTo(tenant);
+      }
+    }
+  }
+
+  @Test
+  void aResolversNoOpCacheKeepsNothing() {
+    try (Shop shop = start(ResolverPerTenant.class, LAX)) {
+      assertThat(Stream.generate(() -> shop.find(1L)).limit(5)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aCacheWhoseOwnEvictionsCannotBeHeardDoesNotLast() {
+    try (Shop hidden = start(ResolverPerTenant.class);
+        Shop decorated = start(DecoratingResolver.class);
+        Shop plain = start()) {
+      plain.awaitRenewals();
+      Supplier<List<UUID>> lookups = () -> List.of(hidden.find(1L), decorated.find(1L));
+      List<UUID> before = as("north", lookups);
+
+      letTheBoundPass();
+
+      assertThat(as("north", lookups)).doesNotContainAnyElementsOf(before);
+    }
+  }
+
+  static class OldCaffeine {
+    @Bean
+    @Primary
+    CacheManager old() {
+      return new CaffeineCacheManager();
+    }
+  }
+
+  static class OldWrappers {
+    @Bean
+    CacheManager old() {
+      SimpleCacheManager simple = new SimpleCacheManager();
+      simple.setCaches(List.of(new ConcurrentMapCache("sales")));
+      simple.initializeCaches();
+      return new TransactionAwareCacheManagerProxy(new CompositeCacheManager(simple));
+    }
+  }
+
+  static class Naming {
+    @Cacheable(cacheNames = "sales", cacheManager = "old")
+    public UUID find(long id) {
+      return UUID.randomUUID();
+    }
+
+    @CacheEvict(cacheNames = "sales", key = "#p0", cacheManager = "old")
+    @Transactional
+    public void write(long id, Runnable work) {
+      work.run();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {OldCaffeine.class, OldWrappers.class})
+  void annotationsThatNameTheOldManagerShareTheCacheOfThoseThatDoNot(Class<?> setup) {
+    postgres.sql("TRUNCATE sales");
+    try (Shop reader = start(setup, Naming.class);
+        Shop writer = start(setup, Naming.class)) {
+      reader.awaitRenewals();
+      Supplier<List<UUID>> lookups =
+          () -> List.of(reader.find(1L), reader.context().getBean(Naming.class).find(2));
+      List<UUID> before = lookups.get();
+
+      writer.context().getBean(Naming.class).write(1, () -> writer.insert(1));
+      writer.sell(2);
+
+      letTheBoundPass();
+      assertThat(lookups.get()).doesNotContainAnyElementsOf(before);
+      assertThat(
+              postgres.sql(
+                  "SELECT key FROM tailblame.evictions e, sales s WHERE e.xid::xid = s.xmin AND s.id = 1"))
+          .isEqualTo("sales::{1}");
+    }
+  }
+
+  @Test
+  void evictionsThroughAnOldManagerThatIsLookedUpReachOtherInstances() {
+    try (Shop reader = start(OldCaffeine.class);
+        Shop writer = start(OldCaffeine.class)) {
+      reader.awaitRenewals();
+      List<UUID> before = LongStream.of(1, 2).mapToObj(reader::find).toList();
+      var old =
+          (CaffeineCache) writer.context().getBean("old", CacheManager.class).getCache("sales");
+
+      old.evictIfPresent(1L);
+      letTheBoundPass();
+      assertThat(before).doesNotContain(reader.find(1L)).contains(reader.find(2L));
+
+      old.getNativeCache().asMap().keySet().removeIf(key -> true);
+      letTheBoundPass();
+      assertThat(before).doesNotContain(reader.find(2L));
+    }
+  }
+}
