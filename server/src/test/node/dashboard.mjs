@@ -299,6 +299,47 @@ function report() {
   });
 }
 
+function blind() {
+  check("it says how much of the breach has no blame", DESKTOP, async (page) => {
+    await shows(page, "#other-blame", "No controller saw 80.0% of the time over the goal");
+    await shows(page, "#other-blame", /outside the cache.* 75\.0%/);
+  });
+
+  check("the timeline has the outage, and each breach that was missed", DESKTOP, async (page) => {
+    await shows(page, "#timeline li", /0:30 for 30 s.*no controller was heard/);
+    await shows(page, "#timeline li", /0:40 for 10 s.*OVER the goal/);
+    await shows(page, "#timeline li", /1:10 for 10 s.*OVER the goal/);
+  });
+
+  check("the chart blames no backend for a breach that was missed", DESKTOP, async (page) => {
+    const { width } = await page.locator("#blame").boundingBox();
+    await page.locator("#blame").hover({ position: { x: 50 + (width - 54) * 0.76, y: 80 } });
+    assert.match(await readout(page, "blame").textContent(), /^1:1\d · no data$/);
+  });
+}
+
+function unusual() {
+  check("each lost server has its own entry on the timeline", DESKTOP, async (page) => {
+    await shows(page, "#timeline li", /for [3-5] s.*server s1, unheard/);
+    await shows(page, "#timeline li", /for 1[1-3] s.*server s2, unheard/);
+  });
+
+  check("a silent feed's notice depends on the backend's bound", DESKTOP, async (page) => {
+    await shows(page, "#notices li", /^reviews's feed is silent.*served unchecked/);
+    await shows(page, "#notices li", /^stock's feed is silent.*go to the backend/);
+    assert.doesNotMatch(await page.innerText("body"), /hits stop/);
+  });
+
+  check("a silent feed's fetches are not put down to the allocator", DESKTOP, async (page) => {
+    const cells = (await row(page, "stock").locator("td").allTextContents()).map(Number);
+    assert(Math.abs(cells[9] / cells[8] - 1) < 0.25, `${cells[9]} against ${cells[8]}`);
+  });
+
+  check("a pin is shown, and an immutable backend has no feed age", DESKTOP, async (page) => {
+    assert.match(await row(page, "media").textContent(), /pinned at 90\.0%.*immutable$/);
+  });
+}
+
 function starting() {
   check(
     "a controller that has yet to hear a server shows no broken time",
@@ -320,4 +361,4 @@ function standby() {
   });
 }
 
-({ live, report, starting, standby })[suite]();
+({ live, report, blind, unusual, starting, standby })[suite]();

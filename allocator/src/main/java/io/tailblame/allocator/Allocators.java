@@ -15,7 +15,9 @@ public final class Allocators {
   /** The default policy. */
   public static final String TAIL_BLAME = "tail-blame";
 
-  public static final List<String> NAMES = List.of(TAIL_BLAME, "robinhood", "static", "shared-lru");
+  public static final String SHARED_LRU = "shared-lru";
+
+  public static final List<String> NAMES = List.of(TAIL_BLAME, "robinhood", "static", SHARED_LRU);
 
   private Allocators() {}
 
@@ -29,7 +31,7 @@ public final class Allocators {
       case TAIL_BLAME -> new TailBlame(settings);
       case "robinhood" -> new RobinHood(settings);
       case "static" -> new StaticSplit(settings);
-      case "shared-lru" -> (observation, current) -> Decision.keep(Allocation.SHARED);
+      case SHARED_LRU -> (observation, current) -> Decision.keep(Allocation.SHARED);
       default ->
           throw new IllegalArgumentException(
               "there is no policy named '" + policy + "'; choose one of " + NAMES);

@@ -72,6 +72,9 @@ public final class Backend {
         KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.partition = opened.partition();
     this.recorder = recorder;
+    if (source instanceof ImmutableSource) {
+      recorder.begin(Condition.IMMUTABLE, "its feed is immutable");
+    }
     this.scheduler = scheduler;
     this.packer = new Packer(repacker, partition, recorder);
     SpotChecks checks = new SpotChecks(settings.name(), recorder, seed);

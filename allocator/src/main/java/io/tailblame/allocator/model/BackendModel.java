@@ -109,7 +109,7 @@ public final class BackendModel implements Inheritable {
     outage = down && !failuresCount;
     if (rate > 0 && (!outage || homes.isBlank())) {
       learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
-      learnOfMoreSpace(fleet.capacityBytes(), rate * heardSeconds, heardSeconds);
+      learnOfMoreSpace(fleet, rate * heardSeconds, heardSeconds);
     } else {
       homes.fitIfInherited(backend);
       copies.fitIfInherited(backend);
@@ -249,13 +249,14 @@ public final class BackendModel implements Inheritable {
 
   /**
    * The margin in a forecast makes keys that only just fit seem short of space, so the saving is at
-   * most what the bare curve can cure.
+   * most what the bare curve can cure. Idle space is its for the taking, so more would not help a
+   * cache that is still filling.
    */
-  private void learnOfMoreSpace(double capacityBytes, double lookups, double seconds) {
+  private void learnOfMoreSpace(Observation fleet, double lookups, double seconds) {
     double now = fetchRatioAt(homeBytes);
-    double saved = now - fetchRatioAt(2 * homeBytes + 0.01 * capacityBytes);
-    moreSpace.learn(
-        now, Math.max(0, Math.min(saved, homes.curableAt(homeBytes))), lookups, seconds);
+    double saved = now - fetchRatioAt(2 * homeBytes + 0.01 * fleet.capacityBytes());
+    double curable = homes.curableAt(homeBytes + fleet.idleBytes());
+    moreSpace.learn(now, Math.max(0, Math.min(saved, curable)), lookups, seconds);
   }
 
   private void learnBlame(

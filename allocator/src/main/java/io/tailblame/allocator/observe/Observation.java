@@ -46,6 +46,12 @@ public record Observation(
     return backend == null || capacityBytes == 0 ? 0 : backend.heldBytes() / capacityBytes;
   }
 
+  /** Returns the space on the mean server that no backend holds. */
+  public double idleBytes() {
+    double held = backends.values().stream().mapToDouble(BackendObservation::heldBytes).sum();
+    return Math.max(0, capacityBytes - held);
+  }
+
   /** Returns whether enough of the fleet was heard for a backend's throughput to be believed. */
   public boolean isMostlyHeard() {
     return coverage > 0.75;

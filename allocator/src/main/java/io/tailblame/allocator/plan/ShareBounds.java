@@ -43,6 +43,9 @@ final class ShareBounds {
   /** More space, or prefetching, is of no use if it would cut fetches by less than this part. */
   private static final double NEGLIGIBLE_CUT = 0.01;
 
+  /** The operator is told that twice the space helps if it would cut fetches by this part. */
+  private static final double LEAST_HELP = 0.05;
+
   /** It may hold this many times the space that is of use, since the curve is from a sample. */
   private static final double SLACK = 2;
 
@@ -240,7 +243,7 @@ final class ShareBounds {
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
   boolean isBeyondHelp() {
-    return isBlamed() && model.moreSpace().cut() < 0.05;
+    return isBlamed() && model.moreSpace().cut() < LEAST_HELP;
   }
 
   /** Says why its share moves from one size to another, or stays. */
@@ -261,6 +264,9 @@ final class ShareBounds {
       return standing
           + "more space will not help, since its misses are of new or changed keys"
           + (prefetched ? ", so servers fetch new ones as the feed names them" : "");
+    }
+    if (to > from && forecast().cutAtTwiceTheSpace() < LEAST_HELP) {
+      return standing + "for now, more space saves next to none of its fetches";
     }
     double other = fetchRatio(Math.max(0, held + (to > from ? 0.01 : -0.01)));
     if (other > 2 * now) {

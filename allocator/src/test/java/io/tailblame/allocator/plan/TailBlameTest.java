@@ -342,6 +342,16 @@ class TailBlameTest {
   }
 
   @Test
+  void moreSpaceIsNotSaidToHelpWhileACacheWithRoomForAllIsRefilling() {
+    for (ToyFleet.Backend backend : fleet.backends.values()) {
+      backend.dataBytes = 0.05 * ToyFleet.CAPACITY_BYTES;
+    }
+    fleet.run(60).backends.values().forEach(backend -> backend.filledPart = 0.1);
+
+    assertThat(fleet.run(5).last.forecasts().get("reviews").cutAtTwiceTheSpace()).isZero();
+  }
+
+  @Test
   void spaceThatNobodyBidsForIsHeadingNowhere() {
     var alone = new ToyFleet(Allocators.TAIL_BLAME, SETTINGS, "reviews");
     alone.backend("reviews").incurable = 1;

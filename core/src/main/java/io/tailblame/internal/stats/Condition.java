@@ -1,6 +1,8 @@
 package io.tailblame.internal.stats;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * A state of a backend on one server that its operator should know of. Their order is part of the
@@ -25,7 +27,14 @@ public enum Condition {
   LONGER_BOUND("may be over 2 s stale"),
 
   /** Its feed is a change table, and is silent. */
-  CHANGE_TABLE_GROWING("may have a growing change table");
+  CHANGE_TABLE_GROWING("may have a growing change table"),
+
+  /** Its values never change, so its feed has no age worth showing. */
+  IMMUTABLE("is immutable");
+
+  /** Those that raise a notice. */
+  public static final List<Condition> NOTICED =
+      Stream.of(values()).filter(each -> each != IMMUTABLE).toList();
 
   /** A longer reason is cut short. */
   static final int MAX_REASON_CHARS = 300;

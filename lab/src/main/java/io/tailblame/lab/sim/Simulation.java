@@ -1,5 +1,6 @@
 package io.tailblame.lab.sim;
 
+import io.tailblame.cluster.control.ServerId;
 import io.tailblame.lab.check.Verdict;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
@@ -48,10 +49,12 @@ public final class Simulation {
     Map<String, SimServer> byName = new ConcurrentHashMap<>();
     Map<Integer, SimCell> cells = new HashMap<>();
     for (int index = 0; index < scenario.servers(); index++) {
+      String zone =
+          scenario.zones() == 1 ? "" : ServerId.ZONE_MARK + "zone-" + scenario.zoneOf(index);
       SimCell cell =
           cells.computeIfAbsent(
               scenario.cellOf(index, CELL_SERVERS),
-              number -> new SimCell("cell-" + number, byName));
+              number -> new SimCell("cell-" + number + zone, byName));
       SimServer server = new SimServer(world, time.newServer(), index, backends, cell, control);
       servers.add(server);
       cell.add(server);

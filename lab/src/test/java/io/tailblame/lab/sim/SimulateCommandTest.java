@@ -84,6 +84,12 @@ class SimulateCommandTest {
   }
 
   @Test
+  void aReportShowsTheZones() throws IOException {
+    assertThat(run("simulate", "--zones 2 --duration 4s --html @out.html")).isZero();
+    assertThat(Files.readString(folder.resolve("out.html"))).contains("\"zone-0\":", "\"zone-1\":");
+  }
+
+  @Test
   void aReportChartsThePagesOfAPausedServer() throws IOException {
     yaml += "events: [{at: 1s, for: 4s, pause_servers: 1}]";
     assertThat(run("simulate", "--warmup 0s --duration 8s --html @out.html")).isZero();

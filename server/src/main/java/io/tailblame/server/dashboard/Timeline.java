@@ -60,7 +60,7 @@ final class Timeline {
               : Objects.requireNonNullElse(status.p99Seconds(), 0.0);
       add(seconds, new Notice(status.verdict().name(), Level.ALARM, null, size, status.headline()));
     }
-    status.notices().forEach(notice -> add(seconds, notice));
+    status.noticesByServer().forEach(notice -> add(seconds, notice));
   }
 
   void addEvent(double seconds, String text) {

@@ -3,11 +3,13 @@ package io.tailblame.server.status;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tailblame.allocator.Allocators;
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.BackendObservation.Reported;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.allocator.plan.Decision.FetchForecast;
+import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Role;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.Reach;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One backend in a {@link FleetStatus}. Shares, blame and ratios are parts of 1.
  *
+ * @param share what it holds, if the fleet is not meant to split its caches
  * @param idealShare where its share is heading: the advice, when only observing
  * @param heldBytes on the mean server
  * @param blame its part of the pages near p99, failed ones included
@@ -78,11 +81,15 @@ public record BackendStatus(
   static BackendStatus of(
       String name,
       BackendObservation backend,
-      BackendRule rule,
+      ControllerSettings settings,
       io.tailblame.cluster.control.Status view) {
     Observation fleet = view.recent();
     Share share = view.policy().allocation().shares().get(name);
-    int millionths = share == null ? 0 : share.millionths();
+    BackendRule rule = settings.allocator().rule(name);
+    boolean sharesAll = settings.policy().equals(Allocators.SHARED_LRU);
+    boolean pinned = rule.floor() == rule.ceiling() && !sharesAll;
+    double unsplit = sharesAll || settings.observeOnly() ? fleet.heldPart(name) : 0;
+    int millionths = share == null ? (int) (unsplit * Share.WHOLE) : share.millionths();
     double lookups = backend.perSecond(Counter.LOOKUPS);
     double failedPages =
         backend.blocked().failedPerSecond() + backend.alsoBlocked().failedPerSecond();
@@ -97,8 +104,10 @@ public record BackendStatus(
     FetchForecast forecast = view.decision().forecasts().get(name);
     return new BackendStatus(
         part(millionths),
-        part(view.decision().idealMillionths().getOrDefault(name, millionths)),
-        rule.floor() == rule.ceiling(),
+        pinned
+            ? rule.floor()
+            : part(view.decision().idealMillionths().getOrDefault(name, millionths)),
+        pinned,
         (long) backend.heldBytes(),
         fleet.blame(backend.blocked()),
         lookups,

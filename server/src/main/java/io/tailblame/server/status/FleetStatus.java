@@ -89,9 +89,7 @@ public record FleetStatus(
     Map<String, BackendStatus> backends = new TreeMap<>();
     seen.backends()
         .forEach(
-            (name, backend) ->
-                backends.put(
-                    name, BackendStatus.of(name, backend, settings.allocator().rule(name), view)));
+            (name, backend) -> backends.put(name, BackendStatus.of(name, backend, settings, view)));
     PolicyVersion policy = view.policy().version();
     List<Server> heard = view.servers().stream().filter(Server::heard).toList();
     List<String> behind =
@@ -200,7 +198,12 @@ public record FleetStatus(
   /** Returns what the operator should know beside the verdict, the most urgent first. */
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public List<Notice> notices() {
-    return Notices.of(this);
+    return Notices.of(this, /* byServer= */ false);
+  }
+
+  /** Returns the same, but each of a few troubled servers has its own, which can be timed. */
+  public List<Notice> noticesByServer() {
+    return Notices.of(this, /* byServer= */ true);
   }
 
   /** A figure that is not known is NaN, and never 0. */

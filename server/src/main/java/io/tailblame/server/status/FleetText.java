@@ -86,7 +86,7 @@ final class FleetText {
                 text.row(
                     name,
                     Text.percent(each.share()),
-                    each.pinned() ? "pinned" : Text.percent(each.idealShare()),
+                    (each.pinned() ? "pinned at " : "") + Text.percent(each.idealShare()),
                     Units.formatSize(each.heldBytes()),
                     fleet.pagesPerSecond() > 0 ? Text.percent(each.blame()) : Text.NO_DATA,
                     each.fetchesPerSecond() > 0 ? Text.percent(each.failureRatio()) : Text.NO_DATA,
@@ -100,7 +100,7 @@ final class FleetText {
                         ? Text.duration(each.fetchP99Seconds())
                         : Text.NO_DATA,
                     each.moreSpace(),
-                    Text.feed(each.feedAgeSeconds())));
+                    Text.feed(each.feedAgeSeconds(), each.conditions())));
     text.line("");
     Map<String, Map<String, ? extends Number>> rates = new TreeMap<>();
     fleet.backends().forEach((name, each) -> rates.put(name, each.perSecond()));

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Notice notices} of a fleet's status. */
@@ -25,30 +26,31 @@ final class Notices {
   private static final double OLD_SECONDS = 6;
 
   private final FleetStatus fleet;
+  private final boolean byServer;
   private final List<Notice> notices = new ArrayList<>();
 
-  private Notices(FleetStatus fleet) {
+  private Notices(FleetStatus fleet, boolean byServer) {
+    this.byServer = byServer;
     this.fleet = fleet;
   }
 
-  static List<Notice> of(FleetStatus fleet) {
-    var all = new Notices(fleet);
+  static List<Notice> of(FleetStatus fleet, boolean byServer) {
+    var all = new Notices(fleet, byServer);
     all.addServers();
     all.addFailures();
     all.addSilentFeeds();
     fleet.backends().forEach(all::addIfOverloaded);
-    List.of(Condition.values()).forEach(all::addCondition);
+    Condition.NOTICED.forEach(all::addCondition);
     List.of(Change.values()).forEach(all::addChange);
     List.of(Counter.values()).forEach(all::addIfUnusual);
     return all.notices.stream().sorted(comparing(Notice::level)).toList();
   }
 
   private void addServers() {
-    List<String> unheard = fleet.unheard();
-    if (!unheard.isEmpty()) {
-      String text = "the verdict and all rates leave out " + servers(unheard) + ", unheard";
-      add("unheard", Level.WARNING, null, unheard.size(), text);
-    }
+    warnOf(
+        "unheard",
+        fleet.unheard(),
+        who -> "the verdict and all rates leave out " + who + ", unheard");
     fleet
         .zones()
         .forEach(
@@ -79,17 +81,23 @@ final class Notices {
               + " that is not open there";
       add("failing outside", Level.ALARM, null, failing.size(), text);
     }
-    List<String> behind = fleet.behind();
-    if (!behind.isEmpty()) {
-      String text = "the newest policy has yet to be applied by " + servers(behind);
-      add("behind", Level.WARNING, null, behind.size(), text);
-    }
+    warnOf("behind", fleet.behind(), who -> "the newest policy has yet to be applied by " + who);
     long unpooled = fleet.serversUnpooled();
     if (unpooled > 0 && fleet.serversHeard() > 1) {
       String text =
           "%d servers are heard, and %d of them %s not pool, for want of --peer-listen"
               .formatted(fleet.serversHeard(), unpooled, unpooled == 1 ? "does" : "do");
       add("unpooled", Level.WARNING, null, (double) unpooled, text);
+    }
+  }
+
+  private void warnOf(String topic, List<String> names, UnaryOperator<String> text) {
+    if (byServer && names.size() <= MAX_NAMES_SHOWN) {
+      for (String name : names) {
+        add(topic + " " + name, Level.WARNING, null, 1, text.apply(servers(List.of(name))));
+      }
+    } else if (!names.isEmpty()) {
+      add(topic, Level.WARNING, null, names.size(), text.apply(servers(names)));
     }
   }
 
@@ -133,9 +141,14 @@ final class Notices {
         .forEach(
             (servers, backends) -> {
               if (servers.isEmpty()) {
-                backends
-                    .keySet()
-                    .forEach(name -> add("silent", Level.WARNING, name, 0, Text.silentFeed(name)));
+                backends.forEach(
+                    (name, its) ->
+                        add(
+                            "silent",
+                            Level.WARNING,
+                            name,
+                            0,
+                            Text.silentFeed(name, its.conditions())));
               } else {
                 String text =
                     "feeds are silent on %s only, for %s"

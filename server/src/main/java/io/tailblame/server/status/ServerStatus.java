@@ -190,7 +190,7 @@ public record ServerStatus(
                 Text.count(each.lookups()),
                 each.lookups() > 0 ? Text.percent(each.perLookup(each.hits())) : Text.NO_DATA,
                 Text.count(each.failedLookups()),
-                Text.feed(each.feedAgeSeconds())));
+                Text.feed(each.feedAgeSeconds(), each.conditions())));
     text.line("");
     Map<String, Map<String, ? extends Number>> counts = new TreeMap<>();
     backends.forEach((name, each) -> counts.put(name, each.counts()));
@@ -214,9 +214,9 @@ public record ServerStatus(
       text.noteNoFeed(
           name, backend.perLookup(backend.hits()), backend.perLookup(backend.expired()));
     } else if (Text.isSilent(backend.feedAgeSeconds())) {
-      text.line("WARNING: " + Text.silentFeed(name));
+      text.line("WARNING: " + Text.silentFeed(name, backend.conditions()));
     }
-    for (Condition condition : Condition.values()) {
+    for (Condition condition : Condition.NOTICED) {
       String reason = backend.conditions().get(condition.label());
       if (reason != null) {
         text.line("WARNING: " + name + " " + condition.phrase() + ": " + reason);

@@ -3,6 +3,7 @@ package io.tailblame.server.status;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.server.config.Units;
 import java.util.ArrayList;
@@ -49,6 +50,10 @@ final class Text {
     return Units.formatDuration((long) (seconds * 1e9));
   }
 
+  static String feed(double ageSeconds, Map<String, ?> conditions) {
+    return conditions.containsKey(Condition.IMMUTABLE.label()) ? "immutable" : feed(ageSeconds);
+  }
+
   static String feed(double ageSeconds) {
     if (ageSeconds < 0) {
       return "none";
@@ -60,8 +65,11 @@ final class Text {
     return feedAgeSeconds >= BackendObservation.SILENT_FEED_NANOS / 1e9;
   }
 
-  static String silentFeed(String backend) {
-    return backend + "'s feed is silent, so its lookups go to the backend until the feed is back";
+  static String silentFeed(String backend, Map<String, ?> conditions) {
+    return backend
+        + (conditions.containsKey(Condition.LONGER_BOUND.label())
+            ? "'s feed is silent, so its values are served unchecked for up to its max_staleness"
+            : "'s feed is silent, so its lookups go to the backend until the feed is back");
   }
 
   static String words(String label) {

@@ -56,13 +56,47 @@ export function gapAtTheEnd({ frames, measured }) {
   return to - from > GAP_SECONDS ? [[from, to]] : [];
 }
 
-/** Returns a backend's mean blame over a report's scored breaches, or null if it has none. */
-export function blameInBreaches({ frames, scores }, name) {
+export const withNoController = (data) => [
+  ...spansOf(data.frames, (frame) => frame.after_gap),
+  ...gapAtTheEnd(data),
+];
+
+const isBreach = (frame) => ["OVER_GOAL", "FAILING"].includes(frame.verdict);
+
+/** Returns the scored windows that clients found over the goal, and whether a controller did. */
+export function measuredBreaches({ frames, measured, scores }) {
+  const length = measured[1]?.seconds - measured[0]?.seconds || GAP_SECONDS;
+  // A frame tells of the time before it, and a long run keeps only the worst of several.
+  const step = (frames.at(-1)?.seconds - frames[0]?.seconds) / frames.length;
+  const alarms = frames.filter(isBreach).map((frame) => frame.seconds);
+  return measured
+    .filter(({ seconds, p99_ms }) => seconds >= scores?.warmup_seconds && p99_ms > scores.goal_ms)
+    .map(({ seconds }) => ({
+      from: seconds,
+      to: seconds + length,
+      seen: alarms.some((at) => at > seconds - step && at <= seconds + length + 2 * step),
+    }));
+}
+
+/** Returns the [from, to] of each stretch of those that no controller saw. */
+export function unseenBreaches(data) {
+  const spans = [];
+  for (const { from, to } of measuredBreaches(data).filter((breach) => !breach.seen)) {
+    if (spans.at(-1)?.[1] >= from) spans.at(-1)[1] = to;
+    else spans.push([from, to]);
+  }
+  return spans;
+}
+
+export const blameInBreaches = (data, name) =>
+  meanInBreaches(data, (frame) => frame.backends[name]?.[BLAME]);
+
+/** Returns the mean of a frame's part over a report's scored breaches, or null if it has none. */
+export function meanInBreaches({ frames, scores }, read) {
   const breaches = frames.filter(
-    (frame) =>
-      frame.seconds > scores?.warmup_seconds && ["OVER_GOAL", "FAILING"].includes(frame.verdict),
+    (frame) => frame.seconds > scores?.warmup_seconds && isBreach(frame),
   );
-  const parts = breaches.map((frame) => Math.max(0, frame.backends[name]?.[BLAME] ?? 0) / 1000);
+  const parts = breaches.map((frame) => Math.max(0, read(frame) ?? 0) / 1000);
   return parts.length ? mean(parts) : null;
 }
 
@@ -129,13 +163,20 @@ export function drawCharts(data, colours) {
   }
   const pages = fleet(frames, "pages_per_second");
   const mostPages = Math.max(2, ...pages[0].values);
+  // Blame among the pages that a controller heard of says nothing of a breach that it missed.
+  const unseen = unseenBreaches(data);
+  const isUnseen = ({ seconds }) => unseen.some(([from, to]) => seconds > from && seconds <= to);
+  const blame = [
+    ...backends(BLAME),
+    series("(peers)", "#7d8799", (frame) => frame.blame_on_peers ?? 0),
+    series("(outside)", "#a9b1bf", (frame) => frame.blame_outside ?? 0),
+  ].map((each) => ({
+    ...each,
+    values: each.values.map((value, i) => (isUnseen(points[i]) ? null : value)),
+  }));
   return [
     p99Chart,
-    chart("blame", points, parts).stack([
-      ...backends(BLAME),
-      series("(peers)", "#7d8799", (frame) => frame.blame_on_peers ?? 0),
-      series("(outside)", "#a9b1bf", (frame) => frame.blame_outside ?? 0),
-    ]),
+    chart("blame", points, parts).shade(unseen, "gap", "no data").stack(blame),
     chart("share", points, parts).stack(backends(SHARE)),
     chart("hits", points, { ...parts, lowIsBad: true }).lines(backends(HITS)),
     chart("failures", points, parts).lines(backends(FAILURES, highest)),

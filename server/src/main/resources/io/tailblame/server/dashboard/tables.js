@@ -37,13 +37,50 @@ function figuresOf(data, name) {
     ifAny(backend.lookups_per_second, percent(backend.hit_ratio)),
     backend.more_space,
     percent(backend.share),
-    backend.pinned ? "pinned" : percent(backend.ideal_share),
+    (backend.pinned ? "pinned at " : "") + percent(backend.ideal_share),
     size(backend.held_bytes),
     count(backend.lookups_per_second),
     count(backend.fetches_per_second),
     shared === null ? NO_DATA : count(shared),
     ifAny(backend.fetch_p99_seconds, millis(backend.fetch_p99_seconds * 1000)),
-    backend.feed_age_seconds < 0 ? "no feed" : millis(backend.feed_age_seconds * 1000),
+    feedOf(backend),
+  ];
+}
+
+function feedOf({ conditions, feed_age_seconds: age }) {
+  if (conditions.immutable) return "immutable";
+  return age < 0 ? "no feed" : millis(age * 1000);
+}
+
+/** Accounts for the blame that no row has. */
+export function drawOtherBlame(data) {
+  const [peers, outside] = ["blame_on_peers", "blame_outside"].map(
+    (field) => meanInBreaches(data, (frame) => frame[field]) ?? data.status?.[field] ?? 0,
+  );
+  const breaches = measuredBreaches(data);
+  const unseen = breaches.filter((breach) => !breach.seen).length / breaches.length;
+  const sentences = [
+    peers + outside > 0 &&
+      `Peers have ${percent(peers)} of the blame, and time outside the cache, such as a server's pause, ${percent(outside)}.`,
+    unseen > 0 &&
+      `No controller saw ${percent(unseen)} of the time over the goal, so that time has no blame.`,
+  ];
+  setText(byId("other-blame"), sentences.filter(Boolean).join(" "));
+}
+
+/** Returns entries for what a run's controllers could not put on the timeline. */
+function unseenEntries(data) {
+  if (data.live) return [];
+  const entry = (level, text) => (span) => ({
+    start_seconds: span[0],
+    end_seconds: span[1],
+    notice: { topic: text, level, text },
+  });
+  return [
+    ...withNoController(data).map(entry("WARNING", "no controller was heard")),
+    ...unseenBreaches(data).map(
+      entry("ALARM", "clients were OVER the goal, and no controller saw that"),
+    ),
   ];
 }
 
@@ -111,7 +148,9 @@ function drawLog(id, data, entries, describe) {
 
 export function drawLogs(data, picked) {
   const concerns = (backend) => !picked || !backend || backend === picked;
-  const timeline = data.timeline.filter((entry) => concerns(entry.notice.backend));
+  const timeline = [...data.timeline, ...unseenEntries(data)].filter((entry) =>
+    concerns(entry.notice.backend),
+  );
   drawLog("timeline", data, timeline, (entry) => entry.notice.text);
   const moves = data.moves.filter((move) => concerns(move.backend) && isWorthARow(move));
   drawLog(

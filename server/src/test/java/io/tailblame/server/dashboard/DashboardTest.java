@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.BackendRule;
+import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
@@ -12,10 +15,12 @@ import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Json;
 import io.tailblame.server.status.VirtualFleet;
+import io.tailblame.source.ChangeFeed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -148,9 +153,59 @@ class DashboardTest {
     }
     dashboard.finish(new Dashboard.Scores(150, 8, 0.7, 0.05, 0, 210, 35, 0.02));
 
+    checkSaved("report");
+  }
+
+  @Test
+  void aReportOfABreachThatNoControllerSaw() throws Exception {
+    fleet = new VirtualFleet("reviews");
+    FleetStatus calm = fleet.run(10);
+    dashboard = Dashboard.report("blind");
+    // The controller sees a breach at 10 s, is down from 30 s to 60 s, and misses one at 70 s.
+    for (int second = 1; second < 100; second += second == 30 ? 30 : 1) {
+      dashboard.add(
+          second,
+          second / 5 == 2
+              ? edited(calm, breach(0.25).andThen(json -> json.put("blame_outside", 0.75)))
+              : calm);
+    }
+    for (int second = 0; second < 100; second += 5) {
+      dashboard.addMeasured(second, List.of(10, 40, 45, 70, 75).contains(second) ? 400 : 20);
+    }
+    dashboard.finish(new Dashboard.Scores(150, 5, 0.26, 0.05, 0, 210, 10, 0.02));
+
+    checkSaved("blind");
+  }
+
+  @Test
+  void aFleetWithUnusualBackendsAndTwoLostServers() throws Exception {
+    fleet = new VirtualFleet("media", "reviews", "stock");
+    var pinned =
+        AllocatorSettings.of(150_000_000).withRule("media", BackendRule.FREE.pinnedAt(0.9));
+    fleet.reopen("media", settings -> settings.withFeed(ChangeFeed.immutable()));
+    fleet.reopen("stock", settings -> settings.withFeed(since -> new CompletableFuture<>()));
+    fleet.backend("stock").keys = 200;
+    fleet.reopen(
+        "reviews",
+        settings ->
+            settings
+                .withFeed(since -> new CompletableFuture<>())
+                .withMaxStalenessNanos(600_000_000_000L));
+    dashboard = Dashboard.live("c1");
+    fleet.run(100);
+    fleet.pause("s1", 8000);
+    record(3);
+    fleet.pause("s2", 16_000);
+    record(30);
+    fleet.configure(new ControllerSettings("tail-blame", pinned, false));
+    record(2);
+
+    checkSaved("unusual");
+  }
+
+  private void checkSaved(String suite) throws Exception {
     check(
-        "report",
-        Files.writeString(folder.resolve("report.html"), dashboard.html()).toUri().toString());
+        suite, Files.writeString(folder.resolve("page.html"), dashboard.html()).toUri().toString());
   }
 
   @Test
@@ -159,9 +214,7 @@ class DashboardTest {
     dashboard.add(
         1, edited(new VirtualFleet("reviews").run(1), json -> json.put("role", "LISTENING")));
 
-    check(
-        "starting",
-        Files.writeString(folder.resolve("page.html"), dashboard.html()).toUri().toString());
+    checkSaved("starting");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tailblame.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +33,20 @@ class MoreSpaceTest {
       double cut = fleet.run(1).backends().get("reviews").cutAtTwiceTheSpace();
       assertThat(cut).isCloseTo(before, within(0.05));
       before = cut;
+    }
+  }
+
+  @Test
+  void noMoveSaysThatSpaceHelpsABackendWhoseRowSaysThatItDoesNot() {
+    var fleet = new VirtualFleet("reviews", "stock");
+    fleet.backend("reviews").keys = 1500;
+    fleet.backend("reviews").millis = 60;
+    for (int second = 0; second < 150; second++) {
+      FleetStatus status = fleet.run(1);
+
+      assertThat(status.moves())
+          .filteredOn(move -> status.backends().get(move.backend()).moreSpace().equals("no"))
+          .noneMatch(move -> move.reason().contains("cuts its fetches"));
     }
   }
 

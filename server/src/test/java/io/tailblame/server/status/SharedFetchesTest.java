@@ -9,6 +9,7 @@ import io.tailblame.cluster.control.ControllerSettings;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +37,12 @@ class SharedFetchesTest {
     assertThat(status.describe()).containsPattern("fetches/s +if shared");
     assertThat(VirtualFleet.metrics(status))
         .containsPattern("tailblame_fleet_shared_fetches_per_second\\{cache=\"stock\"} \\d");
+  }
+
+  @Test
+  void underOneSharedCacheAShareIsWhatTheBackendHolds() {
+    assertThat(fleet("shared-lru").run(1).backends().values())
+        .allSatisfy(backend -> assertThat(backend.share()).isBetween(0.4, 0.6));
   }
 
   private static VirtualFleet fleet(String policy) {

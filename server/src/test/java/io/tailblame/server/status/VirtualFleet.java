@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.DoubleSupplier;
+import java.util.function.UnaryOperator;
 
 /** Real engines and a real controller in virtual time. Each page reads a key of every backend. */
 public final class VirtualFleet implements Scheduler {
@@ -185,6 +186,7 @@ public final class VirtualFleet implements Scheduler {
   private final Map<String, Long> resumeNanos = new HashMap<>();
   private final long cacheBytes;
   private Controller controller;
+  private ControllerSettings settings = SETTINGS;
   private long nanos;
   private long order;
   private long controllerWakesNanos;
@@ -298,6 +300,16 @@ public final class VirtualFleet implements Scheduler {
     }
   }
 
+  /** Opens a backend afresh on every server, with other settings. */
+  public void reopen(String backend, UnaryOperator<BackendSettings> change) {
+    for (Server server : servers.values()) {
+      Engine engine = server.engine();
+      BackendSettings settings = change.apply(engine.backend(backend).settings());
+      engine.removeBackend(backend);
+      engine.addBackend(settings);
+    }
+  }
+
   public void restartController() {
     controller = new Controller(new ControllerId("c1", ++order), SETTINGS, this::direct, nanos);
   }
@@ -314,6 +326,7 @@ public final class VirtualFleet implements Scheduler {
   }
 
   public void configure(ControllerSettings settings) {
+    this.settings = settings;
     controller.configure(settings);
   }
 
@@ -326,7 +339,7 @@ public final class VirtualFleet implements Scheduler {
       task.work().run();
     }
     nanos = end;
-    return FleetStatus.of("c1", SETTINGS, controller.status());
+    return FleetStatus.of("c1", settings, controller.status());
   }
 
   /** Returns the status as it would be if the allocator had chosen these reaches. */
