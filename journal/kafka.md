@@ -38,7 +38,17 @@ A loss that falls wholly inside one of these times, while every reader is paused
 Debezium repeats transactions after a restart. Its ends carry an LSN, but its source shows that a restart can give an old transaction's end a new LSN. So repeats are told by the transaction's id and count, from a table of the latest million.
 
 The feed cannot see the connector's list of tables. Its first message for a missing topic said "create it", which would have hidden a table that was left out. It now waits for each topic's first record.
-Asking Kafka Connect for the settings would also catch a later edit, and skipped operations. That is not built.
+[Later edits and skipped operations](bugs/debezium-settings-hide-writes.md) are found by other means.
+
+## What is taken on trust
+
+Each row gives two histories with the same records, catalog and answers, so that only a fetch of the key tells them apart.
+
+| assumption | with no write | with a missed write |
+| --- | --- | --- |
+| The topic is written as `proof` says | The service is idle. | It acknowledged a write whose record is still in its buffer. |
+| `watch` lists every table, here or for a separate change table | A table outside `watch` changed, and the service does not read it. | The same, but it does. Nothing records which tables went into an answer. |
+| The service leaves an old primary within 2 s | It read the new primary. | It read the old primary, which gave the same kind of answer. |
 
 ## Checks
 

@@ -4,8 +4,8 @@
 
 **Cause.** Each feed has its own prober and consumer.
 
-**Fix.** **Open, and not tried.** A process's feeds of one connector should share a reader.
+**Fix.** A process's feeds of one database share a `ProbeWriter`. Each still has its own consumer and its own look at the catalog, so the work grows with the backends and not with their square.
 
-**Cost.** None yet.
+**Cost.** A feed can wait a round longer for the look that must follow another feed's probe.
 
 **Test.** `DebeziumTest.twoFeedsOfOneProcessShareTheirProbes`.

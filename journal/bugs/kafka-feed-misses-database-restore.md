@@ -15,7 +15,7 @@ With no database the feed renews nothing. Nothing else is safe: "no write" and "
 | --- | --- |
 | Debezium's own login code | It lacks the sources' checks for old primaries, and their care not to get a machine blocked by MySQL. The feed finds the sources' code through `DatabaseIdentity.Reader`. |
 | The echo's identity alone | The publisher's connection stays with an old primary. |
-| The source's own check, if that is a database | It is in no position, so kept caches and peers' copies escape it. |
+| The source's own check, if that is a database | It is in no position, so kept caches and peers' copies escape it. The feed borrows that source's login instead. |
 | Fetch the last written key again, since a restore undoes that first | No proof: the key may be written again, or back to its old value. |
 | Refuse a file with no `database` | It would stop servers that can answer rightly. |
 

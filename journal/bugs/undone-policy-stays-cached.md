@@ -4,10 +4,13 @@
 
 **Cause.** The catalog ended as it began, so the epoch did too. A table that briefly hides the watched one is a twin.
 
-**Fix.** A source's own change table puts 12 bits of the `CatalogSum` in its epoch. A fetch that sees another sum is not renewed. **It is still open for a separate feed**, whose source takes no sum.
+**Fix.** A source's own change table puts 12 bits of the `CatalogSum` in its epoch. A fetch that sees another sum is not renewed. A separate feed's source takes no sum. There, if a watched table has row security, the epoch has the statistics' count of policies made. A new policy on any table then drops the entries.
+
+**Open.** That count can lag by 10 s, or while its session stays busy. Until then the two histories give the same catalog. A count of tables made would rise with every temporary table, so a hiding table is still unseen.
+An event trigger would see both. It needs a superuser, and would be needed by nearly every user, since a new schema named after the user hides `public`.
 
 **Other tries.** The first fix passed its test and not the real case, since the fleet file's wiring hid the feed's position from the source. `ChangeTableFleetTest` now covers that.
 
 **Cost.** Each fetch takes the sum. One such change in 4,096 goes unseen, and the rest of the epoch's hash has 26 bits, not 38.
 
-**Test.** `TableModeTest.whatWasReadUnderAChangeThatNoReaderSawIsNotRenewed`; open: `ChangeTableTest.aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch`.
+**Test.** `TableModeTest.whatWasReadUnderAChangeThatNoReaderSawIsNotRenewed`; `ChangeTableTest.aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch`; open: `aPolicyThatComesAndGoesInABusySessionStartsAnEpoch`.

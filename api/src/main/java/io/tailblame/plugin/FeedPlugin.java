@@ -11,6 +11,11 @@ public interface FeedPlugin {
    */
   ConfiguredFeed configure(Setting section);
 
+  /** Does the same, for a feed that takes defaults from its backend's checked {@code source}. */
+  default ConfiguredFeed configure(Setting section, String sourceType, Setting source) {
+    return configure(section);
+  }
+
   /** Returns the SQL that prepares a database for this feed, for {@code tailblame sql}, if any. */
   default String setupSql(Setting section) {
     return "";

@@ -210,13 +210,18 @@ public final class Backend {
     if (hasChangeTable && (follower == null || feedAgeNanos() > Lease.USUAL_BOUND_NANOS)) {
       recorder.begin(
           Condition.CHANGE_TABLE_GROWING,
-          "its feed is not being read, and only readers delete its rows");
+          "its feed is not being read, so no reader deletes its rows");
     } else if (hasChangeTable) {
       recorder.end(Condition.CHANGE_TABLE_GROWING);
     }
     if (follower != null) {
       catchUp.tick(scheduler.nanos());
       follower.noteAge(feedAgeNanos());
+      follower
+          .failure()
+          .ifPresentOrElse(
+              reason -> recorder.begin(Condition.FEED_FAILING, reason),
+              () -> recorder.end(Condition.FEED_FAILING));
       follower.poll();
     }
   }

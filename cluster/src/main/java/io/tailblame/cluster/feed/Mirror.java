@@ -46,6 +46,10 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   private final ChangeFeed upstream;
   private final Scheduler scheduler;
   private final RelayLog log = new RelayLog(MemoryBudget.PROCESS.logs());
+
+  /** Why the upstream has long been failing. Readers that have caught up are told. */
+  private volatile @Nullable Throwable lastingFailure;
+
   private volatile boolean closed;
   private volatile boolean warned;
 
@@ -78,6 +82,10 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     Changes changes = log.read(since, scheduler);
     if (changes == null || (since != null && upstream.disowns(since))) {
       return ChangeFeed.ask(upstream, since);
+    }
+    Throwable failure = lastingFailure;
+    if (failure != null && failure.getMessage() != null && changes.to().equals(since)) {
+      return CompletableFuture.failedFuture(failure);
     }
     return since != null && (head == null || since.isAfter(head))
         ? ifUpstreamKnows(since, changes)
@@ -145,6 +153,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
 
   private void note(@Nullable Throwable failure) {
     long nowNanos = scheduler.nanos();
+    lastingFailure = failure != null && warned ? failure.getCause() : null;
     if (failure == null) {
       if (warned) {
         LOG.info("The feed of {} is back", backend);

@@ -300,4 +300,24 @@ class MirrorTest {
     }
     assertThat(vouched).isGreaterThan(10_000);
   }
+
+  @Test
+  void aReaderThatHasCaughtUpIsToldWhyTheUpstreamKeepsFailing() {
+    Mirror relay =
+        Mirror.follow(
+            "b",
+            since ->
+                cut
+                    ? CompletableFuture.failedFuture(new IllegalStateException("run the SQL"))
+                    : backend.changesSince(since),
+            time);
+    time.runMillis(1000);
+    cut = true;
+    time.runMillis(3000);
+    assertThat(relay.changesSince(START).handle((changes, failure) -> "" + failure).join())
+        .contains("run the SQL");
+    cut = false;
+    time.runMillis(200);
+    assertThat(relay.changesSince(START).join().from()).isEqualTo(START);
+  }
 }

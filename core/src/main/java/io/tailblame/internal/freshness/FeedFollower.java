@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
@@ -166,6 +167,11 @@ public final class FeedFollower {
     } else {
       LOG.info("The feed of {} is back", backend);
     }
+  }
+
+  /** Returns what the feed last said as it failed, if its evidence has run out. */
+  public synchronized Optional<String> failure() {
+    return Optional.ofNullable(silent ? lastFailure : null).map(Throwable::getMessage);
   }
 
   private synchronized String reasonForSilence() {

@@ -30,7 +30,10 @@ public enum Condition {
   CHANGE_TABLE_GROWING("may have a growing change table"),
 
   /** Its values never change, so its feed has no age worth showing. */
-  IMMUTABLE("is immutable");
+  IMMUTABLE("is immutable"),
+
+  /** Its feed is silent, and has said why. */
+  FEED_FAILING("has a feed that fails");
 
   /** Those that raise a notice. */
   public static final List<Condition> NOTICED =

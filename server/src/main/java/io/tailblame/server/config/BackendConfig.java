@@ -62,7 +62,7 @@ public final class BackendConfig {
    * describe.
    */
   public Connector connector() {
-    return feed.pair(InstalledTypes.get().source(item.get("type"), item.get("source")));
+    return feed.pair(item.get("type"), item.get("source"));
   }
 
   /** Returns how this backend's changes reach servers: through relays if the fleet has any. */

@@ -31,7 +31,8 @@ final class FeedConfig {
   }
 
   /** Returns the source with the feed that this field gives it. */
-  Connector pair(Connector source) {
+  Connector pair(Field type, Field section) {
+    Connector source = InstalledTypes.get().source(type, section);
     if (immutable) {
       return new PluggedConnector(
           source::openSource,
@@ -41,7 +42,7 @@ final class FeedConfig {
     if (!field.isMapping()) {
       return source;
     }
-    ConfiguredFeed feed = InstalledTypes.get().feed(field);
+    ConfiguredFeed feed = InstalledTypes.get().feed(field, type, section);
     return new PluggedConnector(
         wiring -> source.openSource(wiring).pairedWith(feed.dataset()), feed);
   }

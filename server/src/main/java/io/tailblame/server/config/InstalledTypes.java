@@ -77,8 +77,9 @@ final class InstalledTypes {
   }
 
   /** Checks a {@code feed} section. */
-  ConfiguredFeed feed(Field section) {
-    return section.read(feedType(section)::configure);
+  ConfiguredFeed feed(Field section, Field type, Field source) {
+    FeedPlugin plugin = feedType(section);
+    return section.read(feed -> plugin.configure(feed, sourceType(type), source));
   }
 
   /** Returns the SQL that a {@code feed} section needs. If it needs any, the section is checked. */

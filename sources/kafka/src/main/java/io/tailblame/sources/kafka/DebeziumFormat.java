@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads Debezium's records as JSON, with or without their schemas. Immutable. */
 final class DebeziumFormat {
   private static final Pattern TRANSACTION_ID = Pattern.compile("(\\d{1,18})(:\\d+)?");
+  private static final Pattern UUID_TEXT =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final String WHOLE_EVENTS =
       "Have the connector write whole events as JSON, with no transform";
 
@@ -39,6 +41,7 @@ final class DebeziumFormat {
 
   private final Map<String, KeyPattern> watched;
   private final JsonFields ofRows;
+  private final JsonFields ofKeys;
   private final JsonFields ofTransactions =
       new JsonFields(
           inAnyEnvelope(
@@ -64,6 +67,7 @@ final class DebeziumFormat {
     Stream<List<String>> ofSchema =
         Stream.of("field", "parameters.masked", "parameters.truncateLength")
             .map(name -> List.of(("schema.fields..fields.." + name).split("\\.", -1)));
+    ofKeys = new JsonFields(inAnyEnvelope(columns.stream().map(List::of)));
     ofRows = new JsonFields(Stream.concat(inAnyEnvelope(ofEvent).stream(), ofSchema).toList());
   }
 
@@ -78,7 +82,7 @@ final class DebeziumFormat {
     return document.has("payload") ? document.get("payload") : document;
   }
 
-  /** A masked or shortened key is one that nobody looks up. Only an event's schema shows that. */
+  /** A masked or shortened key is one that nobody looks up. An event's schema shows that. */
   private static void requireWholeKeys(KeyPattern pattern, JsonNode document) throws LostChanges {
     for (JsonNode column : document.path("schema").path("fields").path(0).path("fields")) {
       String name = column.path("field").asText();
@@ -97,7 +101,27 @@ final class DebeziumFormat {
     }
   }
 
-  RowEvent readRow(String table, byte[] value) throws LostChanges {
+  /**
+   * With no schema, only the record's own key shows that a text is whole: no mask applies to it.
+   */
+  private void requireProvenKeys(KeyPattern pattern, byte @Nullable [] recordKey, JsonNode event)
+      throws LostChanges {
+    for (List<String> column : pattern.fields()) {
+      for (String row : List.of("before", "after")) {
+        JsonNode text = JsonFields.find(event.path(row), column);
+        if (text.isTextual()
+            && !UUID_TEXT.matcher(text.asText()).matches()
+            && (recordKey == null
+                || !text.equals(JsonFields.find(payload(ofKeys.read("key", recordKey)), column)))) {
+          throw new LostChanges(
+              "nothing shows that its column %s is not masked or cut short. Set the connector's value.converter.schemas.enable to true, or put the column in message.key.columns"
+                  .formatted(column.get(0)));
+        }
+      }
+    }
+  }
+
+  RowEvent readRow(String table, byte @Nullable [] recordKey, byte[] value) throws LostChanges {
     JsonNode document = ofRows.read("value", value);
     JsonNode event = payload(document);
     String op = event.path("op").asText();
@@ -105,8 +129,10 @@ final class DebeziumFormat {
       throw new LostChanges("it is no change event. " + WHOLE_EVENTS);
     }
     KeyPattern pattern = watched.get(table);
-    if (pattern != null) {
+    if (pattern != null && document.path("schema").has("fields")) {
       requireWholeKeys(pattern, document);
+    } else if (pattern != null) {
+      requireProvenKeys(pattern, recordKey, event);
     }
     List<Key> keys = pattern == null ? List.of() : keys(pattern, op, event);
     JsonNode transaction = event.path("transaction");

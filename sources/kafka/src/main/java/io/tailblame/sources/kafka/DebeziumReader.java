@@ -54,6 +54,7 @@ final class DebeziumReader implements TopicReader {
   private record Views(
       DatabaseView first, long firstNanos, DatabaseView latest, long latestNanos) {}
 
+  final ConnectorWatch connector = new ConnectorWatch();
   private final DebeziumPipeline pipeline;
   private final List<TopicFacts> topics;
   private final String identity;
@@ -84,7 +85,7 @@ final class DebeziumReader implements TopicReader {
         topics.stream().map(topic -> topic.id() + "/" + topic.partitionCount()).toList()
             + " "
             + pipeline.watched();
-    probes = new Probes(clock);
+    probes = new Probes(pipeline.probeTable().writer.name, clock);
     format = new DebeziumFormat(pipeline.watched());
     log = ChangeLog.mirror(clock, LOG_BYTES);
     log.screenReaders(places::matches);
@@ -157,7 +158,7 @@ final class DebeziumReader implements TopicReader {
           pending.add(end, Bookmark.after(record));
         }
       } else {
-        takeRow(format.readRow(pipeline.tableOf(record.topic()), record.value()));
+        takeRow(format.readRow(pipeline.tableOf(record.topic()), record.key(), record.value()));
       }
     } catch (LostChanges e) {
       throw e.at(record);
@@ -165,6 +166,7 @@ final class DebeziumReader implements TopicReader {
   }
 
   private void takeRow(RowEvent event) throws LostChanges {
+    connector.takeEventOf(event.table());
     pending.add(event, clock.nanos(), unpublished);
     if (clock.nanos() - sentNanos(event.beat()) < PROMPT_NANOS) {
       probesHeldUp++;
@@ -182,7 +184,7 @@ final class DebeziumReader implements TopicReader {
         seen != null && (next = pending.next()) != null && isReady(next.end(), seen); ) {
       Beat beat = pending.take(unpublished);
       if (beat != null && counting) {
-        takeBeat(beat, next.place(), seen);
+        takeBeat(beat, next, seen);
       } else if (unpublished.size() >= Changes.MAX_KEYS) {
         publish(next.place());
       }
@@ -198,7 +200,8 @@ final class DebeziumReader implements TopicReader {
     return seen.latest().hasEnded(end.xid()) && (!counting || pending.isWhole(end));
   }
 
-  private void takeBeat(Beat beat, Bookmark place, Views seen) throws LostChanges {
+  private void takeBeat(Beat beat, Ended ended, Views seen) throws LostChanges {
+    Bookmark place = ended.place();
     if (lastBeat >= 0 && beat.number() > lastBeat + 1) {
       throw new LostChanges(
           "the connector has skipped some changes, as when its replication slot is made again");
@@ -211,6 +214,7 @@ final class DebeziumReader implements TopicReader {
     if (sentNanos <= provenNanos) {
       return;
     }
+    connector.takeProbe(sentNanos, ended.end().counts().getOrDefault(ProbeTable.NAME, 0));
     probesHeldUp = 0;
     pending.takeStraysBefore(sentNanos, unpublished);
     publish(place);
@@ -246,6 +250,7 @@ final class DebeziumReader implements TopicReader {
       log.append(places.placeOf(place.offset()), unpublished);
     }
     unpublished = new ChangeSet();
+    pending.notePublished();
   }
 
   @Override
@@ -265,5 +270,11 @@ final class DebeziumReader implements TopicReader {
     return seen.latest().hasEnded(next.end().xid())
         ? "some events of a transaction have not come. Check that the topics' partitions have leaders, and that the connector drops no event and sends none to another topic"
         : "reads do not see a transaction that Debezium has sent. Check PostgreSQL and its synchronous standbys";
+  }
+
+  @Override
+  public void close() {
+    pending.close();
+    places.close();
   }
 }

@@ -111,7 +111,7 @@ public final class KafkaFeed {
    *     table of the database is made, dropped or rewritten.
    */
   public KafkaFeed database(
-      String url, String user, @Nullable Supplier<String> password, String... tables) {
+      String url, @Nullable String user, @Nullable Supplier<String> password, String... tables) {
     databases.add(new WatchedDatabase(url, user, password, Stream.of(tables).distinct().toList()));
     return this;
   }

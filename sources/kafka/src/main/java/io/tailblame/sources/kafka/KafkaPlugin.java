@@ -6,11 +6,15 @@ import io.tailblame.plugin.Setting;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenFeed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code feed} of {@code type: kafka}. */
 public final class KafkaPlugin implements FeedPlugin {
@@ -26,10 +30,19 @@ public final class KafkaPlugin implements FeedPlugin {
 
   @Override
   public ConfiguredFeed configure(Setting feed) {
+    return read(feed, null);
+  }
+
+  @Override
+  public ConfiguredFeed configure(Setting feed, String sourceType, Setting source) {
+    return read(feed, Set.of("postgres", "mysql").contains(sourceType) ? source : null);
+  }
+
+  private static ConfiguredFeed read(Setting feed, @Nullable Setting sqlSource) {
     KafkaCluster cluster = cluster(feed);
     return switch (proof(feed)) {
-      case "service" -> events(KafkaFeed.ofService(cluster), feed);
-      case "outbox" -> events(outbox(cluster, feed), feed);
+      case "service" -> events(KafkaFeed.ofService(cluster), feed, sqlSource);
+      case "outbox" -> events(outbox(cluster, feed), feed, sqlSource);
       case DEBEZIUM -> {
         DebeziumFeed changes = debezium(cluster, feed);
         feed.get("database")
@@ -103,7 +116,8 @@ public final class KafkaPlugin implements FeedPlugin {
     return feed.get("probes").parse(topic -> KafkaFeed.ofOutbox(cluster, topic, outboxes));
   }
 
-  private static ConfiguredFeed events(KafkaFeed events, Setting feed) {
+  private static ConfiguredFeed events(
+      KafkaFeed events, Setting feed, @Nullable Setting sqlSource) {
     Map<String, ? extends Setting> topics = feed.get("topics").entries();
     if (topics.isEmpty()) {
       throw feed.get("topics").error("give each topic and its key, such as {price-events: $key}");
@@ -125,21 +139,29 @@ public final class KafkaPlugin implements FeedPlugin {
               Duration length = Duration.ofNanos(time.durationNanos());
               time.parse(text -> events.timeToLive(length));
             });
-    feed.find("database").ifPresent(database -> addDatabase(events, database));
-    feed.get("databases").list().forEach(database -> addDatabase(events, database));
-    if (feed.get("restores_announced").or("false").flag()) {
-      events.restoresAnnounced();
-    }
+    addDatabases(events, feed, sqlSource);
     return configured(events.dataset(), events::openFeed);
   }
 
-  private static void addDatabase(KafkaFeed events, Setting database) {
-    String user = database.get("user").text();
-    Supplier<String> password = database.find("password").map(Setting::secret).orElse(null);
-    String[] tables =
-        database.get("tables").list().stream().map(Setting::text).toArray(String[]::new);
-    database
-        .get("url")
-        .parseSecret(url -> events.database(url, user, password, tables), EXAMPLE_URL);
+  private static void addDatabases(KafkaFeed events, Setting feed, @Nullable Setting sqlSource) {
+    List<Setting> named = new ArrayList<>(feed.get("databases").list());
+    feed.find("database").ifPresent(named::add);
+    for (Setting database : named) {
+      addDatabase(
+          events,
+          database,
+          database.get("tables").list().stream().map(Setting::text).toArray(String[]::new));
+    }
+    if (feed.get("restores_announced").or("false").flag()) {
+      events.restoresAnnounced();
+    } else if (named.isEmpty() && sqlSource != null) {
+      addDatabase(events, sqlSource);
+    }
+  }
+
+  private static void addDatabase(KafkaFeed events, Setting login, String... tables) {
+    String user = login.find("user").map(Setting::text).orElse(null);
+    Supplier<String> password = login.find("password").map(Setting::secret).orElse(null);
+    login.get("url").parseSecret(url -> events.database(url, user, password, tables), EXAMPLE_URL);
   }
 }

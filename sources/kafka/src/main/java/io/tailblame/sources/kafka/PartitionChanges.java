@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.ChangeSet;
@@ -45,6 +46,8 @@ final class PartitionChanges {
   private final long keptNanos;
   private final long unpublishedBytes;
   private final Map<String, Long> echoedNanos = new HashMap<>();
+  private final Tally room;
+  private long chargedBytes;
   private ChangeSet unpublished = new ChangeSet();
   private @Nullable Bookmark place;
   private long provenNanos = Probes.NEVER;
@@ -55,7 +58,13 @@ final class PartitionChanges {
   private String reason;
 
   PartitionChanges(
-      TopicFacts topic, EventFormat format, int partitionsInFeed, String reason, Clock clock) {
+      TopicFacts topic,
+      EventFormat format,
+      int partitionsInFeed,
+      Tally room,
+      String reason,
+      Clock clock) {
+    this.room = room;
     this.format = format;
     this.reason = reason;
     this.clock = clock;
@@ -102,9 +111,20 @@ final class PartitionChanges {
     return clock.nanos() - (provenNanos < clock.wokeNanos() ? Probes.NEVER : provenNanos) > nanos;
   }
 
-  void takeEvent(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
+  /** Returns false if the process has no room for what is now unpublished. */
+  boolean takeEvent(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
     format.read(record, unpublished);
     if (unpublished.size() >= Changes.MAX_KEYS || unpublished.weight() >= unpublishedBytes) {
+      publish();
+    }
+    long moreBytes = Math.max(0, unpublished.weight() - chargedBytes);
+    boolean fits = room.tryAdd(moreBytes);
+    chargedBytes += fits ? moreBytes : 0;
+    return fits;
+  }
+
+  void publishAnyChanges() {
+    if (unpublished.size() > 0) {
       publish();
     }
   }
@@ -130,7 +150,7 @@ final class PartitionChanges {
   private void restartAt(Bookmark start, String why) {
     restart = start;
     reason = why;
-    unpublished = new ChangeSet();
+    forgetUnpublished();
   }
 
   private void publish() {
@@ -139,6 +159,12 @@ final class PartitionChanges {
       restart = null;
     }
     log.append(requireNonNull(place).inFeed(), unpublished);
+    forgetUnpublished();
+  }
+
+  private void forgetUnpublished() {
     unpublished = new ChangeSet();
+    room.remove(chargedBytes);
+    chargedBytes = 0;
   }
 }

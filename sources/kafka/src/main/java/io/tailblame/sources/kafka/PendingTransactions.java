@@ -1,10 +1,14 @@
 package io.tailblame.sources.kafka;
 
+import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.ChangeSet;
 import io.tailblame.sources.kafka.DebeziumFormat.Beat;
 import io.tailblame.sources.kafka.DebeziumFormat.RowEvent;
 import io.tailblame.sources.kafka.DebeziumFormat.TransactionEnd;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -12,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +53,11 @@ final class PendingTransactions {
   private final Map<Integer, Gathered> gathered = new LinkedHashMap<>();
 
   /** The id and the number of events of the latest transactions that were taken. */
-  private final long[] taken = new long[REMEMBERED];
+  private long[] taken = new long[1024];
 
-  private long bytes;
+  private final Tally takenRoom = Recollection.newTally();
+  private final Tally room = new Tally(new Allowance());
+  private long namedBytes;
 
   void add(TransactionEnd end, Bookmark place) throws LostChanges {
     ends.add(new Ended(end, place));
@@ -60,7 +67,7 @@ final class PendingTransactions {
   /** Keeps an event for its transaction. If that has been taken, it names the keys at once. */
   void add(RowEvent event, long nowNanos, ChangeSet named) throws LostChanges {
     if (takenEvents(event.xid()) > 0) {
-      event.keys().forEach(named::add);
+      name(event.keys(), named);
       return;
     }
     Gathered its = gathered.computeIfAbsent(event.xid(), xid -> new Gathered(nowNanos));
@@ -76,8 +83,7 @@ final class PendingTransactions {
   }
 
   private void charge(long more) throws LostChanges {
-    bytes += more;
-    if (bytes > MAX_BYTES) {
+    if (room.bytes() + more > MAX_BYTES || !room.tryAdd(more)) {
       throw new LostChanges("more rows changed at once than fit in memory; spread out bulk writes");
     }
   }
@@ -102,11 +108,12 @@ final class PendingTransactions {
   /**
    * Names the keys of the {@link #next} transaction, and returns the probe that it wrote, if any.
    */
-  @Nullable Beat take(ChangeSet named) {
+  @Nullable Beat take(ChangeSet named) throws LostChanges {
     TransactionEnd end = ends.remove().end();
-    taken[end.xid() & (REMEMBERED - 1)] =
+    growToRemember(end.xid());
+    taken[slotOf(end.xid())] =
         (long) end.xid() << Integer.SIZE | Math.max(events(end), takenEvents(end.xid()));
-    bytes -= END_BYTES;
+    room.remove(END_BYTES);
     Gathered its = gathered.remove(end.xid());
     if (its == null) {
       return null;
@@ -119,7 +126,7 @@ final class PendingTransactions {
    * Names the keys of events that belong to no transaction's end, as a snapshot's do. Every
    * transaction that committed before this instant must have been taken.
    */
-  void takeStraysBefore(long nanos, ChangeSet named) {
+  void takeStraysBefore(long nanos, ChangeSet named) throws LostChanges {
     for (Iterator<Gathered> oldestFirst = gathered.values().iterator(); oldestFirst.hasNext(); ) {
       Gathered stray = oldestFirst.next();
       if (stray.firstNanos >= nanos) {
@@ -130,13 +137,48 @@ final class PendingTransactions {
     }
   }
 
-  private void name(Gathered events, ChangeSet named) {
-    events.changes.keys().forEach(named::add);
-    bytes -= events.bytes;
+  private void name(Gathered events, ChangeSet named) throws LostChanges {
+    room.remove(events.bytes);
+    name(events.changes.keys(), named);
+  }
+
+  private void name(Collection<Key> keys, ChangeSet named) throws LostChanges {
+    long before = named.weight();
+    keys.forEach(named::add);
+    charge(named.weight() - before);
+    namedBytes += named.weight() - before;
+  }
+
+  private void growToRemember(int xid) {
+    while (taken[slotOf(xid)] != 0
+        && taken[slotOf(xid)] >> Integer.SIZE != xid
+        && taken.length < REMEMBERED
+        && takenRoom.tryAdd((long) Long.BYTES * taken.length)) {
+      long[] old = taken;
+      taken = new long[2 * old.length];
+      LongStream.of(old)
+          .filter(slot -> slot != 0)
+          .forEach(slot -> taken[slotOf((int) (slot >> Integer.SIZE))] = slot);
+    }
+  }
+
+  private int slotOf(int xid) {
+    return xid & (taken.length - 1);
+  }
+
+  /** Says that the keys which it has named are no longer held. */
+  void notePublished() {
+    room.remove(namedBytes);
+    namedBytes = 0;
+  }
+
+  void close() {
+    room.clear();
+    takenRoom.clear();
   }
 
   private int takenEvents(int xid) {
-    long slot = taken[xid & (REMEMBERED - 1)];
+    long slot = taken[slotOf(xid)];
     return slot >> Integer.SIZE == xid ? (int) slot : 0;
   }
 

@@ -59,4 +59,8 @@ final class ProbeLog {
       log.confirm(sentNanos);
     }
   }
+
+  void close() {
+    places.close();
+  }
 }

@@ -1,5 +1,6 @@
 package io.tailblame.sources.kafka;
 
+import io.tailblame.internal.memory.Tally;
 import java.util.Arrays;
 
 /**
@@ -19,15 +20,18 @@ final class ProbePlaces {
   /** In rising order. */
   private long[] places = new long[64];
 
+  private final Tally room = Recollection.newTally();
   private int count;
 
   /** Takes the next probe, and returns its place. */
   synchronized long add(long offset, long hash) {
-    if (count == 2 * KEPT) {
-      System.arraycopy(places, KEPT, places, 0, KEPT);
-      count = KEPT;
-    } else if (count == places.length) {
-      places = Arrays.copyOf(places, 2 * count);
+    if (count == places.length) {
+      if (count <= KEPT && room.tryAdd((long) Long.BYTES * count)) {
+        places = Arrays.copyOf(places, 2 * count);
+      } else {
+        count /= 2;
+        System.arraycopy(places, count, places, 0, count);
+      }
     }
     places[count] = offset << HASH_BITS | hash >>> (Long.SIZE - HASH_BITS);
     return places[count++];
@@ -42,5 +46,9 @@ final class ProbePlaces {
     int found = Arrays.binarySearch(places, 0, count, place | HASH_MASK);
     int last = found >= 0 ? found : -found - 2;
     return last >= 0 && (places[last] & HASH_MASK) == (place & HASH_MASK);
+  }
+
+  synchronized void close() {
+    room.clear();
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.sources.kafka;
 
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.Shared;
 import io.tailblame.sources.support.sql.PostgresCatalog;
 import io.tailblame.sources.support.sql.PostgresSetup;
 import java.sql.Connection;
@@ -31,6 +32,9 @@ final class ProbeTable {
 
   private static final String FILL =
       """
+      IF (SELECT relreplident <> 'f' FROM pg_class WHERE oid = '%1$s'::regclass) THEN
+        ALTER TABLE %1$s REPLICA IDENTITY FULL;
+      END IF;
       INSERT INTO %1$s VALUES (1, 0, '', 0) ON CONFLICT DO NOTHING;
       GRANT USAGE ON SCHEMA tailblame TO %2$s;
       GRANT SELECT, UPDATE ON %1$s TO %2$s;
@@ -43,6 +47,28 @@ final class ProbeTable {
       """
       UPDATE tailblame.debezium_probe SET beat = beat + 1, reader = ?, nanos = ? WHERE id = 1
       RETURNING txid_current()
+      """;
+
+  /** Debezium sends each change of a primary key as a delete and an insert. */
+  private static final String TRIAL =
+      """
+      UPDATE tailblame.debezium_probe SET id = 2 WHERE id = 1;
+      UPDATE tailblame.debezium_probe SET id = 1 WHERE id = 2;
+      UPDATE tailblame.debezium_probe SET id = 1 WHERE id = 1;
+      """;
+
+  /** Two inserts, two deletes, an update that changes nothing, and the probe itself. */
+  static final int TRIAL_EVENTS = 6;
+
+  /** Before version 15, each reading of the statistics has the server write them to a file. */
+  private static final String STATISTICS =
+      """
+      WITH RECURSIVE parts(name, id) AS (SELECT name, to_regclass(name)::oid FROM unnest(?::text[]) name
+        UNION SELECT name, inhrelid FROM pg_inherits JOIN parts ON inhparent = id)
+      SELECT replace(name, '"', ''), sum(CASE WHEN current_setting('server_version_num')::int >= 150000
+          THEN pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id) END),
+        bool_or((SELECT relreplident = 'f' FROM pg_class WHERE oid = id))
+      FROM parts GROUP BY name
       """;
 
   /** A crash resets the statistics. A publication's tables and schemas each depend on it. */
@@ -109,12 +135,18 @@ final class ProbeTable {
         FROM keys WHERE attgenerated = 'v'
       UNION ALL SELECT format('has rows in %s, which is unlogged or foreign, so its writes give no events', oid::regclass)
         FROM pg_class WHERE oid = ANY(ARRAY(TABLE parts)) AND (relpersistence <> 'p' OR relkind = 'f')
+      UNION ALL SELECT 'may have updates that the connector skips. Run the SQL that ''tailblame sql'' prints again, so that the feed can test that'
+        FROM asked, pg_class WHERE oid = probe AND relreplident <> 'f'
+          AND EXISTS (SELECT FROM pg_class WHERE oid = ANY(ARRAY(TABLE parts)) AND relreplident = 'f')
       UNION ALL SELECT 'is not published whole, in one publication with tailblame.debezium_probe. Have the connector capture both'
         WHERE NOT EXISTS (TABLE carriers)
       UNION ALL SELECT format('is not published whole in %I. Have the connector capture it, or if the connector uses another publication, name that as the feed''s publication', name)
         FROM carriers WHERE whole IS NOT TRUE
       """;
 
+  private static final Shared<ProbeWriter> WRITERS = new Shared<>();
+
+  final ProbeWriter writer;
   private final String url;
   private final String user;
   private final Password password;
@@ -132,6 +164,17 @@ final class ProbeTable {
     this.password = new Password(url.replaceFirst("\\?.*", ""), password);
     this.watched = watched;
     this.publication = publication;
+    writer = WRITERS.get(url, ProbeWriter::new);
+  }
+
+  /** Returns a probe's reading of the clock, which is odd for a trial and never later than this. */
+  static long stamp(long nanos, boolean trial) {
+    return (nanos & ~1L) - (trial ? 1 : 0);
+  }
+
+  /** Returns whether a probe's transaction also makes each kind of write that may be skipped. */
+  static boolean isTrial(long stamp) {
+    return (stamp & 1) == 1;
   }
 
   static String sql(String user) {
@@ -168,7 +211,7 @@ final class ProbeTable {
 
   /** Writes a probe, and returns its transaction. */
   int write(Connection connection, String reader, long nanos) throws SQLException, Refusal {
-    try (PreparedStatement write = prepare(connection, WRITE)) {
+    try (PreparedStatement write = prepare(connection, isTrial(nanos) ? TRIAL + WRITE : WRITE)) {
       write.setString(1, reader);
       write.setLong(2, nanos);
       ResultSet row = rows(write);
@@ -204,6 +247,17 @@ final class ProbeTable {
         slots.put(row.getString(5), new DatabaseView.Slot(row.getLong(6), row.getLong(7)));
       }
       return new DatabaseView(history, probeXid, nextXid, running, logEnd, slots);
+    }
+  }
+
+  Map<String, ConnectorWatch.Table> statistics(Connection connection) throws SQLException {
+    try (PreparedStatement query = prepare(connection, STATISTICS)) {
+      query.setObject(1, watched.keySet().stream().map(ProbeTable::quoted).toArray(String[]::new));
+      Map<String, ConnectorWatch.Table> tables = new HashMap<>();
+      for (ResultSet row = rows(query); row.next(); ) {
+        tables.put(row.getString(1), new ConnectorWatch.Table(row.getLong(2), row.getBoolean(3)));
+      }
+      return tables;
     }
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.NamedLogs;
@@ -43,6 +45,7 @@ final class ProbedTopics implements TopicReader {
   private final TopicPartition firstPartition;
   private final ProbeLog probeLog;
   private final NamedLogs feed;
+  private final Tally unpublishedRoom = new Tally(new Allowance());
   private long taken;
   private long refusedEchoNanos = Probes.NEVER;
   private long warnedNanos = Probes.NEVER;
@@ -57,13 +60,14 @@ final class ProbedTopics implements TopicReader {
     this.pipeline = pipeline;
     this.reason = reason;
     this.clock = clock;
-    probes = new Probes(clock);
+    probes = new Probes(Probes.newName(), clock);
     int count = TopicFacts.partitions(topics).size();
     Map<String, ChangeFeed> byName = new HashMap<>();
     for (TopicFacts topic : topics) {
       EventFormat format = requireNonNull(pipeline.formats().get(topic.name()));
       for (TopicPartition partition : topic.partitions()) {
-        PartitionChanges log = new PartitionChanges(topic, format, count, reason, clock);
+        PartitionChanges log =
+            new PartitionChanges(topic, format, count, unpublishedRoom, reason, clock);
         logs.put(partition, log);
         byName.put(partition.toString(), log.feed());
       }
@@ -132,8 +136,8 @@ final class ProbedTopics implements TopicReader {
         if (partition.equals(firstPartition)) {
           probeLog.take(record, probes.sentNanos(record));
         }
-      } else {
-        log.takeEvent(record);
+      } else if (!log.takeEvent(record)) {
+        logs.values().forEach(PartitionChanges::publishAnyChanges);
       }
     } catch (LostChanges e) {
       String why = e.at(record).reason();
@@ -190,5 +194,11 @@ final class ProbedTopics implements TopicReader {
                 : "that each outbox's publisher is running and echoes the probes of "
                     + pipeline.probeTopic()
                     + ", ");
+  }
+
+  @Override
+  public void close() {
+    unpublishedRoom.clear();
+    probeLog.close();
   }
 }

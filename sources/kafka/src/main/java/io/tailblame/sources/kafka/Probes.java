@@ -27,11 +27,16 @@ final class Probes {
   /** Is before any reading of a clock. */
   static final long NEVER = Long.MIN_VALUE / 2;
 
-  private final String reader = HEADER + ":" + UUID.randomUUID();
+  private final String reader;
   private final Clock clock;
 
-  Probes(Clock clock) {
+  Probes(String reader, Clock clock) {
+    this.reader = reader;
     this.clock = clock;
+  }
+
+  static String newName() {
+    return HEADER + ":" + UUID.randomUUID();
   }
 
   String reader() {

@@ -1,21 +1,16 @@
 package io.tailblame.sources.kafka;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a reader's probes to the {@link ProbeTable}, and looks at the database after each. */
 final class TableProber implements TopicReader.Prober {
-  /** An open connection would stay with an old primary after the address had moved. */
-  private static final long LOGIN_EVERY_NANOS = SECONDS.toNanos(1);
-
   private final ProbeTable table;
   private final DebeziumReader reader;
   private @Nullable Connection connection;
-  private long loginNanos;
   private String checkedHistory = "";
 
   TableProber(ProbeTable table, DebeziumReader reader) {
@@ -25,16 +20,20 @@ final class TableProber implements TopicReader.Prober {
 
   @Override
   public void send(long nanos) throws SQLException, Refusal, LostChanges {
-    if (connection == null || nanos - loginNanos > LOGIN_EVERY_NANOS) {
-      close();
+    boolean trial = reader.connector.needsTrial();
+    int probeXid;
+    if (connection == null) { // A reading starts from a probe that was written after it began.
       connection = table.connect();
-      loginNanos = nanos;
+      probeXid = table.writer.write(table, connection, trial);
+    } else {
+      probeXid = table.writer.writeIfDue(table, connection, trial, nanos);
     }
-    DatabaseView view = table.view(connection, table.write(connection, reader.name(), nanos));
+    DatabaseView view = table.view(connection, probeXid);
     if (!view.history().equals(checkedHistory)) {
       table.check(connection);
       checkedHistory = view.history();
     }
+    reader.connector.see(view, table.statistics(connection), Clock.SYSTEM.nanos());
     reader.see(view);
   }
 

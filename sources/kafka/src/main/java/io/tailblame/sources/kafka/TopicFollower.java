@@ -108,6 +108,14 @@ final class TopicFollower implements OpenFeed {
     while (!closed) {
       Tasks.runLogged(this::connectAndRead);
     }
+    endReading();
+  }
+
+  private void endReading() {
+    if (reading != null) {
+      reading.reader().close();
+      reading = null;
+    }
   }
 
   private void connectAndRead() {
@@ -219,7 +227,7 @@ final class TopicFollower implements OpenFeed {
     if (reading != null && !reading.bookmarks().isEmpty()) {
       abandoned = reading;
     }
-    reading = null;
+    endReading();
     lossReason = reason;
     problem = reason;
     proven = null;

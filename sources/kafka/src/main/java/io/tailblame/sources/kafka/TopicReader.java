@@ -30,4 +30,7 @@ interface TopicReader extends ChangeFeed {
 
   /** Says what it is waiting for, and what to check. */
   String whyStalled();
+
+  /** Gives back the memory that it was charged for. */
+  void close();
 }

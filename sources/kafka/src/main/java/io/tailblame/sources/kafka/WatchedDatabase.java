@@ -6,6 +6,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
 import io.tailblame.sources.support.sql.DatabaseIdentity;
 import io.tailblame.time.Clock;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -32,10 +33,10 @@ final class WatchedDatabase {
   private final AtomicReference<Look> latest;
 
   WatchedDatabase(
-      String url, String user, @Nullable Supplier<String> password, List<String> tables) {
+      String url, @Nullable String user, @Nullable Supplier<String> password, List<String> tables) {
     login = DatabaseIdentity.readerFor(url).at(url, user, password, tables);
     name = url.replaceFirst("\\?.*", "");
-    latest = LATEST.get(List.of(url, user, tables), AtomicReference::new);
+    latest = LATEST.get(Arrays.asList(url, user, tables), AtomicReference::new);
   }
 
   /** Returns a recent look, for which it may wait. */

@@ -2,17 +2,22 @@ package io.tailblame.sources.kafka;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Tailblame;
+import io.tailblame.internal.stats.Condition;
+import io.tailblame.server.EmbeddedServer;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.ScratchPostgres;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.Optional;
@@ -21,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A service's database is restored or fails over, and no record says so. */
 class DatabaseRestoreTest {
@@ -131,6 +137,34 @@ class DatabaseRestoreTest {
         OpenFeed mistyped = open("public.prices", "prizes")) {
       FeedReader.awaitRefusal(blind, "Name that in the feed's database");
       FeedReader.awaitRefusal(mistyped, "has no table prizes");
+    }
+  }
+
+  @Test
+  void aDatabaseSourceLendsItsLoginAndAServiceWithNoneShowsTheCure(@TempDir Path folder)
+      throws Exception {
+    String fleet =
+        """
+    cache: 16MB
+    backends:
+      - {name: rows, type: postgres, source: {url: "%s", user: cache, table: prices, key: price, column: price}, feed: %2$s}
+      - {name: service, type: http, source: {url: "http://127.0.0.1:1/{key}"}, feed: %2$s}
+    """
+            .formatted(
+                database.url(),
+                "{type: kafka, brokers: '%s', proof: service, topics: {%s: $key}}"
+                    .formatted(kafka.address(), topic));
+    try (EmbeddedServer server =
+        EmbeddedServer.builder(Files.writeString(folder.resolve("fleet.yaml"), fleet), "a")
+            .open()) {
+      eventually()
+          .untilAsserted(
+              () -> {
+                var backends = server.cache().engine().measure().backends();
+                assertThat(backends.get("rows").feedAgeNanos()).isBetween(0L, SECONDS.toNanos(1));
+                assertThat(backends.get("service").conditions().get(Condition.FEED_FAILING))
+                    .contains("the feed's database");
+              });
     }
   }
 }

@@ -36,7 +36,8 @@ class DebeziumFormatTest {
       })
   void anEventThatAConnectorHasReshapedIsRefusedWithTheFix(
       String right, String wrong, String words) {
-    assertThatThrownBy(() -> format.readRow("public.t", ROW.replace(right, wrong).getBytes(UTF_8)))
+    assertThatThrownBy(
+            () -> format.readRow("public.t", null, ROW.replace(right, wrong).getBytes(UTF_8)))
         .isInstanceOf(LostChanges.class)
         .hasMessageContaining(words);
   }
@@ -46,7 +47,7 @@ class DebeziumFormatTest {
     Fuzzer.ofText(ROW)
         .splicing("{", "}", "[", "]", "\"d\"", "\"t\"", "-", "1e9")
         .refusingWith(LostChanges.class)
-        .run(value -> assertThat(format.readRow("public.t", value).keys()).isNotEmpty());
+        .run(value -> assertThat(format.readRow("public.t", null, value).keys()).isNotEmpty());
   }
 
   @Test

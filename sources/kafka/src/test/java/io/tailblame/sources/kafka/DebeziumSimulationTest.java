@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,14 +25,10 @@ import org.junit.jupiter.api.Test;
  * partitions that overtake each other and relays that restart, each moving when a seed says so.
  */
 class DebeziumSimulationTest {
-  private static final DebeziumPipeline PIPELINE =
-      DebeziumFeed.of(KafkaCluster.at("127.0.0.1:1"), "s", "jdbc:postgresql://127.0.0.1:1/d", "u")
-          .watch("t", "id")
-          .pipeline();
   private static final List<String> TOPICS =
       List.of("s.transaction", "s." + ProbeTable.NAME, "s.public.t", "s.public.t");
   private static final String ROW =
-      "{'op': 'u', 'after': {%s}, 'transaction': {'id': '%s:1', 'data_collection_order': %d}}";
+      "{'schema': {'fields': [{'fields': [{'field': 'id'}]}]}, 'payload': {'op': 'u', 'after': {%s}, 'transaction': {'id': '%s:1', 'data_collection_order': %d}}}";
   private static final String END =
       "{'status': 'END', 'id': '%s:1', 'event_count': %d, 'data_collections': [{'data_collection': '%s', 'event_count': %2$d}]}";
 
@@ -59,7 +56,7 @@ class DebeziumSimulationTest {
     }
 
     void startRelay(int relay) {
-      relays[relay] = new DebeziumReader(PIPELINE, List.of(), "", () -> nowNanos);
+      relays[relay] = new DebeziumReader(pipelineOfAnotherProcess(), List.of(), "", () -> nowNanos);
       Arrays.setAll(offsets[relay], partition -> partitions.get(partition).size());
     }
 
@@ -105,7 +102,7 @@ class DebeziumSimulationTest {
       int xid = nextXid++;
       String columns =
           "'beat': %d, 'reader': '%s', 'nanos': %d"
-              .formatted(++beat, relays[relay].name(), nowNanos);
+              .formatted(++beat, relays[relay].name(), ProbeTable.stamp(nowNanos, false));
       log(1, ROW.formatted(columns, Integer.toUnsignedString(xid), 1));
       log(0, END.formatted(Integer.toUnsignedString(xid), 1, ProbeTable.NAME));
       Set<Integer> running = new HashSet<>(open);
@@ -236,5 +233,13 @@ class DebeziumSimulationTest {
       assertThat(world.relays[0].changesSince(null).isCompletedExceptionally())
           .isEqualTo(round == 0);
     }
+  }
+
+  /** Readers of one URL would share their probes. */
+  private static DebeziumPipeline pipelineOfAnotherProcess() {
+    String url = "jdbc:postgresql://127.0.0.1:1/" + UUID.randomUUID();
+    return DebeziumFeed.of(KafkaCluster.at("127.0.0.1:1"), "s", url, "u")
+        .watch("t", "id")
+        .pipeline();
   }
 }

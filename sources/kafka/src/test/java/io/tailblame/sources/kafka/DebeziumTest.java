@@ -10,6 +10,7 @@ import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.FeedContract;
 import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One database, connector and feed serve all the tests, since each takes seconds to start. */
 class DebeziumTest implements FeedContract {
@@ -179,7 +181,6 @@ class DebeziumTest implements FeedContract {
   }
 
   @Test
-  @ExpectedToFail("each feed writes its own probes")
   void twoFeedsOfOneProcessShareTheirProbes() {
     try (OpenFeed other = settings().openFeed()) {
       DATABASE.sql(
@@ -195,6 +196,48 @@ class DebeziumTest implements FeedContract {
       DATABASE.sql("SELECT pg_drop_replication_slot('tailblame_0_0_0_0')");
 
       assertThat(writers).isEqualTo("1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "skip.messages.without.change=true, skip.messages.without.change",
+    "skipped.operations=d, skipped.operations",
+    "skipped.operations=c, skipped.operations",
+    "table.exclude.list=public.products, table.include.list"
+  })
+  void aConnectorThatIsEditedToLeaveWritesOutStopsTheFeed(String setting, String reason)
+      throws Exception {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    ScratchDebezium.reconfigure(connect, DATABASE, setting);
+    try {
+      eventually()
+          .until(
+              () -> {
+                write("900", setting);
+                return FeedReader.verdict(feed);
+              },
+              verdict -> verdict.contains(reason));
+    } finally {
+      ScratchDebezium.reconfigure(connect, DATABASE, "");
+    }
+    assertThat(reader.catchUp()).contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void nothingIsVouchedForOnceTheAddressHasLeftThePrimary() throws IOException {
+    try (Forwarder address = new Forwarder(DATABASE);
+        OpenFeed moved =
+            DebeziumFeed.of(
+                    KAFKA.cluster(),
+                    "shop",
+                    "jdbc:postgresql://127.0.0.1:" + address.port() + "/postgres",
+                    "cache")
+                .watch("products", "id")
+                .openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(moved);
+      address.moveTo(Child.freePort());
+      assertStopsVouching(moved, reader.position());
     }
   }
 }

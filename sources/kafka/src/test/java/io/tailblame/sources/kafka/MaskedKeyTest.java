@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Debezium's settings can hash a column, or cut it short. */
 class MaskedKeyTest {
@@ -18,8 +17,12 @@ class MaskedKeyTest {
       "{'op': 'u', 'after': {'email': '9f86d081'}, 'transaction': {'id': '7', 'data_collection_order': 1}}";
 
   private static List<Key> keysOf(String json) throws LostChanges {
+    return keysOf("{\"id\": 7}", json);
+  }
+
+  private static List<Key> keysOf(String recordKey, String json) throws LostChanges {
     return new DebeziumFormat(Map.of("public.t", KeyPattern.parse("$email", "")))
-        .readRow("public.t", json.replace('\'', '"').getBytes(UTF_8))
+        .readRow("public.t", recordKey.getBytes(UTF_8), json.replace('\'', '"').getBytes(UTF_8))
         .keys();
   }
 
@@ -42,8 +45,14 @@ class MaskedKeyTest {
   }
 
   @Test
-  @ExpectedToFail("with no schema, nothing in an event shows that its key is a hash")
   void aHashedKeyWithNoSchemaLosesChanges() {
     assertThatThrownBy(() -> keysOf(EVENT)).isInstanceOf(LostChanges.class);
+  }
+
+  @Test
+  void withNoSchemaATextKeyMustBeAsTheRecordsOwnKeyHasIt() throws LostChanges {
+    assertThat(keysOf("{\"email\": \"9f86d081\"}", EVENT)).containsExactly(Key.of("9f86d081"));
+    assertThatThrownBy(() -> keysOf("{\"email\": \"9f86d081@example.com\"}", EVENT))
+        .hasMessageContaining("cut short");
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProbeTableTest {
   @AutoClose private static final ScratchPostgres DATABASE = new ScratchPostgres();
@@ -192,5 +193,19 @@ class ProbeTableTest {
     DATABASE.sql(migration);
 
     assertThat(history(feed)).isNotEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a session that is never idle adds nothing to the statistics",
+      withExceptions = AssertionError.class)
+  void aWriteIsCountedAsSoonAsItCommits() throws Exception {
+    ProbeTable table = watching("id").pipeline().probeTable();
+    try (Connection feed = table.connect();
+        Connection writer = DATABASE.connect()) {
+      var before = table.statistics(feed);
+      Jdbc.execute(writer, "BEGIN; INSERT INTO low VALUES (1); COMMIT AND CHAIN");
+      assertThat(table.statistics(feed)).isNotEqualTo(before);
+    }
   }
 }

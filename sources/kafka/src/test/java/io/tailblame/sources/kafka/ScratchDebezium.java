@@ -1,12 +1,21 @@
 package io.tailblame.sources.kafka;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
+import java.io.StringReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
 import org.apache.kafka.connect.cli.ConnectStandalone;
 
 /** Debezium under Kafka Connect, in a process of its own, with the manual's settings. */
@@ -50,5 +59,30 @@ final class ScratchDebezium {
         .atMost(Duration.ofMinutes(1))
         .until(() -> database.sql("SELECT state FROM pg_stat_replication").equals("streaming"));
     return connect;
+  }
+
+  /** Restarts the connector with these lines added to its usual settings. */
+  static void reconfigure(Child connect, ScratchPostgres database, String lines)
+      throws IOException, InterruptedException {
+    String sender = "SELECT pid FROM pg_stat_replication WHERE state = 'streaming'";
+    String before = database.sql(sender);
+    Properties settings = new Properties();
+    settings.load(new StringReader(CONNECTOR.formatted(database.port()) + lines));
+    HttpRequest put =
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + connect.port() + "/connectors/shop/config"))
+            .header("Content-Type", "application/json")
+            .PUT(
+                HttpRequest.BodyPublishers.ofString(
+                    new ObjectMapper().writeValueAsString(settings)))
+            .build();
+    assertThat(
+            HttpClient.newHttpClient()
+                .send(put, HttpResponse.BodyHandlers.discarding())
+                .statusCode())
+        .isEqualTo(200);
+    eventually()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !List.of("", before).contains(database.sql(sender)));
   }
 }

@@ -154,6 +154,9 @@ class TopicReadingTest {
     }
 
     @Override
+    public void close() {}
+
+    @Override
     public String whyStalled() {
       return "";
     }

@@ -30,7 +30,7 @@ public final class MysqlIdentity implements DatabaseIdentity.Reader {
 
   @Override
   public Callable<DatabaseIdentity> at(
-      String url, String user, @Nullable Supplier<String> password, List<String> tables) {
+      String url, @Nullable String user, @Nullable Supplier<String> password, List<String> tables) {
     MysqlPrimary primary =
         new MysqlPrimary(new MysqlLogin(MysqlLogin.checkUrl(url), user, password));
     return () -> read(primary.connect(), tables);

@@ -39,7 +39,7 @@ public final class PostgresIdentity implements DatabaseIdentity.Reader {
 
   @Override
   public Callable<DatabaseIdentity> at(
-      String url, String user, @Nullable Supplier<String> password, List<String> tables) {
+      String url, @Nullable String user, @Nullable Supplier<String> password, List<String> tables) {
     Database.checkUrl(url);
     Database database = new Database(url, user, password);
     return () -> read(database, tables);

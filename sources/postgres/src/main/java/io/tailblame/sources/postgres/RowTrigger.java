@@ -27,17 +27,19 @@ final class RowTrigger {
       DECLARE
         old_key text;
         new_key text;
+        sampled boolean := date_part('microseconds', clock_timestamp())::int %% 4093 = 0;
       BEGIN
-        -- A subscriber may have a copy of this trigger, and no reader to delete its rows.
-        IF current_setting('session_replication_role') = 'replica' THEN
-          IF current_setting('%1$s_unread', true) = pg_current_xact_id()::text THEN
-            RETURN NULL;
-          ELSIF NOT EXISTS (SELECT FROM %1$s_head
+        -- With no reader to delete old rows, writers do. A subscriber's copy of this trigger has none.
+        IF current_setting('%1$s_unread', true) = pg_current_xact_id()::text THEN
+          RETURN NULL;
+        ELSIF sampled OR current_setting('session_replication_role') = 'replica' THEN
+          IF NOT EXISTS (SELECT FROM %1$s_head
               WHERE run = pg_postmaster_start_time() AND stamped_at > now() - interval '1 minute') THEN
-            IF hashtext(set_config('%1$s_unread', pg_current_xact_id()::text, true)) %% 64 = 0
+            PERFORM set_config('%1$s_unread', pg_current_xact_id()::text, true);
+            IF (sampled OR hashtext(pg_current_xact_id()::text) %% 64 = 0)
                 AND current_setting('transaction_isolation') = 'read committed' THEN
               DELETE FROM %1$s WHERE ctid = ANY(ARRAY(
-                SELECT ctid FROM %1$s LIMIT 20000 FOR UPDATE SKIP LOCKED));
+                SELECT ctid FROM %1$s ORDER BY xid LIMIT 20000 FOR UPDATE SKIP LOCKED));
             END IF;
             INSERT INTO %1$s (key) VALUES ('{}*');
             RETURN NULL;

@@ -11,6 +11,7 @@ import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.source.Wildcards;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
@@ -269,15 +270,53 @@ class ChangeTableTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail("a policy that is made and dropped leaves no trace, and only a fetch can see it")
   void aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch() throws Exception {
     try (SteppedReader before = readerOfGoods()) {
-      db.sql("CREATE POLICY mistake ON goods AS RESTRICTIVE USING (false)");
+      db.sql(
+          "CREATE POLICY mistake ON goods AS RESTRICTIVE USING (false);"
+              + PostgresMigrations.COUNT_NOW);
       db.sql("DROP POLICY mistake ON goods");
 
       try (SteppedReader after = new SteppedReader(changes)) {
         assertThat(after.log.read(before.log.head()).from()).isNull();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a session that is never idle adds nothing to the statistics",
+      withExceptions = AssertionError.class)
+  void aPolicyThatComesAndGoesInABusySessionStartsAnEpoch() throws Exception {
+    try (SteppedReader before = readerOfGoods();
+        Connection busy = db.connect()) {
+      Jdbc.execute(busy, "BEGIN; CREATE POLICY mistake ON goods USING (false); COMMIT AND CHAIN");
+      Jdbc.execute(busy, "DROP POLICY mistake ON goods; COMMIT AND CHAIN");
+
+      try (SteppedReader after = new SteppedReader(changes)) {
+        assertThat(after.log.read(before.log.head()).from()).isNull();
+      } finally {
+        Jdbc.execute(busy, "COMMIT;" + PostgresMigrations.COUNT_NOW);
+      }
+    }
+  }
+
+  @Test
+  void writersKeepAnUnreadTableSmallAndItsReaderThenDropsEverything() throws Exception {
+    try (SteppedReader reader = new SteppedReader(changes)) {
+      db.sql("UPDATE tailblame.changes_head SET stamped_at = now() - interval '2 minutes'");
+      db.sql(
+          """
+          CREATE PROCEDURE fill() LANGUAGE plpgsql AS $$BEGIN FOR n IN 1..2000 LOOP
+            INSERT INTO p (id) SELECT generate_series(100 * n, 100 * n + 99);
+            SET LOCAL synchronous_commit = off; COMMIT;
+          END LOOP; END$$
+          """);
+      db.sql("CALL fill()");
+
+      assertThat(Long.parseLong(db.sql("SELECT count(*) FROM tailblame.changes")))
+          .isLessThan(100_000);
+      assertThat(reader.round().keys()).contains(Wildcards.EVERYTHING);
     }
   }
 

@@ -4,6 +4,9 @@ import java.util.stream.Stream;
 
 /** Migrations that write no row of the table {@code goods}, for the feeds that follow it. */
 public final class PostgresMigrations {
+  /** A session that closes adds its statistics a moment after its client has gone on. */
+  public static final String COUNT_NOW = "SELECT pg_stat_force_next_flush();";
+
   /** Makes the table and what is around it, in an empty schema. */
   public static final String SCHEMA =
       """
@@ -16,7 +19,8 @@ public final class PostgresMigrations {
       CREATE VIEW offered AS SELECT id, taxed(id), 'fine'::grade FROM goods;
       CREATE VIEW next_offered AS SELECT id FROM goods; CREATE MATERIALIZED VIEW report AS TABLE goods;
       CREATE TABLE staged (); CREATE VIEW summary AS SELECT goods.id FROM goods, report, staged;
-      """;
+      """
+          + COUNT_NOW;
 
   private PostgresMigrations() {}
 

@@ -32,7 +32,10 @@ public record DatabaseIdentity(String server, String history) {
      * @param tables those whose being made again or emptied starts a history, or none for all
      */
     Callable<DatabaseIdentity> at(
-        String url, String user, @Nullable Supplier<String> password, List<String> tables);
+        String url,
+        @Nullable String user,
+        @Nullable Supplier<String> password,
+        List<String> tables);
   }
 
   /** Returns the reader for a JDBC URL, or throws without quoting the URL. */

@@ -5,7 +5,8 @@ public final class PostgresCatalog {
   /**
    * It follows PostgreSQL's own record of dependencies, and so needs no list of kinds of DDL. Roles
    * decide values only under row security, and some sites make new ones all day. A table that a
-   * view merely joins counts only by its definition, since reports truncate and refresh those.
+   * view merely joins counts only by its definition, since reports truncate and refresh those. A
+   * policy that is made and dropped leaves a trace only in the statistics.
    */
   private static final String VERSION =
       """
@@ -47,7 +48,9 @@ public final class PostgresCatalog {
             AND EXISTS (SELECT FROM unnest(setconfig) setting WHERE setting !~ '^(log_[a-z_]+|[a-z_]+_(timeout|mem))=')
         UNION ALL SELECT * FROM (SELECT (roleid, member, xmin)::text FROM pg_auth_members
             UNION ALL SELECT (oid, rolsuper, rolinherit, rolbypassrls)::text FROM pg_roles
-              WHERE rolsuper OR rolbypassrls OR NOT rolinherit) roles
+              WHERE rolsuper OR rolbypassrls OR NOT rolinherit
+            UNION ALL SELECT pg_stat_get_tuples_inserted('pg_policy'::regclass)::text
+              WHERE current_setting('server_version_num')::int >= 150000) roles
           WHERE EXISTS (SELECT FROM pg_class WHERE oid = ANY(ids) AND relrowsecurity)) parts(part))""";
 
   /**

@@ -1,0 +1,85 @@
+package io.tailblame.sources.kafka;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the settings by which a connector would leave writes out. They can change only as it
+ * restarts, so the checks begin again whenever a slot has a new sender. Any thread may call it.
+ *
+ * <p>A {@linkplain ProbeTable#isTrial trial} shows which kinds of write the connector skips. A
+ * table counts as captured once an event of it has come. Until then, a write that PostgreSQL's
+ * statistics show is taken to have been left out.
+ */
+final class ConnectorWatch {
+  /**
+   * What the database says of a watched table.
+   *
+   * @param writes counts rows that were rolled back too, and can lag
+   * @param logsOldRows whether the connector can tell that an update changed none of its columns
+   */
+  record Table(long writes, boolean logsOldRows) {}
+
+  private final Set<String> captured = new HashSet<>();
+
+  /** When each table that is not known to be captured was first seen to have been written. */
+  private final Map<String, Long> writtenNanos = new HashMap<>();
+
+  private Map<String, Table> tables = Map.of();
+  private Set<Long> senders = Set.of();
+  private long restartNanos = Probes.NEVER;
+  private boolean needsTrial = true;
+
+  synchronized void see(DatabaseView view, Map<String, Table> now, long nanos) {
+    Set<Long> sending =
+        view.slots().values().stream().map(DatabaseView.Slot::sender).collect(Collectors.toSet());
+    if (!sending.equals(senders)) {
+      senders = sending;
+      restartNanos = nanos;
+      needsTrial = true;
+      captured.clear();
+    }
+    tables.forEach(
+        (name, before) -> {
+          if (!before.equals(now.get(name)) && !captured.contains(name)) {
+            writtenNanos.putIfAbsent(name, nanos);
+          }
+        });
+    tables = now;
+  }
+
+  synchronized boolean needsTrial() {
+    return needsTrial;
+  }
+
+  synchronized void takeEventOf(String table) {
+    captured.add(table);
+    writtenNanos.remove(table);
+  }
+
+  /** Takes a probe of this process's, with the number of its transaction's events. */
+  synchronized void takeProbe(long sentNanos, int events) throws LostChanges {
+    for (var written : writtenNanos.entrySet()) {
+      if (written.getValue() < sentNanos) {
+        throw new LostChanges(
+            "%s was written, and no event came. If this goes on, check the connector's table.include.list and transforms"
+                .formatted(written.getKey()));
+      }
+    }
+    if (!ProbeTable.isTrial(sentNanos)) {
+      return;
+    }
+    if (events < ProbeTable.TRIAL_EVENTS - 1) {
+      throw new LostChanges(
+          "the connector skips inserts or deletes. Take c and d out of its skipped.operations");
+    }
+    if (events < ProbeTable.TRIAL_EVENTS && tables.values().stream().anyMatch(Table::logsOldRows)) {
+      throw new LostChanges(
+          "the connector skips updates to any columns that it excludes. Set its skip.messages.without.change to false");
+    }
+    needsTrial &= sentNanos < restartNanos;
+  }
+}
