@@ -49,9 +49,19 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
 
   private static final String INSERT = "INSERT INTO %s SELECT %s, %s, NOW() FROM DUAL WHERE NOT %s";
 
-  /** A replay of row events raises none of these counts. */
-  private static final String CLIENTS_WRITES =
-      "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(insert|update|delete|replace|load)' AND Value > 0";
+  /**
+   * Lists the signs that a recovery may be under way. A heartbeat would take the GTID of a
+   * transaction that is yet to be replayed, and MySQL would then skip that one in silence. Restored
+   * files have logged nothing since the start, and a dump is loaded unlogged into a log that was
+   * reset. Every replay begins with a BINLOG statement, and nothing shows that it has ended.
+   */
+  private static final String RECOVERY =
+      """
+      SHOW GLOBAL STATUS WHERE
+        Variable_name = 'Com_binlog' AND Value > 0 /*!80000 AND @@gtid_mode <> 'OFF' */ /*M! AND @@gtid_strict_mode */
+        OR Variable_name = 'Binlog_cache_use'
+          AND (Value = 0 /*!80000 OR @@gtid_mode = 'ON' AND GTID_SUBSET(@@gtid_executed, @@gtid_purged) */ )
+      """;
 
   /** Something without which a heartbeat would prove nothing about a replica's other rows. */
   private record ReplicaNeed(String test, String otherwise) {}
@@ -114,16 +124,25 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
   static MysqlHeartbeat open(MysqlPrimary primary) throws SQLException, Refusal {
     MysqlPrimary.Reached reached = primary.connect();
     try {
-      if (Jdbc.rows(reached.connection, CLIENTS_WRITES).isEmpty()) {
-        // A heartbeat would take the GTID of a transaction that a recovery has yet to replay.
-        Jdbc.closeQuietly(reached.connection);
-        throw new Refusal("no client has written to the primary since it started");
-      }
+      requireNoRecovery(reached.connection);
       Jdbc.execute(reached.connection, SWEEP.formatted(TABLE, reached.startedSeconds()));
       return new MysqlHeartbeat(reached);
     } catch (SQLException e) {
       Jdbc.closeQuietly(reached.connection);
       throw SealCatalog.refusal(e);
+    } catch (Refusal e) {
+      Jdbc.closeQuietly(reached.connection);
+      throw e;
+    }
+  }
+
+  private static void requireNoRecovery(Connection connection) throws SQLException, Refusal {
+    List<String> signs = Jdbc.rows(connection, RECOVERY).stream().map(row -> row.get(0)).toList();
+    if (!signs.isEmpty()) {
+      throw new Refusal(
+          signs.contains("Com_binlog")
+              ? "a binary log has been replayed on the primary; restart it once the recovery has ended"
+              : "no client has written to the primary since it started, or its binary log was reset");
     }
   }
 
@@ -137,6 +156,7 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
     if (primary.checkMoved(Job.NO_FRESH_READ)) {
       throw new Refusal("new connections now reach another primary");
     }
+    requireNoRecovery(primary.connection);
     // The server would let a user with SUPER write while it is read-only.
     String update = UPDATE.formatted(TABLE, nanos & ~1L, isOf(id), MysqlPrimary.READ_ONLY);
     try (Statement statement = primary.connection.createStatement()) {

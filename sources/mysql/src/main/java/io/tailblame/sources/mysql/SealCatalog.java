@@ -43,7 +43,8 @@ final class SealCatalog {
         SELECT 'procedure', ROUTINE_NAME, SECURITY_TYPE, ROUTINE_DEFINITION, CONCAT(CREATED) FROM information_schema.ROUTINES
         WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_NAME IN ('%1$s_seal', '%1$s_log');
         SELECT 'waiting', '', ID FROM information_schema.PROCESSLIST
-        WHERE STATE LIKE 'Waiting for%%' AND LOWER(INFO) REGEXP '(^|[^[:alnum:]_])(view|rename|exchange)[[:space:]`]';
+        WHERE STATE LIKE 'Waiting for%%' AND LOWER(INFO) REGEXP '(^|[^[:alnum:]_])(view|rename|exchange)[[:space:]`]'
+          AND LOWER(LEFT(INFO, 2000)) NOT REGEXP '^([[:space:](]|/[*][^*!]*[*]/)*(select|insert|update|delete|replace|load|with|call)';
         SET @tailblame_ids = '%2$s';
         IF VERSION() NOT LIKE '%%MariaDB%%' THEN
           SET @tailblame_files = REPLACE(REPLACE(@tailblame_ids, '.INNODB_SYS_TABLES', '.INNODB_TABLESPACES_BRIEF'), ' TABLE_ID,', '');

@@ -82,7 +82,7 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
       both.sql(
           "CREATE USER follower; SET GLOBAL slave_parallel_threads = 2;"
               + MysqlHeartbeat.script("follower"));
-      both.sql("DELETE FROM " + MysqlHeartbeat.TABLE);
+      both.sql("CREATE TABLE p (a INT); INSERT INTO p VALUES (1)");
       Heartbeat heartbeat = Heartbeat.of(both, "both");
       String shown = MysqlHeartbeat.query(heartbeat).replace(MysqlPrimary.READ_ONLY, "TRUE");
       MysqlHeartbeat writer =

@@ -2,8 +2,10 @@ package io.tailblame.sources.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -19,9 +21,12 @@ class RecoveryTest extends EachFlavour {
   private static final String MANY_ROWS =
       "INSERT INTO p SELECT id + (SELECT MAX(id) FROM p), v FROM p;".repeat(12);
 
+  private MysqlHeartbeat openHeartbeat() throws Exception {
+    return MysqlHeartbeat.open(new MysqlPrimary(new MysqlLogin(db.url(), "follower", null)));
+  }
+
   private void beat() throws Exception {
-    MysqlHeartbeat heartbeat =
-        MysqlHeartbeat.open(new MysqlPrimary(new MysqlLogin(db.url(), "follower", null)));
+    MysqlHeartbeat heartbeat = openHeartbeat();
     heartbeat.write(1, 2);
     heartbeat.connection().close();
   }
@@ -34,6 +39,7 @@ class RecoveryTest extends EachFlavour {
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, true"})
   void aReplayRecoversEveryWrite(boolean fromFiles, boolean appWrites) throws Exception {
+    db.restart();
     MysqlChangeTable changes = setUp();
     db.sql("FLUSH LOGS");
     db.kill();
@@ -55,6 +61,12 @@ class RecoveryTest extends EachFlavour {
     } else {
       resetTheShop();
       setUp();
+    }
+
+    if (appWrites && flavour == Flavour.MYSQL) {
+      // Only without GTIDs do heartbeats go on during a replay.
+      db.sql(
+          "SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = OFF_PERMISSIVE; SET GLOBAL gtid_mode = OFF");
     }
 
     try (Sealer reader = new Sealer(changes);
@@ -87,6 +99,37 @@ class RecoveryTest extends EachFlavour {
     new Sealer(changes).close();
     assertThatThrownBy(this::beat).hasMessageContaining("no client has written");
     assertThat(db.sql("SHOW BINARY LOGS")).isEqualTo(logged);
+  }
+
+  @Test
+  void noHeartbeatTakesAGtidDuringAReplay() throws Exception {
+    db.sql(backendAt(db.url()).replicaSql());
+    db.sql("FLUSH LOGS; INSERT INTO p VALUES (10, 'logged'); DELETE FROM p WHERE id = 10");
+    String first = newestLog().get(0);
+    db.restart();
+
+    db.sql("/*M! SET GLOBAL gtid_strict_mode = 1 */;" + first);
+
+    assertThatThrownBy(this::beat).hasMessageContaining("once the recovery has ended");
+    db.restart();
+    db.sql("DELETE FROM p WHERE id = 10");
+    beat();
+  }
+
+  @Test
+  void noHeartbeatTakesAGtidBetweenADumpAndItsReplay() throws Exception {
+    assumeTrue(flavour == Flavour.MYSQL);
+    db.restart();
+    setUp();
+    MysqlHeartbeat running = openHeartbeat();
+    running.write(1, 2);
+
+    db.sql("RESET BINARY LOGS AND GTIDS; SET sql_log_bin = 0; INSERT INTO p VALUES (10, 'dumped')");
+
+    assertThatThrownBy(() -> running.write(1, 4)).hasMessageContaining("was reset");
+    assertThatThrownBy(this::beat).hasMessageContaining("was reset");
+    assertThat(db.sql("SELECT @@gtid_executed")).isEmpty();
+    running.connection().close();
   }
 
   @Test

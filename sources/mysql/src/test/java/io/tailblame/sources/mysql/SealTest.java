@@ -213,6 +213,24 @@ class SealTest extends EachFlavour {
   }
 
   @Test
+  void aWaitingWriteWhoseTextHasAMigrationsWordsResetsNothing() throws Exception {
+    db.sql("CREATE TABLE reviews (v TEXT)");
+    try (Connection other = db.connect();
+        Sealer reader = new Sealer(changes)) {
+      Jdbc.execute(other, "LOCK TABLES reviews READ");
+      var write =
+          new FutureTask<>(
+              () -> db.sql("/* app */ INSERT INTO reviews VALUES ('A view to exchange ')"));
+      new Thread(write).start();
+      eventually().until(() -> db.sql("SHOW PROCESSLIST").contains("Waiting for table"));
+
+      assertThat(reader.dropped()).isEmpty();
+      Jdbc.execute(other, "UNLOCK TABLES");
+      write.get();
+    }
+  }
+
+  @Test
   void upkeepAndOtherTablesResetNothing() throws Exception {
     try (Sealer reader = new Sealer(changes)) {
       db.sql(
