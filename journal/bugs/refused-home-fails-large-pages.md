@@ -8,4 +8,4 @@
 
 **Test.** `SickHomeTest.aLargePageIsServedWhenTheHomeIsFirstRefused`.
 
-**Cost.** When a backend starts to fail for everyone, each server retries all its misses, within `max_fetches`, until the first 16 retries have failed. It used to retry 64.
+**Cost.** When a backend starts to fail for everyone, each server retries all its misses, within `max_fetches`, until the first 16 retries have failed. It used to retry 64, and [now does again](failing-backend-gets-unlimited-retries.md).

@@ -77,6 +77,23 @@ class SickHomeTest {
   }
 
   @Test
+  void aLargePageCostsABackendThatFailsForEveryoneFewRetries() {
+    start("b").refused = 1;
+    asker.refused = 1;
+    other.refused = 1;
+    cell.join();
+    asker.fetchReplies.delay(60 * MS, 0);
+
+    List<Read> reads =
+        asker.send(
+            origin, IntStream.range(0, 600).mapToObj(rank -> "k" + rank).toArray(String[]::new));
+    time.pass(400 * MS);
+
+    assertThat(reads).allMatch(read -> read.content.equals(Read.FAILED));
+    assertThat(fetches()).isLessThanOrEqualTo(600 + 64);
+  }
+
+  @Test
   void lookupsAreServedWhenTheHomeIsRefusedLongAfterManyKeysFailed() {
     Server home = start("b");
     cell.servers.values().forEach(server -> server.badKeys = key -> key.startsWith("bad"));

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Fetcher;
-import io.tailblame.internal.fetch.Waiter;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -114,13 +113,11 @@ final class MissPath implements Setback.Listener {
 
   /** Returns whether the search is now waiting for a retry. */
   private static boolean retry(Search search, long nowNanos, Dispatch dispatch) {
-    if (search.mayRetry() && !search.retried) {
-      Waiter retry = search.pooled.retries.spend(search, search.homesError != null, nowNanos);
-      if (retry != null) {
-        search.retried = true;
-        search.bypassed();
-        search.pooled.fetcher().join(retry, dispatch);
-      }
+    if (search.mayRetry()
+        && !search.retried
+        && search.pooled.retries.retry(search, nowNanos, dispatch)) {
+      search.retried = true;
+      search.bypassed();
     }
     return search.retried;
   }

@@ -1,14 +1,18 @@
 package io.tailblame.internal.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
+import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.stats.FetchCause;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A retry takes a ticket for its key, and gives the ticket back if it brings a value in time. So
  * retries go on for as long as the trouble is one home's. Other tickets come back at one a second,
  * oldest first. So a backend that fails for everyone soon gets one retry a second from each server,
- * and a bad key holds one ticket however hot it is. An error needs no ticket while few retries have
- * failed, since a home can fail a whole page at once.
+ * and a bad key holds one ticket however hot it is. A home can fail a whole page at once, so errors
+ * that find no ticket are queued. They are retried once any retry has helped, and stand once many
+ * have failed.
  */
 final class RetryBudget {
   private static final int TICKETS = 64;
@@ -36,19 +41,40 @@ final class RetryBudget {
 
   private long refilledNanos;
 
-  /** Returns what should wait for the retry in a waiter's place, or null if there may be none. */
-  synchronized @Nullable Waiter spend(Waiter waiter, boolean afterError, long nowNanos) {
-    refill(nowNanos);
-    boolean spare = taken.size() < TICKETS;
-    boolean allowed =
-        afterError ? Collections.frequency(taken.values(), true) < MOST_FAILED : spare;
-    if (allowed && spare) {
-      taken.putIfAbsent(waiter.key, false);
+  /** When the last lookup that took a ticket ends. */
+  private long trialEndsNanos = Long.MIN_VALUE;
+
+  private final Deque<Retry> queued = new ArrayDeque<>();
+
+  /** Returns whether the search now waits for a retry, or for the chance of one. */
+  boolean retry(Search search, long nowNanos, Dispatch dispatch) {
+    Retry retry = new Retry(search);
+    synchronized (this) {
+      refill(nowNanos);
+      boolean afterError = retry.homesError != null;
+      if (!(afterError && manyHaveFailed()) && !taken.containsKey(search.key)) {
+        if (taken.size() == TICKETS) {
+          return afterError && nowNanos < trialEndsNanos && queued.add(retry);
+        }
+        taken.put(search.key, false);
+        trialEndsNanos = Math.max(trialEndsNanos, search.expiresNanos);
+      }
+      if (taken.getOrDefault(search.key, true)) {
+        return false;
+      }
     }
-    return taken.getOrDefault(waiter.key, !allowed) ? null : new Retry(waiter);
+    retry.start(dispatch);
+    return true;
+  }
+
+  private boolean manyHaveFailed() {
+    return Collections.frequency(taken.values(), true) >= MOST_FAILED;
   }
 
   private void refill(long nowNanos) {
+    while (!queued.isEmpty() && queued.getFirst().expiresNanos < nowNanos) {
+      queued.removeFirst();
+    }
     while (!taken.isEmpty() && nowNanos - refilledNanos >= REFILL_NANOS) {
       taken.remove(taken.keySet().iterator().next());
       refilledNanos += REFILL_NANOS;
@@ -58,20 +84,32 @@ final class RetryBudget {
     }
   }
 
-  private synchronized void helped(Key key) {
+  private synchronized void helped(Key key, Dispatch dispatch) {
     taken.remove(key);
+    queued.forEach(retry -> dispatch.later(() -> retry.start(dispatch)));
+    queued.clear();
   }
 
-  private synchronized void failed(Key key) {
+  private synchronized void failed(Key key, Dispatch dispatch) {
     taken.replace(key, true);
+    if (!queued.isEmpty() && manyHaveFailed()) {
+      queued.forEach(retry -> dispatch.fail(retry.waiter, requireNonNull(retry.homesError)));
+      queued.clear();
+    }
   }
 
   private final class Retry extends Waiter {
-    private final Waiter waiter;
+    final Search waiter;
+    final @Nullable Failure homesError;
 
-    Retry(Waiter waiter) {
+    Retry(Search waiter) {
       super(waiter.key, waiter.oldestNanos, waiter.expiresNanos);
       this.waiter = waiter;
+      this.homesError = waiter.homesError;
+    }
+
+    void start(Dispatch dispatch) {
+      waiter.pooled.fetcher().join(this, dispatch);
     }
 
     @Override
@@ -98,14 +136,14 @@ final class RetryBudget {
     public void answer(Evidenced answer, long backendNanos) {
       // Asked of its last instant, this says whether the home or the deadline has ended it first.
       if (waiter.waiting(expiresNanos - 1)) {
-        helped(key);
+        Dispatch.after(dispatch -> helped(key, dispatch));
       }
       waiter.answer(answer, backendNanos);
     }
 
     @Override
     public void fail(Failure failure) {
-      failed(key);
+      Dispatch.after(dispatch -> failed(key, dispatch));
       waiter.fail(failure);
     }
   }
