@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ class StartAndStopTest {
 
   private final Resources running = new Resources();
   private Path output;
+  private List<String> whenReady;
 
   @BeforeEach
   void writeFile() throws IOException {
@@ -119,7 +121,7 @@ class StartAndStopTest {
 
   @Test
   void warmingUpTheRedisClientLogsNoWarning() throws Exception {
-    useRedis("");
+    useRedis();
 
     launch("exec \"$@\" 2>&1", "--id=s");
 
@@ -127,25 +129,33 @@ class StartAndStopTest {
     assertThat(output()).doesNotContain("WARN", "ERROR");
   }
 
-  private void useRedis(String fields) throws Exception {
+  private void useRedis() throws Exception {
     Child redis = running.own(new Child());
     redis.start(List.of("redis-server", "--bind", "127.0.0.1", "--port", "" + redis.port()));
     Files.writeString(
         place.resolve("fleet.yaml"),
-        "{cache: 8MB, backends: [{name: a, type: redis, %s source: {url: 'redis://127.0.0.1:%d'}}]}"
-            .formatted(fields, redis.port()));
+        "{cache: 8MB, backends: [{name: a, type: redis, source: {url: 'redis://127.0.0.1:%d'}}]}"
+            .formatted(redis.port()));
   }
 
-  /** It has no feed, whose timers get more methods compiled the longer that the pages take. */
+  /** A feed's timers get more compiled the longer the pages take. An idle twin shows which. */
   @Test
   void aServerThatHasFinishedWarmingUpHasLittleLeftToCompile() throws Exception {
-    useRedis("feed: none, max_staleness: 1m,");
-    assertThat(compiledAfterAWarmUpOf("45s")).hasSizeLessThan(90);
+    useRedis();
+    launchLoggingTo("idle", "45s");
+    connect();
+
+    List<String> byPages = new ArrayList<>(compiledAfterAWarmUpOf("45s"));
+
+    List<String> byTimers = new ArrayList<>(compilations("idle"));
+    byTimers.removeAll(Set.copyOf(whenReady));
+    Set.copyOf(byTimers).forEach(byPages::remove);
+    assertThat(byPages).hasSizeLessThan(90);
   }
 
   @Test
   void aServerThatHasFinishedWarmingUpHasLittleLeftToOptimise() throws Exception {
-    useRedis("");
+    useRedis();
     assertThat(compiledAfterAWarmUpOf("45s").stream().filter(StartAndStopTest::isOptimised).count())
         .isLessThan(70);
   }
@@ -154,20 +164,14 @@ class StartAndStopTest {
   @ExpectedToFail(
       "a server that is short of cores reaches the warm-up's limit, and is ready anyway")
   void aServerWhoseWarmUpReachedItsLimitHasLittleLeftToCompile() throws Exception {
-    useRedis("");
+    useRedis();
     assertThat(compiledAfterAWarmUpOf("1s").size()).isLessThan(100);
   }
 
   private List<String> compiledAfterAWarmUpOf(String limit) throws Exception {
-    Files.copy(Path.of("../jvm/server.options"), place.resolve("options"));
-    launch(
-        "JDK_JAVA_OPTIONS='@options -Xlog:nmethod+install:file=compiled'"
-            + " TAILBLAME_WARM_UP="
-            + limit
-            + " exec \"$@\"",
-        "--id=s");
+    launchLoggingTo("compiled", limit);
     RawClient client = connect();
-    List<String> whenReady = Files.readAllLines(place.resolve("compiled"));
+    whenReady = compilations("compiled");
     assertThat(whenReady).anyMatch(StartAndStopTest::isOptimised);
 
     for (int page = 0; page < 3000; page++) {
@@ -175,8 +179,20 @@ class StartAndStopTest {
       client.read();
     }
 
-    List<String> all = Files.readAllLines(place.resolve("compiled"));
+    List<String> all = compilations("compiled");
     return all.subList(whenReady.size(), all.size());
+  }
+
+  private void launchLoggingTo(String log, String warmUp) throws IOException {
+    Files.copy(Path.of("../jvm/server.options"), place.resolve(log + ".options"));
+    launch(
+        "JDK_JAVA_OPTIONS='@%1$s.options -Xlog:nmethod+install:file=%1$s:none' TAILBLAME_WARM_UP=%2$s exec \"$@\""
+            .formatted(log, warmUp),
+        "--id=" + log);
+  }
+
+  private List<String> compilations(String log) throws IOException {
+    return Files.readAllLines(place.resolve(log));
   }
 
   private static boolean isOptimised(String line) {
