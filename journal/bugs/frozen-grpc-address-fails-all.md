@@ -8,4 +8,4 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. Wit
 
 **Test.** `GrpcConnectionsTest.anInstanceThatHasFrozenIsPassedOver`.
 
-**Cost.** Each call looks at every address. An instance that fails quickly gets more than its share.
+**Cost.** Each call looks at every address. An instance that fails quickly got more than its share, [until failures were counted](failing-grpc-address-draws-calls.md).

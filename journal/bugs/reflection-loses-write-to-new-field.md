@@ -10,4 +10,4 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 500
 
 **Test.** `GrpcSourceTest.jsonIsRenewedOnlyIfItsDescriptorsAreInTheDataset`.
 
-**Cost.** With reflection and `format: json`, a feed gives no hits. A `descriptor_set` brings them back.
+**Cost.** With reflection and `format: json`, a feed gives no hits. [A later fix](grpc-json-ignores-max-staleness.md) brought them back.

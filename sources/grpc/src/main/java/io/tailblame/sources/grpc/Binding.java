@@ -22,6 +22,11 @@ interface Binding {
     return false;
   }
 
+  /** Returns when the descriptors last changed, or else the least long. */
+  default long changedNanos() {
+    return Long.MIN_VALUE;
+  }
+
   /** Says that a reply had a field which the descriptors lack. */
   default void noteUnknownField() {}
 }

@@ -24,6 +24,7 @@ final class BoundMethod {
   /** Only a string field takes this. */
   private static final String TEXT_SAMPLE = "a key?";
 
+  private final ProtoFiles files;
   private final BodyTemplate template;
   private final Descriptor requestType;
 
@@ -34,6 +35,7 @@ final class BoundMethod {
   BoundMethod(MethodShape shape, ProtoFiles files) {
     MethodDescriptor method = files.method(shape.method());
     String items = shape.items();
+    this.files = files;
     template = shape.request();
     requestType = method.getInputType();
     splitter =
@@ -104,6 +106,11 @@ final class BoundMethod {
     DynamicMessage.Builder message = DynamicMessage.newBuilder(requestType);
     JsonFormat.parser().merge(new String(json, UTF_8), message);
     return message.buildPartial().toByteArray();
+  }
+
+  /** Returns whether it gives the same value for each reply that an earlier one knew in full. */
+  boolean printsAs(BoundMethod earlier) {
+    return printer == null || files.includes(earlier.files);
   }
 
   /** Returns how to cut up a reply, or null if all of it is one key's value. */

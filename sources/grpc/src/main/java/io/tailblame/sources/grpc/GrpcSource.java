@@ -79,6 +79,12 @@ final class GrpcSource implements OpenSource {
     return dataset;
   }
 
+  /** New descriptors change the JSON of keys that no feed names. */
+  @Override
+  public long settledNanos() {
+    return binding.changedNanos();
+  }
+
   @Override
   public void close() {
     channel.close();

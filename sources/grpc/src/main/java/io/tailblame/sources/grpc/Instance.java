@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Instance {
   private static final long LIFETIME_NANOS = SECONDS.toNanos(10);
 
+  private static final long FAILURES_COUNT_NANOS = SECONDS.toNanos(1);
+
   private final Supplier<ManagedChannel> opener;
   private final AtomicInteger calls = new AtomicInteger();
+  private final AtomicInteger failuresInARow = new AtomicInteger();
+  private volatile long failuresCountUntilNanos;
   private volatile ManagedChannel channel;
   private volatile boolean lastCallWasCutOff;
   private @Nullable ManagedChannel successor;
@@ -35,7 +39,11 @@ final class Instance {
     channel = opener.get();
   }
 
-  /** Returns a number that is lowest for the instance which should get the next call. */
+  /**
+   * Returns a number that is lowest for the instance which should get the next call. A run of
+   * failed calls counts as under way for a second, or an instance that fails at once would look
+   * idle.
+   */
   long load() {
     long unready =
         switch (channel.getState(/* requestConnection= */ false)) {
@@ -43,7 +51,8 @@ final class Instance {
           case IDLE, CONNECTING -> 1;
           default -> 2;
         };
-    return (unready << Integer.SIZE) + calls.get();
+    int failures = Clock.SYSTEM.nanos() < failuresCountUntilNanos ? failuresInARow.get() : 0;
+    return (unready << Integer.SIZE) + calls.get() + failures;
   }
 
   CompletableFuture<byte[]> call(Function<ManagedChannel, CompletableFuture<byte[]>> start) {
@@ -52,6 +61,12 @@ final class Instance {
         .apply(channel)
         .whenComplete(
             (reply, failure) -> {
+              if (failure == null || failure instanceof UnaryCall.NoSuchKey) {
+                failuresInARow.set(0);
+              } else {
+                failuresCountUntilNanos = Clock.SYSTEM.nanos() + FAILURES_COUNT_NANOS;
+                failuresInARow.incrementAndGet();
+              }
               calls.decrementAndGet();
               lastCallWasCutOff = failure instanceof UnaryCall.CutOff;
             });

@@ -40,6 +40,11 @@ final class ProtoFiles {
     byName.putIfAbsent(file.getName(), file);
   }
 
+  /** Returns whether each of the other's files is here too, unchanged. */
+  boolean includes(ProtoFiles other) {
+    return byName.entrySet().containsAll(other.byName.entrySet());
+  }
+
   /** Returns a file that is imported, but has not been added. */
   Optional<String> missing() {
     return byName.values().stream()

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class ReflectedMethod implements Binding {
 
   private volatile CompletableFuture<BoundMethod> latest = new CompletableFuture<>();
   private volatile boolean sawUnknownField;
+  private volatile long changedNanos = Long.MIN_VALUE;
   private CompletableFuture<?> lastRequest = completedFuture(true);
   private int waitedSeconds;
 
@@ -54,6 +56,11 @@ final class ReflectedMethod implements Binding {
   @Override
   public boolean mayChange() {
     return true;
+  }
+
+  @Override
+  public long changedNanos() {
+    return changedNanos;
   }
 
   @Override
@@ -107,6 +114,9 @@ final class ReflectedMethod implements Binding {
     if (failure == null) {
       latest = completedFuture(bound);
       awaited.complete(bound);
+      if (!awaited.isCompletedExceptionally() && !bound.printsAs(awaited.join())) {
+        changedNanos = Clock.SYSTEM.nanos();
+      }
     } else if (!awaited.isDone() || awaited.isCompletedExceptionally()) {
       Refusal refusal = explain(requireNonNullElse(failure.getCause(), failure));
       latest = failedFuture(refusal);

@@ -1,6 +1,7 @@
 package io.tailblame.sources.grpc;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Value;
@@ -18,6 +19,12 @@ import java.util.concurrent.ThreadPoolExecutor;
  * that the event loop goes on with the other replies.
  */
 final class ReplyReader implements AutoCloseable {
+  /**
+   * How long JSON from reflected descriptors lasts. A value with an end is renewed by no other
+   * process, whose descriptors may differ.
+   */
+  private static final long REFLECTED_NANOS = HOURS.toNanos(24);
+
   private final Binding binding;
   private final Allowance allowance;
   private final ThreadPoolExecutor thread =
@@ -76,8 +83,13 @@ final class ReplyReader implements AutoCloseable {
       if (survey.hasUnknownFields()) {
         binding.noteUnknownField();
       }
-      // New descriptors change the JSON of a key that no feed names.
-      item.answer(printer.print(message, survey, allowance.another()), !binding.mayChange());
+      Value json = printer.print(message, survey, allowance.another());
+      if (binding.mayChange()) {
+        boolean isWhole = !survey.hasUnknownFields() && survey.unknownTypes().isEmpty();
+        item.batch().answerExpiring(item.index(), json, isWhole ? REFLECTED_NANOS : 0);
+      } else {
+        item.answer(json);
+      }
     } catch (Refusal e) {
       item.fail(e);
     }

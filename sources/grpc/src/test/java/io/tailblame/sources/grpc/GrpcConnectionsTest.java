@@ -5,6 +5,7 @@ import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.ProtoReflectionService;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -220,6 +222,34 @@ class GrpcConnectionsTest {
       }
 
       assertThat(stuck).hasValueLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void anInstanceThatFailsAtOnceIsPassedOverUntilItHasRecovered() throws IOException {
+    InetAddress other = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+    backend.descriptorSet(PriceServer.DESCRIPTOR_SET);
+    try (PriceServer ill = new PriceServer(new InetSocketAddress(other, port), builder -> builder);
+        OpenSource source = backend.openSource(host -> new InetAddress[] {LOOPBACK, other})) {
+      eventually()
+          .until(
+              () ->
+                  fetch(source).isEmpty() && !ill.requests.isEmpty() && !server.requests.isEmpty());
+      AtomicInteger busy = new AtomicInteger();
+      server.handler = (ask, replies) -> busy.incrementAndGet();
+      ill.handler = (ask, replies) -> replies.onError(Status.UNAVAILABLE.asException());
+      while (busy.get() == 0) {
+        Outcomes batch = Outcomes.of("slow");
+        source.fetch(batch);
+        eventually().until(() -> batch.ended() || busy.get() > 0);
+      }
+      server.replyWith(new byte[0]);
+
+      assertThat(Stream.generate(() -> fetch(source)).limit(100).filter(String::isEmpty))
+          .hasSizeGreaterThan(80);
+
+      ill.replyWith("recovered".getBytes(UTF_8));
+      eventually().until(() -> fetch(source), "recovered"::equals);
     }
   }
 

@@ -293,7 +293,7 @@ class GrpcSourceTest {
   }
 
   @Test
-  void jsonIsRenewedOnlyIfItsDescriptorsAreInTheDataset() {
+  void jsonHasAnEndUnlessItsDescriptorsAreInTheDataset() {
     assertThat(fetch(single(), "a")).containsExactly("expiring: {}");
     assertThat(fetch(single().descriptorSet(PriceServer.DESCRIPTOR_SET), "a"))
         .containsExactly("{}");

@@ -103,6 +103,14 @@ final class PriceServer implements AutoCloseable {
   }
 
   PriceServer(InetSocketAddress address, UnaryOperator<NettyServerBuilder> options) {
+    this(address, options, FILE);
+  }
+
+  /** Takes what reflection is to give. */
+  PriceServer(
+      InetSocketAddress address,
+      UnaryOperator<NettyServerBuilder> options,
+      FileDescriptor release) {
     replyWith(new byte[0]);
     List<MethodDescriptor<byte[], byte[]>> methods =
         List.of(
@@ -111,7 +119,7 @@ final class PriceServer implements AutoCloseable {
             UnaryCall.method("shop.Prices/Grade"));
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder("shop.Prices")
-            .setSchemaDescriptor((ProtoFileDescriptorSupplier) () -> FILE);
+            .setSchemaDescriptor((ProtoFileDescriptorSupplier) () -> release);
     methods.forEach(descriptor::addMethod);
     ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(descriptor.build());
     methods.forEach(method -> service.addMethod(method, this::start));
@@ -177,7 +185,7 @@ final class PriceServer implements AutoCloseable {
     return message.build().toByteArray();
   }
 
-  private static FileDescriptor describe(String text) {
+  static FileDescriptor describe(String text) {
     try {
       return FileDescriptor.buildFrom(
           TextFormat.parse(text, FileDescriptorProto.class),

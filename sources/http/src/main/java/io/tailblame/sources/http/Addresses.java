@@ -12,13 +12,15 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Spreads one pool's connections over the addresses of its host's name. Any thread may call it.
  *
  * <p>A new connection goes to the address that has fewest. Addresses in another IP version than the
  * name's first are usually the same machines again, so they are only a fallback. An address that
- * has lately taken no connection is tried last.
+ * has lately taken no connection is tried last. So is one that fails every request, which would
+ * otherwise look idle and draw the most.
  */
 final class Addresses {
   private static final long NOT_AVOIDED = Long.MIN_VALUE;
@@ -27,6 +29,9 @@ final class Addresses {
   private static final long AVOID_SILENT_NANOS = SECONDS.toNanos(60);
 
   private static final long AVOID_REFUSED_NANOS = SECONDS.toNanos(1);
+
+  /** A shorter run may be the fault of its keys. */
+  private static final int FAILURES_IN_A_ROW = 16;
 
   /** One address, and the load that the pool puts on it. */
   static final class Destination {
@@ -43,7 +48,8 @@ final class Addresses {
     /** Those being dialled count too. */
     private volatile int connections;
 
-    private long avoidedUntilNanos = NOT_AVOIDED;
+    private volatile long avoidedUntilNanos = NOT_AVOIDED;
+    private final AtomicLong failures = new AtomicLong();
 
     Destination(InetAddress address) {
       this.address = address;
@@ -95,8 +101,29 @@ final class Addresses {
   synchronized void avoid(Destination failed, Throwable cause) {
     boolean silent =
         cause instanceof ConnectTimeoutException || cause instanceof SslHandshakeTimeoutException;
-    failed.avoidedUntilNanos = clock.nanos() + (silent ? AVOID_SILENT_NANOS : AVOID_REFUSED_NANOS);
+    avoid(failed, silent ? AVOID_SILENT_NANOS : AVOID_REFUSED_NANOS);
+  }
+
+  private void avoid(Destination failed, long forNanos) {
+    failed.avoidedUntilNanos = clock.nanos() + forNanos;
     preferred = preferred.stream().filter(each -> !each.equals(failed)).toList();
+  }
+
+  void noteSuccess(Destination at) {
+    at.failures.set(0);
+  }
+
+  /** Notes a failed request. If every address fails, none is passed over. */
+  synchronized void noteFailure(Destination at) {
+    if (at.failures.incrementAndGet() >= FAILURES_IN_A_ROW
+        && preferred.stream().anyMatch(other -> other.failures.get() == 0)) {
+      avoid(at, AVOID_REFUSED_NANOS);
+    }
+  }
+
+  /** Returns whether even the connections that are open to an address are to get no requests. */
+  boolean isFailing(Destination at) {
+    return at.failures.get() >= FAILURES_IN_A_ROW && clock.nanos() < at.avoidedUntilNanos;
   }
 
   boolean areSeveral() {

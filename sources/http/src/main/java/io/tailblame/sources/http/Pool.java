@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.Future;
 import io.tailblame.source.Fault;
+import io.tailblame.sources.http.Addresses.Destination;
 import io.tailblame.sources.http.Dialer.Dialled;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
@@ -112,7 +113,18 @@ final class Pool implements AutoCloseable {
   /** Returns whether the service has moved away from where a connection leads. */
   boolean hasLeft(Dialled socket) {
     return lifetime == Lifetime.LIMITED
-        && (socket.beganNanos() < retiredNanos || name.hasLost(socket.to().address));
+        && (socket.beganNanos() < retiredNanos
+            || name.hasLost(socket.to().address)
+            || addresses.isFailing(socket.to()));
+  }
+
+  /** Notes how a request to an address has ended. */
+  void noteOutcome(Destination at, boolean succeeded) {
+    if (succeeded) {
+      addresses.noteSuccess(at);
+    } else {
+      addresses.noteFailure(at);
+    }
   }
 
   /** Sends a request on any connection. */

@@ -1,6 +1,8 @@
 package io.tailblame.sources.http;
 
 import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +24,8 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +83,42 @@ class AddressesTest {
       }
 
       assertThat(instances).extracting(each -> each.requests.size()).allMatch(got -> got > 150);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAddressThatFailsAtOnceIsPassedOverUntilItHasRecovered(boolean hangsUp) throws IOException {
+    InetAddress[] both = {loopback(1), loopback(2)};
+    AtomicBoolean recovered = new AtomicBoolean();
+    try (Service well = new Service();
+        Service ill = new Service(new InetSocketAddress(both[1], well.port()), null);
+        OpenSource source =
+            HttpBackend.at("http://shop:" + well.port() + "/k/{key}")
+                .connections(8)
+                .openSource(() -> Dialer.resolvingWith(host -> both), new Allowance())) {
+      well.on(
+          "/k/",
+          exchange -> {
+            LockSupport.parkNanos(MILLISECONDS.toNanos(20));
+            reply(exchange, 200, "");
+          });
+      ill.on(
+          "/k/",
+          exchange -> {
+            if (recovered.get() || !hangsUp) {
+              reply(exchange, recovered.get() ? 200 : 503, "recovered");
+            }
+            exchange.close();
+          });
+      String[] keys = IntStream.range(0, 400).mapToObj(i -> "k" + i).toArray(String[]::new);
+
+      assertThat(Outcomes.of(keys).from(source))
+          .filteredOn(String::isEmpty)
+          .hasSizeGreaterThan(320);
+
+      recovered.set(true);
+      eventually().until(() -> Outcomes.of(keys).from(source).contains("recovered"));
     }
   }
 
