@@ -12,4 +12,4 @@
 
 **Test.** `AppSetupsTest.evictionsNeedNoNewConnection`.
 
-That test also passes on the old code, probably because the second pool still held the connection of its start. It must end that connection to show the bug.
+At first that test also passed on the old code, whose second pool still held the connection of its start. It now ends every session outside the app's pool. Using that pool alone [was a bug too](busy-pool-holds-evictions.md).

@@ -8,8 +8,8 @@
 
 **Fix.** Each writing transaction that commits during the call carries them.
 
-**Still open.** A statement in a `NOT_SUPPORTED` scope commits by itself, with no hook, so it is evicted only when the method ends. `watch` covers it.
+A statement in a `NOT_SUPPORTED` scope has no such hook, and has [a fix of its own](suspended-write-not-evicted.md).
 
-**Cost.** If the key uses `#result`, an inner commit empties the cache.
+**Cost.** If the key used `#result`, an inner commit [emptied the cache](audit-commit-clears-cache.md) at first.
 
-**Test.** `BesideCaffeineTest.aWriteEndsAsWithCaffeineAndIsEvicted`; expected to fail, `aWriteThatSuspendsItsMethodsTransactionCommitsWithAnEviction`.
+**Test.** `BesideCaffeineTest.aWriteEndsAsWithCaffeineAndIsEvicted`.

@@ -39,7 +39,7 @@ final class AppCaches {
   /** The app's manager may wrap tailblame's. */
   private final ThreadLocal<Boolean> asking = ThreadLocal.withInitial(() -> false);
 
-  private volatile Set<String> annotated = Set.of();
+  private volatile Set<String> served = Set.of();
 
   AppCaches(Function<String, TailblameCache> backends) {
     this.backends = backends;
@@ -61,7 +61,10 @@ final class AppCaches {
         : cache;
   }
 
-  /** Puts the caches that annotations name inside the managers that used to serve them. */
+  /**
+   * Puts the caches that annotations or properties name inside the managers that used to serve
+   * them.
+   */
   void moveInto(List<CacheManager> managers, Set<String> names) {
     managers.forEach(standIns::enter);
     for (String name : names) {
@@ -69,7 +72,7 @@ final class AppCaches {
         var unused = isPlain(apps) && standIn(backends.apply(name), apps);
       }
     }
-    annotated = names;
+    served = names;
   }
 
   private boolean standIn(TailblameCache whole, Cache apps) {
@@ -114,7 +117,7 @@ final class AppCaches {
     }
     if (isPlain(apps)) {
       TailblameCache whole = backends.apply(name);
-      if (annotated.contains(name) && standIn(whole, apps)) {
+      if (served.contains(name) && standIn(whole, apps)) {
         whole.announce(CacheKey.EVERY_KEY); // The app has had its manager drop the last stand-in.
       }
       return whole.partFor(apps.getNativeCache(), given);

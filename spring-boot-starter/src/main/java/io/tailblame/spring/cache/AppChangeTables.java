@@ -20,9 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
-import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.StringUtils;
 
 /**
@@ -33,13 +31,13 @@ final class AppChangeTables implements AutoCloseable {
   private record Followed(ChangeTable table, OpenFeed feed) {}
 
   private final CacheableProperties properties;
-  private final DataSource appsSource;
+  private final AppSources sources;
   private final HikariDataSource pool;
   private final AppDatabase database;
   private final String name;
   private final String user;
-  private final boolean isRouted;
-  private final boolean isInEveryTransaction;
+  private final OwnConnections connections;
+  private final UnsentFlag flag;
   private final RowWriter writer;
   private final EvictionQueue queue;
   private final Followed shared;
@@ -47,33 +45,36 @@ final class AppChangeTables implements AutoCloseable {
   private final Map<String, Predicate<Object>> watchedIds = new ConcurrentHashMap<>();
   private final Map<String, String> ambiguousTables = new ConcurrentHashMap<>();
 
-  /**
-   * Makes the shared table if need be, and starts to read it.
-   *
-   * @param onlyBeans whether the app has no other DataSource, and one transaction manager
-   */
-  AppChangeTables(CacheableProperties properties, DataSource appsSource, boolean onlyBeans)
-      throws SQLException {
-    if (!appsSource.isWrapperFor(HikariDataSource.class)) {
-      throw new IllegalStateException("a change table needs the app's DataSource to be HikariCP's");
-    }
+  /** Makes the shared table if need be, and starts to read it. */
+  AppChangeTables(CacheableProperties properties, AppSources sources) throws SQLException {
     this.properties = properties;
-    this.appsSource = appsSource;
-    pool = appsSource.unwrap(HikariDataSource.class);
+    this.sources = sources;
+    pool = sources.pool;
     name = requireNonNull(properties.changeTable()).strip();
-    isRouted = appsSource.isWrapperFor(AbstractRoutingDataSource.class);
-    isInEveryTransaction = onlyBeans && !isRouted;
-    try (Connection connection = appsSource.getConnection()) {
+    try (Connection connection = sources.primary.getConnection()) {
       database = AppDatabase.of(pool, connection);
-      writer = new RowWriter(appsSource, pool, database, connection);
       // The user may be in the URL. MySQL's own driver adds the host to the name.
       user =
           StringUtils.hasText(pool.getUsername())
               ? pool.getUsername()
               : connection.getMetaData().getUserName().replaceFirst("@[^@]*$", "");
+      String address = RowWriter.addressOf(connection);
+      connections = new OwnConnections(pool);
+      writer = new RowWriter(sources, connections, database, address);
     }
     queue = new EvictionQueue(evictions -> writer.commitApart(rowsOf(evictions)));
-    shared = follow(describe(name));
+    flag = new UnsentFlag(database, connections, name);
+    try {
+      shared = follow(describe(name));
+    } catch (SQLException | RuntimeException e) {
+      connections.close();
+      throw e;
+    }
+  }
+
+  /** Runs a task each second for as long as some instance cannot send its evictions. */
+  void whileEvictionsAreUnsent(Runnable dropAll) {
+    flag.start(queue::isOverdue, dropAll);
   }
 
   /**
@@ -83,7 +84,7 @@ final class AppChangeTables implements AutoCloseable {
     for (Map.Entry<String, ChangeTable> watcher : describeWatchers().entrySet()) {
       String cache = watcher.getKey();
       ofWatchers.put(cache, follow(watcher.getValue()));
-      try (Connection connection = appsSource.getConnection()) {
+      try (Connection connection = sources.primary.getConnection()) {
         watchedIds.put(cache, WatchedIds.of(connection, properties.of(cache).watch()));
         for (String table : properties.of(cache).watch().keySet()) {
           if (database.isAmbiguous(connection, table)) {
@@ -109,7 +110,7 @@ final class AppChangeTables implements AutoCloseable {
       for (Map.Entry<String, String> watch : properties.of(cache).watch().entrySet()) {
         // The column names a group. On MySQL the word "exact" may come before it.
         String key = watch.getValue().strip().replaceFirst("^(exact )?([^*].*)", "$1{\\$$2}*");
-        try (Connection connection = appsSource.getConnection()) {
+        try (Connection connection = sources.primary.getConnection()) {
           tables
               .computeIfAbsent(cache, it -> describe("%s_%08x".formatted(name, it.hashCode())))
               .watch(database.resolve(connection, watch.getKey()), key);
@@ -135,14 +136,8 @@ final class AppChangeTables implements AutoCloseable {
     return new Followed(table, table.openFeed());
   }
 
-  /** Returns whether the app's one DataSource leads to several databases. */
-  boolean isRouted() {
-    return isRouted;
-  }
-
-  /** Returns whether each of the app's transactions is known to be in this database. */
-  boolean isInEveryTransaction() {
-    return isInEveryTransaction;
+  AppSources sources() {
+    return sources;
   }
 
   /** Returns a name that a cache watches, and by which the app may mean another table. */
@@ -156,11 +151,10 @@ final class AppChangeTables implements AutoCloseable {
   }
 
   /** An instance that has no watch for this cache evicts only through the shared table. */
-  ChangeFeed feedOf(String cache, Parts parts) {
-    if (properties.of(cache).watch().isEmpty()) {
-      return new CacheFeed(shared.feed(), cache, parts);
-    }
-    return new CacheFeed(new NamedLogs(() -> logsOfWatcher(cache)), cache, parts);
+  ChangeFeed feedOf(String cache) {
+    return properties.of(cache).watch().isEmpty()
+        ? shared.feed()
+        : new NamedLogs(() -> logsOfWatcher(cache));
   }
 
   private Map<String, OpenFeed> logsOfWatcher(String cache) {
@@ -172,7 +166,7 @@ final class AppChangeTables implements AutoCloseable {
 
   /** Returns whether the rows are now in the thread's transaction. See {@link RowWriter#join}. */
   boolean insertInTransaction(Collection<Eviction> evictions, boolean committed) {
-    return isInEveryTransaction && writer.join(rowsOf(evictions), committed);
+    return sources.isOneDatabase && writer.join(rowsOf(evictions), committed);
   }
 
   /** Has the rows inserted soon, on another thread. */
@@ -196,6 +190,8 @@ final class AppChangeTables implements AutoCloseable {
   @Override
   public void close() {
     queue.close();
+    flag.close();
+    connections.close();
     shared.feed().close();
     ofWatchers.values().forEach(table -> table.feed().close());
   }

@@ -43,6 +43,14 @@ interface AppDatabase {
   /** Returns whether that statement gave up waiting. */
   boolean isLockTimeout(SQLException failure);
 
+  /**
+   * Holds a change table's {@link UnsentFlag} for a turn, unless another session does. It takes one
+   * statement, so no pooler can be left with the lock.
+   */
+  void holdFlag(Connection connection, String table) throws SQLException;
+
+  boolean isFlagHeld(Connection connection, String table) throws SQLException;
+
   /** Returns a change table's own insert, with this many rows. */
   static String plainInsert(ChangeTable table, int keys) {
     String sql = table.insertSql();

@@ -125,6 +125,30 @@ final class AppMysql implements AppDatabase {
   }
 
   @Override
+  public void holdFlag(Connection connection, String table) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "DO GET_LOCK('%1$s', 0), SLEEP(%2$s), RELEASE_LOCK('%1$s')"
+            .formatted(flagOf(table), UnsentFlag.TURN_SECONDS));
+  }
+
+  /** It first frees a lock that was left to this session by a statement that was killed. */
+  @Override
+  public boolean isFlagHeld(Connection connection, String table) throws SQLException {
+    String flag = flagOf(table);
+    return "0"
+        .equals(
+            Jdbc.rows(connection, "SELECT RELEASE_LOCK(?), IS_FREE_LOCK(?)", flag, flag)
+                .get(0)
+                .get(1));
+  }
+
+  /** A lock's name is the whole server's. */
+  private String flagOf(String table) {
+    return "tailblame_unsent_%08x".formatted((database + '.' + table).hashCode());
+  }
+
+  @Override
   public boolean isLockTimeout(SQLException failure) {
     return failure.getErrorCode() == 1205;
   }

@@ -40,6 +40,9 @@ final class AppPostgres implements AppDatabase {
         AND has_table_privilege(other.oid, 'SELECT')
       """;
 
+  /** The first half of the key of our advisory locks, which spells "tail". */
+  private static final int LOCKS = 0x7461696c;
+
   private final String url;
 
   AppPostgres(JdbcUrl apps, Map<String, String> poolsOptions) {
@@ -67,6 +70,24 @@ final class AppPostgres implements AppDatabase {
   @Override
   public String insertSql(ChangeTable table, int keys) {
     return AS_AT_LOGIN.formatted(AppDatabase.plainInsert(table, keys));
+  }
+
+  @Override
+  public void holdFlag(Connection connection, String table) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "SELECT pg_try_advisory_xact_lock(%s, %s), pg_sleep(%s)"
+            .formatted(LOCKS, table.hashCode(), UnsentFlag.TURN_SECONDS));
+  }
+
+  @Override
+  public boolean isFlagHeld(Connection connection, String table) throws SQLException {
+    return Jdbc.rows(
+            connection,
+            "SELECT 1 WHERE pg_try_advisory_xact_lock_shared(?, ?)",
+            LOCKS,
+            table.hashCode())
+        .isEmpty();
   }
 
   @Override

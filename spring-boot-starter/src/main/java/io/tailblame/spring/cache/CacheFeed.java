@@ -5,16 +5,20 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
+import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One cache's view of the change table: its own evictions, and the writes to its tables. */
-record CacheFeed(ChangeFeed table, String cache, Parts parts) implements ChangeFeed, NonBlocking {
+record CacheFeed(ChangeFeed table, String cache, Parts parts, Holds holds)
+    implements ChangeFeed, NonBlocking {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
-    return ChangeFeed.askThen(table, since, changes -> changes.withKeys(own(changes.keys())));
+    long askedNanos = Clock.SYSTEM.nanos();
+    return ChangeFeed.askThen(
+        table, since, changes -> holds.limit(changes.withKeys(own(changes.keys())), askedNanos));
   }
 
   private List<Key> own(List<Key> rows) {
@@ -23,7 +27,12 @@ record CacheFeed(ChangeFeed table, String cache, Parts parts) implements ChangeF
     for (Key key : rows) {
       String row = key.toString();
       if (row.startsWith(prefix)) {
-        changes.add(Key.of(parts.widen(row.substring(prefix.length()))));
+        String change = row.substring(prefix.length());
+        if (Holds.isOwn(change)) {
+          holds.note(change);
+        } else {
+          changes.add(Key.of(parts.widen(change)));
+        }
       } else if (row.startsWith("{")) {
         changes.add(
             row.equals(CacheKey.EVERY_KEY) ? key : Key.of(CacheKey.groupOf(row.substring(1))));

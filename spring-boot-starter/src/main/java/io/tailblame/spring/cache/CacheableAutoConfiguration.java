@@ -9,7 +9,6 @@ import io.tailblame.spring.SpringTransactions;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import io.tailblame.spring.TailblameProperties;
 import java.sql.SQLException;
-import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.support.AbstractBeanFactoryPointcutAdvisor;
@@ -33,7 +32,6 @@ import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.Ordered;
 import org.springframework.core.env.Environment;
-import org.springframework.transaction.TransactionManager;
 import org.springframework.util.ClassUtils;
 
 /** Serves the annotations of an app that has {@code @EnableCaching}, if its properties say so. */
@@ -65,11 +63,7 @@ public class CacheableAutoConfiguration {
     require("org.springframework.jdbc.core.JdbcTemplate", "spring-boot-starter-jdbc");
     require("com.zaxxer.hikari.HikariDataSource", "HikariCP");
     require("io.tailblame.sources.support.OpenFeed", "tailblame-source-postgres or -mysql");
-    boolean onlyDatabase =
-        beans.getBeanNamesForType(DataSource.class).length == 1
-            && beans.getBeanNamesForType(TransactionManager.class).length == 1;
-    return new AppChangeTables(
-        properties.cacheable(), beans.getBean(DataSource.class), onlyDatabase);
+    return new AppChangeTables(properties.cacheable(), new AppSources(beans));
   }
 
   static void require(String className, String artifact) {

@@ -1,10 +1,8 @@
 package io.tailblame.spring.cache;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 
 import io.tailblame.spring.SpringTransactions;
-import io.tailblame.time.Clock;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +25,6 @@ final class CallScope {
   /** The thread's last miss that the app's own code made, which no scope will end. */
   private static final ThreadLocal<@Nullable OpenLoad> BY_HAND = new ThreadLocal<>();
 
-  /** A load that begins this soon after a change is never renewed, so a repeat needs no row. */
-  private static final long SAME_CHANGE_NANOS = MILLISECONDS.toNanos(250);
-
   /** Whose code the thread is running. A transaction's hooks may be outside or inside. */
   private enum Place {
     OUTSIDE_INTERCEPTOR,
@@ -42,6 +36,7 @@ final class CallScope {
     @Nullable Object run() throws Throwable;
   }
 
+  final CallEvictions evictions = new CallEvictions();
   private final @Nullable CallScope outer = INNERMOST.get();
   private final @Nullable Method method;
   private final @Nullable Object firstArgument;
@@ -50,9 +45,6 @@ final class CallScope {
   private final List<OpenLoad> loads = new ArrayList<>();
   private final Map<OpenLoad, Runnable> unstored = new HashMap<>();
   private Place place = Place.OUTSIDE_INTERCEPTOR;
-  private Supplier<List<Eviction>> evictions = List::of;
-  private List<Eviction> announced = List.of();
-  private long announcedNanos;
 
   private CallScope(@Nullable MethodInvocation call) {
     method = call == null ? null : call.getMethod();
@@ -201,34 +193,13 @@ final class CallScope {
     unstored.put(load, store);
   }
 
-  /** Says what the method would evict if it ended now. */
-  void willEvict(Supplier<List<Eviction>> soFar) {
-    evictions = soFar;
-  }
-
-  /** Returns what the calls that the thread is inside have evicted, or will. */
-  static List<Eviction> evictionsOfOpenCalls() {
-    List<Eviction> all = new ArrayList<>();
+  /** Returns the evictions of each call that the thread is inside. */
+  static List<CallEvictions> openCalls() {
+    List<CallEvictions> all = new ArrayList<>();
     for (CallScope scope = INNERMOST.get(); scope != null; scope = scope.outer) {
-      Supplier<List<Eviction>> own = scope.evictions;
-      scope.evictions = List::of; // A key's expression may commit a transaction too.
-      all.addAll(own.get());
-      scope.evictions = own;
+      all.add(scope.evictions);
     }
     return all;
-  }
-
-  /** Announces the method's evictions, which Spring's own interceptor will make again. */
-  void announce(List<Eviction> made, boolean onlyAtCommit) {
-    evictions = () -> made;
-    announced = onlyAtCommit ? List.of() : made;
-    announcedNanos = Clock.SYSTEM.nanos();
-    made.forEach(eviction -> TransactionEvictions.announce(eviction, onlyAtCommit));
-  }
-
-  boolean hasJustAnnounced(Eviction eviction) {
-    return announced.contains(eviction)
-        && Clock.SYSTEM.nanos() - announcedNanos < SAME_CHANGE_NANOS;
   }
 
   /** A call as the interceptor gets it, which notes when the interceptor passes it on. */

@@ -27,7 +27,7 @@ import org.springframework.util.ObjectUtils;
  * outside it, evicts only after the commit, and does nothing while the app starts.
  *
  * <p>Keys and conditions are evaluated by Spring's code, so they mean the same. One that cannot be
- * evaluated yet evicts the whole cache, and never fails the method.
+ * evaluated when the method ends evicts the whole cache, and never fails the method.
  */
 final class EarlyEvictions extends CacheAspectSupport implements MethodInterceptor {
   private final CacheOperationSource annotations;
@@ -62,20 +62,21 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
     List<Eviction> before = evaluate(call, first, Evaluation::withNoResult);
     Supplier<List<Eviction>> withNoResult =
         () -> both(before, evaluate(call, last, Evaluation::withNoResult));
-    CallScope scope = CallScope.of(call);
+    CallEvictions evictions = CallScope.of(call).evictions;
     if (isActualTransactionActive()) {
-      scope.willEvict(withNoResult);
+      evictions.willEvict(withNoResult);
     }
     Object result;
     try {
       result = call.proceed();
     } catch (Throwable thrown) {
       // Spring evicts nothing after an exception, though it commits after a checked one.
-      scope.announce(withNoResult.get(), /* onlyAtCommit= */ true);
+      evictions.announce(withNoResult.get(), /* onlyAtCommit= */ true);
       throw thrown;
     }
-    scope.announce(
-        both(before, evaluate(call, last, each -> each.with(result))), /* onlyAtCommit= */ false);
+    evictions.announce(
+        both(before, evaluate(call, last, each -> each.with(result, /* ifItApplies= */ true))),
+        /* onlyAtCommit= */ false);
     return result;
   }
 
@@ -125,20 +126,26 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
 
     /** An operation prints its key and its conditions. */
     List<Eviction> withNoResult() {
-      return getOperation().toString().contains("#result") ? of(CacheKey.EVERY_KEY) : with(null);
+      if (getOperation().getKey().contains("#result")) {
+        return of(Eviction.UNKNOWN);
+      }
+      return with(null, /* ifItApplies= */ !getOperation().toString().contains("#result"));
     }
 
-    List<Eviction> with(@Nullable Object returned) {
+    List<Eviction> with(@Nullable Object returned, boolean ifItApplies) {
       CacheEvictOperation evict = getOperation() instanceof CacheEvictOperation it ? it : null;
       try {
         Object result = evict == null ? ObjectUtils.unwrapOptional(returned) : returned;
-        if (!isConditionPassing(result) || !canPutToCache(result)) {
+        if (ifItApplies && !(isConditionPassing(result) && canPutToCache(result))) {
           return List.of();
         }
-        Object key = evict != null && evict.isCacheWide() ? null : generateKey(result);
-        return of(key == null ? CacheKey.EVERY_KEY : CacheKey.of(key).change());
+        if (evict != null && evict.isCacheWide()) {
+          return of(CacheKey.EVERY_KEY);
+        }
+        Object key = generateKey(result);
+        return of(key == null ? Eviction.UNKNOWN : CacheKey.of(key).change());
       } catch (RuntimeException notYet) {
-        return of(CacheKey.EVERY_KEY);
+        return of(Eviction.UNKNOWN);
       }
     }
 

@@ -1,7 +1,10 @@
 package io.tailblame.spring.cache;
 
-/** A change to one cache: a {@link CacheKey#change}, or every key. */
+/** A change to one cache: a {@link CacheKey#change}, every key, or one of {@link Holds}. */
 record Eviction(TailblameCache cache, String change) {
+  /** Stands for a key that cannot be worked out yet. It is never sent. */
+  static final String UNKNOWN = "";
+
   /** Returns how a cache's rows in the change table begin. */
   static String prefixOf(String cacheName) {
     return cacheName + "::";
@@ -15,7 +18,13 @@ record Eviction(TailblameCache cache, String change) {
     return new Eviction(cache, CacheKey.EVERY_KEY);
   }
 
+  boolean isUnknown() {
+    return change.equals(UNKNOWN);
+  }
+
   void dropHere() {
-    cache.drop(change);
+    if (!Holds.isOwn(change)) {
+      cache.drop(change);
+    }
   }
 }

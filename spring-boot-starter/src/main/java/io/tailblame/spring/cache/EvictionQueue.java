@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -27,6 +28,8 @@ final class EvictionQueue implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(EvictionQueue.class);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long OVERDUE_NANOS = SECONDS.toNanos(1);
+  private static final long NEVER = Long.MAX_VALUE;
   private static final long IDLE_SECONDS = 5;
   private static final long CLOSING_SECONDS = 2;
 
@@ -50,12 +53,19 @@ final class EvictionQueue implements AutoCloseable {
   private final Set<Eviction> waiting = new LinkedHashSet<>();
   private boolean draining;
 
+  /** When the oldest was added, of those that wait and of those that are being sent. */
+  private long waitingSinceNanos = NEVER;
+
+  private long sendingSinceNanos = NEVER;
+
   EvictionQueue(Sender sender) {
     this.sender = sender;
   }
 
   synchronized void add(Collection<Eviction> evictions) {
-    waiting.addAll(evictions);
+    if (waiting.addAll(evictions)) {
+      waitingSinceNanos = Math.min(waitingSinceNanos, Clock.SYSTEM.nanos());
+    }
     if (waiting.size() > MAX_WAITING) {
       List<Eviction> wholes = waiting.stream().map(Eviction::ofWholeCache).toList();
       waiting.clear();
@@ -67,7 +77,19 @@ final class EvictionQueue implements AutoCloseable {
     }
   }
 
+  /** Returns whether an eviction has been unsent for so long that it may come too late. */
+  synchronized boolean isOverdue() {
+    return Math.min(waitingSinceNanos, sendingSinceNanos) < Clock.SYSTEM.nanos() - OVERDUE_NANOS;
+  }
+
+  private synchronized void putBack(List<Eviction> batch) {
+    add(batch);
+    waitingSinceNanos = sendingSinceNanos;
+  }
+
   private synchronized List<Eviction> take() {
+    sendingSinceNanos = waitingSinceNanos;
+    waitingSinceNanos = NEVER;
     List<Eviction> taken = List.copyOf(waiting);
     waiting.clear();
     draining = !taken.isEmpty();
@@ -90,7 +112,7 @@ final class EvictionQueue implements AutoCloseable {
               "Evictions cannot reach the change table, and will be retried: {}", e.toString());
         }
         failing = true;
-        add(batch);
+        putBack(batch);
         LockSupport.parkNanos(RETRY_NANOS);
       }
     }

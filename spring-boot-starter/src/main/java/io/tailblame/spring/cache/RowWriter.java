@@ -1,6 +1,5 @@
 package io.tailblame.spring.cache;
 
-import static java.util.Objects.requireNonNull;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getResource;
 
 import io.tailblame.sources.support.sql.ChangeTable;
@@ -12,16 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import javax.sql.DataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.jdbc.UncategorizedSQLException;
 import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.datasource.SimpleConnectionHandle;
-import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.support.SQLExceptionSubclassTranslator;
 
-/** Inserts rows in change tables, on the app's own connections. Thread-safe. */
+/** Inserts rows in change tables. Thread-safe. */
 final class RowWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RowWriter.class);
   private static final int ROWS_PER_STATEMENT = 500;
@@ -33,26 +30,20 @@ final class RowWriter {
   /** The class of SQL states that say that the database ended the transaction. */
   private static final String ROLLED_BACK = "40";
 
-  /** What Spring binds a transaction's connection to. */
-  private final DataSource transacted;
-
-  private final DataSource pool;
+  private final AppSources sources;
+  private final OwnConnections connections;
   private final AppDatabase database;
   private final String address;
   private final Set<String> loggedStates = ConcurrentHashMap.newKeySet();
 
-  RowWriter(DataSource appsSource, DataSource pool, AppDatabase database, Connection sample)
-      throws SQLException {
-    this.transacted =
-        appsSource instanceof TransactionAwareDataSourceProxy proxy
-            ? requireNonNull(proxy.getTargetDataSource())
-            : appsSource;
-    this.pool = pool;
+  RowWriter(AppSources sources, OwnConnections connections, AppDatabase database, String address) {
+    this.sources = sources;
+    this.connections = connections;
     this.database = database;
-    this.address = addressOf(sample);
+    this.address = address;
   }
 
-  private static String addressOf(Connection connection) throws SQLException {
+  static String addressOf(Connection connection) throws SQLException {
     return JdbcUrl.parse(connection.getMetaData().getURL()).address();
   }
 
@@ -72,7 +63,7 @@ final class RowWriter {
 
   /** Commits the rows by themselves. The pool undoes what this sets, and rolls back a failure. */
   void commitApart(Map<ChangeTable, List<String>> rows) throws SQLException {
-    try (Connection connection = pool.getConnection()) {
+    try (Connection connection = connections.any()) {
       if (connection.isReadOnly()) {
         connection.setReadOnly(false);
       }
@@ -93,7 +84,7 @@ final class RowWriter {
    *     connection that is about to be given back, and not on one that a JPA session may keep.
    */
   boolean join(Map<ChangeTable, List<String>> rows, boolean committed) {
-    if (!(getResource(transacted) instanceof ConnectionHolder holder)
+    if (!(getResource(sources.transacted()) instanceof ConnectionHolder holder)
         || holder.getConnectionHandle() == null
         || (committed && !(holder.getConnectionHandle() instanceof SimpleConnectionHandle))) {
       return false;

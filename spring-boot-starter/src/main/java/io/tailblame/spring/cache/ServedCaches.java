@@ -83,8 +83,7 @@ final class ServedCaches {
   void start(Takeover made, RenewalSurvey survey) throws SQLException {
     TailblameCacheManager manager = made.manager();
     takeover = made;
-    made.caches().moveInto(made.oldManagers(), survey.cacheNames());
-    manager.start(survey);
+    manager.start(survey, made.oldManagers());
     synchronized (this) {
       started = true;
       toClear.retainAll(survey.cacheNames());

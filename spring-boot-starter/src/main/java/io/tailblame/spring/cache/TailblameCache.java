@@ -320,7 +320,7 @@ final class TailblameCache {
   void announce(String change) {
     Eviction eviction = new Eviction(this, change);
     CallScope scope = CallScope.ofAnnotation();
-    if (scope != null && scope.hasJustAnnounced(eviction)) {
+    if (scope != null && scope.evictions.hasJustAnnounced(eviction)) {
       eviction.dropHere();
     } else {
       TransactionEvictions.announce(eviction, /* onlyAtCommit= */ false);

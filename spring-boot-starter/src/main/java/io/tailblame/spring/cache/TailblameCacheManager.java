@@ -7,11 +7,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import io.tailblame.AsideCache;
 import io.tailblame.Tailblame;
+import io.tailblame.time.Clock;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
@@ -57,9 +60,13 @@ final class TailblameCacheManager implements CacheManager {
   }
 
   /** Takes the app's annotations, once all its beans are known. Until then nothing is renewed. */
-  synchronized void start(RenewalSurvey found) throws SQLException {
+  synchronized void start(RenewalSurvey found, List<CacheManager> oldManagers) throws SQLException {
+    Set<String> served = new HashSet<>(found.cacheNames());
+    served.addAll(properties.caches().keySet());
+    appCaches.moveInto(oldManagers, served);
     if (table != null) {
       table.watch();
+      table.whileEvictionsAreUnsent(() -> caches.keySet().forEach(this::dropAll));
     }
     survey = found;
     caches.values().forEach(cache -> judge(cache, found));
@@ -96,11 +103,12 @@ final class TailblameCacheManager implements CacheManager {
     if (cache == null) {
       Duration bound = requireNonNullElse(properties.of(name).maxStaleness(), USUAL_BOUND);
       Parts parts = new Parts();
+      Holds holds = new Holds(Clock.SYSTEM, () -> dropAll(name));
+      CacheFeed feed = table == null ? null : new CacheFeed(table.feedOf(name), name, parts, holds);
       cache =
           new TailblameCache(
               name,
-              new AsideCache(
-                  tailblame, name, table == null ? null : table.feedOf(name, parts), bound),
+              new AsideCache(tailblame, name, feed, bound),
               parts,
               whyOnHeap -> new EntryCodec(plain, maxOnHeap, timeToLive.plus(bound), whyOnHeap),
               table);
@@ -110,6 +118,13 @@ final class TailblameCacheManager implements CacheManager {
       caches.put(name, cache);
     }
     return cache;
+  }
+
+  private void dropAll(String name) {
+    TailblameCache cache = caches.get(name);
+    if (cache != null) {
+      cache.drop(CacheKey.EVERY_KEY);
+    }
   }
 
   private void judge(TailblameCache cache, RenewalSurvey found) {
@@ -128,7 +143,7 @@ final class TailblameCacheManager implements CacheManager {
     if (table == null) {
       return "nothing tells it of other instances' writes. Set " + PREFIX + ".change-table";
     }
-    if (table.isRouted()) {
+    if (table.sources().isRouted) {
       return "the DataSource routes to several databases, and only one has the change table";
     }
     String ambiguous = table.ambiguousTableOf(name);
@@ -141,7 +156,7 @@ final class TailblameCacheManager implements CacheManager {
       return rival;
     }
     String flaw =
-        table.isInEveryTransaction()
+        table.sources().isOneDatabase
             ? found.flawOf(name)
             : "a write may be in another database than the change table. Keep one DataSource and"
                 + " one transaction manager";

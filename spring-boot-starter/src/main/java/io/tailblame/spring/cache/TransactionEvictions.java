@@ -56,6 +56,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   private final Set<Eviction> all = new LinkedHashSet<>();
   private final Set<Eviction> evenAtRollback = new LinkedHashSet<>();
   private final Set<Eviction> unsent = new LinkedHashSet<>();
+  private final Suspension suspension = new Suspension(TransactionEvictions::queue);
   private Phase phase = Phase.OPEN;
   private boolean hasListener;
   private boolean wasSuspended;
@@ -114,10 +115,14 @@ final class TransactionEvictions implements TransactionSynchronization {
   /** A transaction that commits during an evicting call may hold part of that call's write. */
   private void beginCommit() {
     if (!isCurrentTransactionReadOnly()) {
-      CallScope.evictionsOfOpenCalls().forEach(eviction -> add(eviction, true));
+      ofOpenCalls().forEach(eviction -> add(eviction, true));
     }
     phase = Phase.COMMITTING;
     insert(unsent, phase).forEach(unsent::remove);
+  }
+
+  private static List<Eviction> ofOpenCalls() {
+    return CallScope.openCalls().stream().flatMap(call -> call.soFar().stream()).toList();
   }
 
   /** Returns those whose rows are now in the thread's transaction. */
@@ -160,6 +165,15 @@ final class TransactionEvictions implements TransactionSynchronization {
   @Override
   public void suspend() {
     wasSuspended = true;
+    List<Eviction> open = ofOpenCalls();
+    all.addAll(open);
+    unsent.addAll(open);
+    suspension.begin(open);
+  }
+
+  @Override
+  public void resume() {
+    suspension.end();
   }
 
   @Override
@@ -171,6 +185,7 @@ final class TransactionEvictions implements TransactionSynchronization {
 
   @Override
   public void afterCommit() {
+    CallScope.openCalls().forEach(call -> call.noteCommitOf(all));
     all.forEach(Eviction::dropHere);
     queue(unsent);
     if (hasListener) { // Otherwise Spring may only have joined it, and the real commit is to come.
@@ -182,6 +197,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   /** After a rollback the rows are gone, but a write outside the transaction may have stayed. */
   @Override
   public void afterCompletion(int status) {
+    suspension.cancel();
     all.forEach(Eviction::dropHere);
     queue(
         switch (status) {

@@ -31,14 +31,21 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.jdbc.DataSourceBuilder;
 import org.springframework.cache.annotation.CachingConfigurer;
 import org.springframework.cache.caffeine.CaffeineCacheManager;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Primary;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+import org.springframework.jdbc.support.JdbcTransactionManager;
 
 /** The ways in which apps start, stop and set up their pools and managers, on PostgreSQL. */
 @Timeout(120)
@@ -127,11 +134,24 @@ class AppSetupsTest {
     eventually().until(() -> isEvicted("loose::{1}") && isEvicted("sales::{2}"));
   }
 
+  /** The pool must have one connection. */
+  private static void endSessionsOutsideThePool(Shop shop, String user) {
+    postgres.sql(
+        "SELECT count(pg_terminate_backend(pid, 30000)) FROM pg_stat_activity WHERE usename = '%s' AND pid <> %d"
+            .formatted(user, shop.jdbc().queryForObject("SELECT pg_backend_pid()", Integer.class)));
+  }
+
   @Test
   void evictionsNeedNoNewConnection() {
     postgres.sql("CREATE ROLE limited SUPERUSER LOGIN PASSWORD 'word'");
-    try (Shop shop = Shop.start(postgres.url(), "limited", "spring.datasource.password=word")) {
+    try (Shop shop =
+        Shop.start(
+            postgres.url(),
+            "limited",
+            "spring.datasource.password=word",
+            POOL + "maximum-pool-size=1")) {
       postgres.sql("ALTER ROLE limited NOLOGIN");
+      endSessionsOutsideThePool(shop, "limited");
 
       assertWritesEndAndEvict(shop);
     }
@@ -140,11 +160,17 @@ class AppSetupsTest {
   @Test
   void evictionsUseThePoolsNewPassword() {
     postgres.sql("CREATE ROLE rotated SUPERUSER LOGIN PASSWORD 'old'");
-    try (Shop shop = Shop.start(postgres.url(), "rotated", "spring.datasource.password=old")) {
+    try (Shop shop =
+        Shop.start(
+            postgres.url(),
+            "rotated",
+            "spring.datasource.password=old",
+            POOL + "maximum-pool-size=1")) {
       postgres.sql("ALTER ROLE rotated PASSWORD 'new'");
       HikariDataSource pool = (HikariDataSource) shop.source();
       pool.getHikariConfigMXBean().setPassword("new");
       pool.getHikariPoolMXBean().softEvictConnections();
+      endSessionsOutsideThePool(shop, "rotated");
 
       assertWritesEndAndEvict(shop);
     }
@@ -206,6 +232,44 @@ class AppSetupsTest {
       letTheBoundPass();
       letTheBoundPass();
       assertThat(lasts(() -> shop.find(2L))).isFalse();
+    }
+  }
+
+  static class ProxiedPool {
+    @Bean
+    DataSource pool() {
+      return Countries.pool(postgres.url());
+    }
+
+    @Bean
+    @Primary
+    DataSource proxy(@Qualifier("pool") DataSource pool) {
+      return new TransactionAwareDataSourceProxy(new LazyConnectionDataSourceProxy(pool));
+    }
+  }
+
+  static class TransactionsOnThePool extends ProxiedPool {
+    @Bean
+    @Primary
+    @Override
+    DataSource proxy(@Qualifier("pool") DataSource pool) {
+      return new DelegatingDataSource(new TransactionAwareDataSourceProxy(pool));
+    }
+
+    @Bean
+    JdbcTransactionManager transactions(@Qualifier("pool") DataSource pool) {
+      return new JdbcTransactionManager(pool);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ProxiedPool.class, TransactionsOnThePool.class})
+  void aPoolAndItsProxyAreOneDatabase(Class<?> setup) {
+    try (Shop shop = start(setup)) {
+      shop.sell(2);
+
+      assertThat(count("tailblame.evictions e JOIN sales s ON e.xid::xid = s.xmin")).isOne();
+      shop.awaitRenewals();
     }
   }
 
@@ -348,7 +412,6 @@ class AppSetupsTest {
   }
 
   @Test
-  @ExpectedToFail("the write commits, and its eviction waits until the table can be written")
   void aWriterThatHasLostItsRightToEvictLeavesNoStaleValue() {
     postgres.sql(
         "CREATE ROLE demoted SUPERUSER LOGIN PASSWORD 'word'; GRANT ALL ON sales TO demoted");

@@ -138,15 +138,23 @@ class CacheableTest {
 
     assertThat(writer.find(id).name()).isEqualTo("new");
     assertNewAfterTwoSeconds(() -> reader.find(id));
-    assertAnEvictionCommittedWithTheWrite();
+    assertTheOnlyEvictionCommittedWithTheWrite();
   }
 
-  private void assertAnEvictionCommittedWithTheWrite() {
+  private void assertTheOnlyEvictionCommittedWithTheWrite() {
     assertThat(
             postgres.sql(
-                "SELECT count(*) FILTER (WHERE e.xid::xid = p.xmin) FROM tailblame.evictions e, products p"
+                "SELECT array_agg(e.xid::xid = p.xmin) FROM tailblame.evictions e, products p"
                     + " WHERE key = 'products::{%1$d}' AND id = %1$d".formatted(id)))
-        .isEqualTo("1");
+        .isEqualTo("{t}");
+  }
+
+  @Test
+  void aSlowCommitIsFollowedByNoSecondRow() {
+    writer.renameAndFlush(id, "new", () -> sleep(500));
+
+    assertNewAfterTwoSeconds(() -> reader.find(id));
+    assertTheOnlyEvictionCommittedWithTheWrite();
   }
 
   @Test
@@ -291,7 +299,7 @@ class CacheableTest {
               () -> writersApp.getBean(CacheManager.class).getCache("products").evict(id);
         });
 
-    assertAnEvictionCommittedWithTheWrite();
+    assertTheOnlyEvictionCommittedWithTheWrite();
     assertNewAfterTwoSeconds(() -> reader.find(id));
   }
 

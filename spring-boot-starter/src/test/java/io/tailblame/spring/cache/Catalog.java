@@ -81,6 +81,13 @@ class Catalog {
       rows.findById(id).orElseThrow().name = name;
     }
 
+    @CacheEvict(cacheNames = "products", key = "#p0")
+    @Transactional
+    public void renameAndFlush(long id, String name, Runnable atFlush) {
+      rename(id, name);
+      rows.findById(id).orElseThrow().onUpdate = atFlush;
+    }
+
     @CachePut(cacheNames = "products", key = "#result.id")
     @Transactional
     public Product save(Product product) {

@@ -1,0 +1,15 @@
+# A write in a NOT_SUPPORTED scope was evicted only when its method ended
+
+**Found by** the project itself, as a known issue.
+
+**Showed.** Other instances gave the old value for as long as the evicting method ran.
+
+**Cause.** Such a statement commits by itself, and Spring has no hook for it.
+
+**Fix.** From 50 ms after a transaction is suspended until it has resumed, its method's evictions are queued twice a second. Nothing that is loaded within 2 s of one is renewed, so a later crash is covered too.
+
+**Still open.** A crash before the first repeat loses the eviction. Only a row that commits before the scope begins would close that. Spring suspends alike for `REQUIRES_NEW`, so every audit row would wait for a second connection, which once [froze apps](full-database-freezes-app.md). `watch` covers it.
+
+**Cost.** A slow inner transaction causes the repeats too.
+
+**Test.** `LateEvictionsTest.eachWriteIsSeenWhileItsMethodsTransactionIsSuspended`; expected to fail, `BesideCaffeineTest.aWriteThatSuspendsItsMethodsTransactionCommitsWithAnEviction`.
