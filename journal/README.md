@@ -43,6 +43,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | Freshness | [freshness](freshness.md) | How is the 2 s bound kept on every path? |
 | | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
 | | [contract](contract.md) | What must a source and a feed be able to say? |
+| | [drop log](drop-log.md) | How does a drop reach every server, and stay done? |
 | | [groups](groups.md) | How does one change reach many keys? |
 | | [carried values](carried-values.md) | When may a change replace an entry with no fetch? |
 | | [private logs](private-logs.md) | What should an app's own change log do in a fleet? |

@@ -9,7 +9,9 @@
 **Fix.** A verdict has a mark, which rises with each finding. Servers go on repeating it, and keep it with a kept cache. One that hears a higher mark than its own, of a verdict that is over,
 stops believing the feed for 5 s, and so does its cell, which may have taken its old values. That raises no mark, so it happens once. A server whose feed began after the verdict only notes the mark.
 
-**Open.** The returning server serves its old values until it hears, which takes up to 5 s. If all the servers that heard a verdict lose their caches together, nobody is left to tell it.
+**Later.** A returning server could wait 5 s for the next reminder, so a verdict is now sent whenever a server is met. Verdicts also pass through gateways that lack the backend, and reach servers that do not pool it.
+
+**Open.** If all the servers that heard a verdict lose their caches together, nobody is left to tell it.
 Nor does 0.5.0 tell or hear of a verdict that is over.
 
 **Cost.** Each such return costs the cell that backend's entries again. After its first verdict, a backend costs each server a small frame to each peer, twice a second for ten minutes and then every 5 s.

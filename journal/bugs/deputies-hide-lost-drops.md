@@ -9,3 +9,5 @@
 **Test.** `DropLogLimitsTest.anAbsentServerHearsOfLostDropsThoughTheDropperHasGone`, with a burst and with a stream.
 
 **Cost.** A deputy keeps one log for all absent peers. So a second peer that is behind at that moment gives up the backend's entries too, and so may one that had heard from the dropping server.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats.

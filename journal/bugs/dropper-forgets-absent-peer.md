@@ -10,10 +10,12 @@ meanwhile taken the old value from the home.
 **Fix.** The home now hears through [deputies](restarted-dropper-forgets-drops.md). No server takes a stored value from one that it knows to be overdue to hear a drop. The list of dropped keys, and
 the reckoning of when all had heard, are gone. For 3 s after a drop, which covers what was handed out before the home heard, its server takes only a later fetch.
 
-**Open.** A home that neither the dropping server nor its deputies can reach may still hand the old value round, by way of a server that can. The dropping server cannot tell that from a home
+**Left at the time.** A home that neither the dropping server nor its deputies can reach may still hand the old value round, by way of a server that can. The dropping server cannot tell that from a home
 that has crashed, and keeping its keys from the pool whenever one has [fails lookups](dropped-keys-bypass-pool.md).
 
 **Cost.** Until an overdue peer has caught up, which takes a round trip once it answers, its keys of that backend are fetched by their askers.
 
 **Test.** `DropNewsTest.theDropperTakesNoOldValueBackOnceItsLinkToTheHomeHasClosed` fails if no drop is lodged for a server that has left, and `theDropperTakesNoOldValueFromAHomeThatAnswersBeforeItHasHeard` if an overdue peer's values are taken.
-`theDropperTakesNoOldValueBackWhenNoDeputyCanReachTheHome` is expected to fail.
+`theDropperTakesNoOldValueBackWhenTwoMoreServersCannotReachTheHome` is expected to fail.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

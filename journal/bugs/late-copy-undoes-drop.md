@@ -10,4 +10,6 @@
 
 **Cost.** A server that hears late has more keys fetched once more.
 
-**Test.** `DropNewsTest.aLateHomeThatHoldsOnlyCopiesTakesThemBackToo`.
+**Test.** `DropNewsTest.aLateHomeThatHoldsOnlyCopiesHandsOutNoOldValue`.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats.

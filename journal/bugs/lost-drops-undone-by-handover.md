@@ -6,9 +6,11 @@
 
 **Cause.** A drop that is heard late is repeated for the cell. Drops that a log has lost have no keys, so only the server that missed them gives up its entries. It then takes old values back from its peers.
 
-**Open.** Those values stay until a spot check finds one.
+**Left at the time.** Those values stay until a spot check finds one.
 
 **Tried and failed.** Having the whole cell stop believing the feed for 5 s. That passed the test below, but failed `aServerThatMissedTooManyDropsIsFilledAgain`: the cell loses all of that backend's
 entries, though its feed may be honest. So would each [new server that is wrongly told of lost drops](restarted-dropper-voids-newcomer.md).
 
 **Test.** `DropNewsTest.whatAServerHandedOutBeforeItHeardOfLostDropsIsTakenBack` is expected to fail.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

@@ -9,8 +9,10 @@
 **Fix.** A backend's entries have an id, which is kept with them and is in every acknowledgement. A peer that has restarted is probed. If it has kept entries that are not the ones that last
 heard, it is sent the whole log, and gives them up if that has wrapped.
 
-**Open.** Drops that every server has acknowledged are held by the dropping one alone, so they are lost if it has crashed.
+**Left at the time.** Drops that every server has acknowledged are held by the dropping one alone, so they are lost if it has crashed.
 
 **Cost.** Nine bytes in an acknowledgement, and a probe of each restarted peer for each backend that has had drops.
 
 **Test.** `DropNewsTest.aServerThatRanElsewhereHearsAgainForItsOlderCache`. `aServerThatRanElsewhereHearsAgainThoughTheDropperHasCrashed` is expected to fail.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

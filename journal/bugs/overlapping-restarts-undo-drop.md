@@ -9,8 +9,10 @@
 **Fix.** A kept cache names the server's peers, and the next process expects them back. The names were kept only beside drops at first, which left the same
 bug for a server that had made none.
 
-**Open.** A server that starts empty while another is away knows nothing of it.
+**Left at the time.** A server that starts empty while another is away knows nothing of it.
 
 **Cost.** The peers' names, for each backend, in the kept cache.
 
-**Test.** `DropNewsTest.deputiesTellAServerThatOnlyTheDroppersKeptCacheNames` and `aKeptCacheNamesItsPeersThoughItHasMadeNoDrop`.
+**Test.** `DropNewsTest.othersTellAServerThatOnlyTheDroppersKeptCacheNames` and `aKeptCacheNamesItsPeersThoughItHasMadeNoDrop`.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

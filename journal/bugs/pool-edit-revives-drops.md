@@ -4,4 +4,10 @@
 
 **Cause.** An unpooled backend's drops reach no peer, and the server forgets its own after a few seconds.
 
-**Open.** No fix has been tried. The test is `PoolEditTest.turningPoolingOnBringsBackNoDroppedValue`. Either sending those drops, or giving up a backend's entries when it starts to pool, should end it.
+**Fix.** An unpooled backend sends its drops too. Its keys may not leave the server, so a drop goes as a wildcard that holds only the key's hash. A peer cannot look an entry up by that, so it notes the hash as it does a changed group.
+
+**Also considered.** Giving up the entries when pooling starts would have cost hits, and left unpooled peers serving dropped values.
+
+**Test.** `PoolEditTest.turningPoolingOnBringsBackNoDroppedValue` and `anUnpooledBackendsDropReachesPeersWithoutItsKey`.
+
+**Cost.** Each such key takes a place in the table of groups. When that is full, older entries are fetched again. Hits on entries from before such a drop probe that table.

@@ -12,7 +12,7 @@ them on too, and lodge them in turn when they stop. That also reaches a server t
 A clean stop also saves the log, the drops held for others, and how far each server has heard, with the kept cache. The next process goes on from there, which covers a cell of two and
 a restart of all at once.
 
-**Open.** With a feed that names its changes, nothing is stale. With one that does not, two cases are left.
+**Left at the time.** With a feed that names its changes, nothing is stale. With one that does not, two cases are left.
 
 - No server that holds the drops is running. The returning server serves old values until one is back. It keeps them if they all crashed or kept no cache, or if
   the dropping server is gone and its deputies' logs have wrapped.
@@ -25,3 +25,5 @@ Repeats of late drops also take room in the log, but a log that wraps costs a pe
 
 **Test.** `DropNewsTest.aServerThatIsCutOffFromTheDropperIsTold`, `aServerThatReturnsAfterTheDropperRestartedIsTold` and the seven after it.
 `aServerThatIsCutOffFromAllItsPeersKeepsNoDroppedValue` is expected to fail.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

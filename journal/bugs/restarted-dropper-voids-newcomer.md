@@ -6,8 +6,10 @@
 
 **Cause.** The downtime is not measured, so the drops that were lost looked younger than the new server.
 
-**Open.** It also happens if the new server has itself restarted with its cache before the two meet. It then looks like one that was away for those drops, which would otherwise serve old values.
+**Left at the time.** It also happens if the new server has itself restarted with its cache before the two meet. It then looks like one that was away for those drops, which would otherwise serve old values.
 
 **Tried and failed.** Having an earlier process's lost drops end only entries that a server had kept through a restart. That [left old values](trimmed-drops-miss-unmet-server.md) on a server that had run alone, and was undone.
 
 **Test.** `DropNewsTest.aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries` and `aServerThatJoinedAndRestartedWhileTheDropperWasDownKeepsItsEntries` are expected to fail.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

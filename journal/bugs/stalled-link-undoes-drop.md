@@ -10,4 +10,6 @@
 
 **Cost.** Those keys are fetched once more.
 
-**Test.** `DropNewsTest.aHomeWhoseLinkOnlyStalledTakesBackWhatItHandedOut` and `aHomeThatIsAlwaysLateDoesNotKeepADropGoingRound`.
+**Test.** `DropNewsTest.aHomeWhoseLinkOnlyStalledHandsOutNoOldValue` and `aHomeThatIsAlwaysLateDoesNotKeepADropGoingRound`.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats.

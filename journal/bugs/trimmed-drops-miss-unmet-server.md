@@ -8,8 +8,10 @@
 
 **Fix.** That rule is deleted. Any server that may have been fetching by the time of those drops gives up its entries.
 
-**Open.** The script then passed once and failed twice, with 8 and 12 old values: [what that server had handed out](lost-drops-undone-by-handover.md) stays.
+**Left at the time.** The script then passed once and failed twice, with 8 and 12 old values: [what that server had handed out](lost-drops-undone-by-handover.md) stays.
 
 **Cost.** The new server's bug is open again. It loses entries, and never gives a wrong value.
 
 **Test.** `DropNewsTest.aServerThatRanAloneIsToldOfDropsThatTheDroppersStopLeftOut`.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

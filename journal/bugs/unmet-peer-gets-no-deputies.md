@@ -8,8 +8,10 @@
 
 **Fix.** A server that a controller or a peer names is owed drops from then on, as one that has left is.
 
-**Open.** Nobody may name a server that is away for the dropping process's whole life. It then hears only from that server, [once it is back with its cache](restarted-dropper-forgets-drops.md).
+**Left at the time.** Nobody may name a server that is away for the dropping process's whole life. It then hears only from that server, [once it is back with its cache](restarted-dropper-forgets-drops.md).
 
 **Cost.** Each drop is sent twice more while a named server cannot be reached.
 
-**Test.** `DropNewsTest.deputiesTellAServerThatTheDropperHasOnlyHeardOf`. `aServerThatWasAwayForTheDroppersWholeLifeIsTold` is expected to fail.
+**Test.** `DropNewsTest.othersTellAServerThatTheDropperHasNeverMet`. `aServerThatWasAwayForTheDroppersWholeLifeIsTold` is expected to fail.
+
+**Since then,** [a log that every server holds](../drop-log.md) has replaced deputies and repeats. That closed what was left, wherever a server that has heard can be reached.

@@ -99,7 +99,7 @@ public final class AsideCache {
 
   /** Forgets a key or a wildcard on this server, and bars what was loaded before now. */
   public void drop(String change) {
-    backend.drop(TextKeys.toKey(change));
+    backend.dropHere(TextKeys.toKey(change));
   }
 
   /** One thread's lookup. After a miss, its page waits for this backend until it is closed. */

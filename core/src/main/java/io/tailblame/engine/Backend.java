@@ -163,6 +163,11 @@ public final class Backend {
     pooled.drop(key);
   }
 
+  /** Does the same on this server alone. */
+  public void dropHere(Key key) {
+    freshness.drop(key);
+  }
+
   /** Returns how long ago the feed last vouched for the entries, or -1 if there is no feed. */
   public long feedAgeNanos() {
     return follower == null

@@ -220,6 +220,7 @@ public final class Engine implements AutoCloseable {
     listed = List.copyOf(next.values());
     if (current != null) {
       current.setBackends(
+          listed.stream().map(it -> it.pooled).toList(),
           next.values().stream().filter(it -> it.settings.pooled()).map(it -> it.pooled).toList());
     }
   }
@@ -339,6 +340,14 @@ public final class Engine implements AutoCloseable {
   /** Returns whether entries from the last process are waiting for their feeds to catch up. */
   public boolean isReplaying() {
     return backends.values().stream().anyMatch(each -> each.kept.isReplaying(scheduler.nanos()));
+  }
+
+  /** Returns whether such entries may have yet to hear of the drops that were made meanwhile. */
+  public boolean mayHaveMissedDrops() {
+    Pool current = pool;
+    return current != null
+        && current.isStarting()
+        && backends.values().stream().anyMatch(each -> each.kept.wereFound());
   }
 
   public Store store() {

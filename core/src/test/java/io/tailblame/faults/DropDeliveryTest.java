@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops on a1 reach every server that has a backend of that name. A first letter names a cell. */
 class DropDeliveryTest {
@@ -131,8 +130,6 @@ class DropDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A gateway answers for its whole cell, so a drop that it alone holds dies with it")
   void aServerThatWasAwayIsToldThoughItsGatewayHasCrashed() {
     start("a1", "b1", "b2");
     ArenaStore kept = server("b2").stop();
@@ -144,6 +141,52 @@ class DropDeliveryTest {
     time.pass(10 * SECOND);
 
     assertEndedInTimeAt("b2");
+  }
+
+  @Test
+  void aCellThatRestartsWithNoMapTellsTheCellsThatDialIt() {
+    start("a1", "a2", "b1", "b2");
+    List<String> restarted = List.of("a1", "a2");
+    for (String name : restarted) {
+      fleet.start(name, UnaryOperator.identity()).pool.setMembers(restarted);
+      List.of("b1", "b2").forEach(server(name).pool::visitedBy);
+    }
+    time.pass(3 * SECOND);
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("b1", "b2");
+  }
+
+  @Test
+  void keptEntriesHaveHeardByTheTimeTheirServerSaysSo() {
+    start("a1", "a2");
+    ArenaStore kept = server("a2").stop();
+    writeAndDrop();
+    time.pass(3 * SECOND);
+
+    Server back = fleet.start("a2", 1, kept, UnaryOperator.identity());
+    time.after(2 * SECOND, () -> back.placeAmong(names));
+    fleet.peerWire("a1", "a2").lose(1);
+    time.after(2 * SECOND, fleet.peerWire("a1", "a2")::heal);
+    while (back.engine.isReplaying() || back.engine.mayHaveMissedDrops()) {
+      time.pass(MS);
+    }
+
+    assertThat(back.peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  @Test
+  void aServerOfFormatThreeIsHeardThoughItsDatasetDiffers() {
+    names = List.of("a1", "a2");
+    fleet.start("a1", UnaryOperator.identity()).knowsOnlyFormatThree = true;
+    fleet.start("a2", DropDeliveryTest::withNewDataset).knowsOnlyFormatThree = true;
+    names.forEach(name -> server(name).placeAmong(names));
+    fill();
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("a2");
   }
 
   private Server server(String name) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More drops than a server's log holds, and drops that stay in the log for long. */
 class DropLogLimitsTest {
@@ -30,7 +29,6 @@ class DropLogLimitsTest {
     cell.servers.values().forEach(this::read);
   }
 
-  /** A burst overruns the dropper's log before any is lodged. A stream overruns the deputies'. */
   @ParameterizedTest
   @ValueSource(ints = {0, 50})
   void anAbsentServerHearsOfLostDropsThoughTheDropperHasGone(int millisPerThousand) {
@@ -63,7 +61,6 @@ class DropLogLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("a newcomer's late hearing of a drop makes the fleet repeat it")
   void anOldFlushIsNotRepeatedForAServerThatJoinsWhileTheDropperIsHeldUp() {
     dropper.drop(origin, "{}*");
     time.pass(60 * SECOND);
@@ -79,6 +76,23 @@ class DropLogLimitsTest {
     time.pass(4 * SECOND);
 
     assertThat(cell.servers.get("b").send(origin, KEYS)).allMatch(read -> read.hit);
+  }
+
+  @Test
+  void aReturningServerKeepsItsEntriesThoughOnePeerKeptTooFewDrops() {
+    dropper.drop(origin, "first");
+    time.pass(SECOND);
+    ArenaStore kept = cell.servers.remove("b").stop();
+    dropOthers(20, 10);
+    time.pass(SECOND);
+    cell.start("a", 1, dropper.stop(), settings -> settings);
+    cell.join();
+
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(back.peek(origin, KEYS)).hasSameSizeAs(KEYS);
   }
 
   private void dropOthers(int thousands, int millisPerThousand) {

@@ -103,9 +103,9 @@ class DropNewsTest {
 
   @ParameterizedTest
   @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true", "3,true"})
-  void dropsThatAreLostOrReorderedAreSentAgain(int tenthsLost, boolean deputies) {
-    if (!deputies) {
-      loseDeputies();
+  void dropsThatAreLostOrReorderedAreSentAgain(int tenthsLost, boolean othersHelp) {
+    if (!othersHelp) {
+      leaveItToTheDropper();
     }
     for (String name : cell.servers.keySet()) {
       for (Wire wire : List.of(cell.peerWire("a", name), cell.peerWire(name, "a"))) {
@@ -125,17 +125,14 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aHomeThatHearsLateTakesBackWhatItHandedOutMeanwhile(boolean deputies) {
-    if (!deputies) {
-      loseDeputies();
+  void aHomeThatHearsLateHandsNoOldValueToAServerThatHasHeard(boolean othersHelp) {
+    if (!othersHelp) {
+      leaveItToTheDropper();
     }
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     time.pass(1400 * MS);
-    List<String> meanwhile = read(cell.servers.get("c"));
-    if (!deputies) {
-      assertThat(meanwhile).contains("v0");
-    }
+    assertThat(read(cell.servers.get("c"))).containsOnly("v1");
     cell.peerWire("a", "b").heal();
     time.pass(SECOND);
 
@@ -144,18 +141,15 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aHomeWhoseLinkOnlyStalledTakesBackWhatItHandedOut(boolean deputies) {
-    if (!deputies) {
-      loseDeputies();
+  void aHomeWhoseLinkOnlyStalledHandsOutNoOldValue(boolean othersHelp) {
+    if (!othersHelp) {
+      leaveItToTheDropper();
     }
     Wire stalled = cell.peerWire("a", "b");
     stalled.hold();
     writeAndDrop();
     time.pass(1400 * MS);
-    List<String> meanwhile = read(cell.servers.get("c"));
-    if (!deputies) {
-      assertThat(meanwhile).contains("v0");
-    }
+    assertThat(read(cell.servers.get("c"))).containsOnly("v1");
     stalled.heal();
     time.pass(2 * SECOND);
 
@@ -221,8 +215,7 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A home that no holder of a drop can reach hands the old value to the others")
-  void theDropperTakesNoOldValueBackWhenNoDeputyCanReachTheHome() {
+  void theDropperTakesNoOldValueBackWhenTwoMoreServersCannotReachTheHome() {
     List.of("c", "d").forEach(name -> cell.peerWire(name, "b").lose(1));
 
     theDropperTakesNoOldValueBackOnceItsLinkToTheHomeHasClosed();
@@ -242,7 +235,7 @@ class DropNewsTest {
 
   @Test
   void theDropperTakesNoOldValueFromAHomeThatAnswersBeforeItHasHeard() {
-    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    dropper.lostFrames.add(MessageKind.DROP);
     writeAndDrop();
     time.pass(70 * SECOND);
 
@@ -250,8 +243,8 @@ class DropNewsTest {
   }
 
   @Test
-  void aLateHomeThatHoldsOnlyCopiesTakesThemBackToo() {
-    loseDeputies();
+  void aLateHomeThatHoldsOnlyCopiesHandsOutNoOldValue() {
+    leaveItToTheDropper();
     for (int round = 0; round < 20; round++) {
       read(cell.servers.get("b"));
     }
@@ -261,7 +254,7 @@ class DropNewsTest {
     stalled.hold();
     writeAndDrop();
     time.pass(1400 * MS);
-    assertThat(read(cell.servers.get("c"))).contains("v0");
+    assertThat(read(cell.servers.get("c"))).containsOnly("v1");
     stalled.heal();
     time.pass(2 * SECOND);
 
@@ -271,7 +264,7 @@ class DropNewsTest {
   @Test
   void aLateServerTakesBackNoCopiesOfKeysWhoseHomesAreWell() {
     Wire stalled = cell.peerWire("a", "b");
-    loseDeputies();
+    leaveItToTheDropper();
     stalled.hold();
     for (String key : KEYS) {
       origin.write(key);
@@ -291,7 +284,7 @@ class DropNewsTest {
 
   @Test
   void aHomeThatHasYetToHearIsStillBelievedOnWhatItFetches() {
-    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    dropper.lostFrames.add(MessageKind.DROP);
     writeAndDrop();
     time.pass(SECOND);
     int before = fetches();
@@ -323,9 +316,9 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aServerThatWasAwayForLongerThanTheLogReachesGivesUpItsEntries(boolean deputies) {
-    if (!deputies) {
-      loseDeputies();
+  void aServerThatWasAwayForLongerThanTheLogReachesGivesUpItsEntries(boolean othersHelp) {
+    if (!othersHelp) {
+      leaveItToTheDropper();
     }
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
@@ -339,9 +332,9 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aServerThatLeftBeforeTheFirstOfTooManyDropsGivesUpItsEntries(boolean deputies) {
-    if (!deputies) {
-      loseDeputies();
+  void aServerThatLeftBeforeTheFirstOfTooManyDropsGivesUpItsEntries(boolean othersHelp) {
+    if (!othersHelp) {
+      leaveItToTheDropper();
     }
     ArenaStore kept = cell.servers.remove("b").stop();
     cell.join();
@@ -439,7 +432,7 @@ class DropNewsTest {
     cell.servers.values().forEach(this::read);
     cell.servers.get("b").send(origin, OTHERS);
     time.pass(10 * SECOND);
-    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    dropper.lostFrames.add(MessageKind.DROP);
     Server newcomer = cell.start("h", settings -> settings);
     cell.servers.values().forEach(server -> server.pool.setMembers(cell.servers.keySet()));
     time.pass(300 * MS);
@@ -458,7 +451,7 @@ class DropNewsTest {
   void aNewServerKeepsItsFillOnHearingOfAWrappedLog() {
     dropManyOthers();
     time.pass(10 * SECOND);
-    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    dropper.lostFrames.add(MessageKind.DROP);
     Server newcomer = cell.start("h", settings -> settings);
     cell.join();
     time.pass(3 * SECOND);
@@ -473,9 +466,8 @@ class DropNewsTest {
   void aNewServerKeepsItsFillThoughOldDropsLeaveTheLogMeanwhile() {
     dropManyOthers();
     time.pass(10 * SECOND);
-    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    dropper.lostFrames.add(MessageKind.DROP);
     Server newcomer = cell.start("h", settings -> settings);
-    dropper.pool.expect("h");
     cell.join();
     time.pass(3 * SECOND);
     read(newcomer);
@@ -488,7 +480,7 @@ class DropNewsTest {
 
   @Test
   void aNewServerThatWasFilledBeforeItHeardHeedsTheDrops() {
-    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    dropper.lostFrames.add(MessageKind.DROP);
     writeAndDrop();
     time.pass(3 * SECOND);
     Server newcomer = cell.start("h", settings -> settings);
@@ -506,9 +498,9 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBackendThatIsAddedLateToAKeptCacheIsToldToo(boolean deputies) {
-    if (!deputies) {
-      loseDeputies();
+  void aBackendThatIsAddedLateToAKeptCacheIsToldToo(boolean othersHelp) {
+    if (!othersHelp) {
+      leaveItToTheDropper();
     }
     ArenaStore kept = cell.servers.get("b").stop();
     writeAndDrop();
@@ -634,7 +626,7 @@ class DropNewsTest {
   void whatItHandsOutUntilTheDropperIsBackIsTakenBack() {
     dropper.send(origin, OTHERS);
     time.pass(SECOND);
-    loseDeputies();
+    leaveItToTheDropper();
     ArenaStore kept = cell.servers.remove("b").stop();
     writeAndDrop();
     time.pass(10 * MS);
@@ -687,7 +679,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("Drops that every server has acknowledged are held by the dropping one alone")
   void aServerThatRanElsewhereHearsAgainThoughTheDropperHasCrashed() {
     ArenaStore older = cell.servers.get("b").stop();
     Server elsewhere = cell.start("b", settings -> settings);
@@ -736,7 +727,7 @@ class DropNewsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void deputiesTellAServerThatTheDropperHasOnlyHeardOf(boolean droppedBefore) {
+  void othersTellAServerThatTheDropperHasNeverMet(boolean droppedBefore) {
     cell.peerWire("a", "b").lose(1);
     cell.peerWire("b", "a").lose(1);
     Server restarted = cell.start("a", settings -> settings);
@@ -745,7 +736,6 @@ class DropNewsTest {
       restarted.drop(origin, "first");
     }
     time.pass(3 * SECOND);
-    restarted.pool.expect("b");
     for (String key : KEYS) {
       origin.writeUnannounced(key);
       restarted.drop(origin, key);
@@ -756,7 +746,7 @@ class DropNewsTest {
   }
 
   @Test
-  void deputiesTellAServerThatOnlyTheDroppersKeptCacheNames() {
+  void othersTellAServerThatOnlyTheDroppersKeptCacheNames() {
     dropper.drop(origin, "earlier");
     time.pass(SECOND);
 
@@ -784,7 +774,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A dropper that never heard of a server leaves no drop with others for it")
   void aServerThatWasAwayForTheDroppersWholeLifeIsTold() {
     ArenaStore kept = cell.servers.remove("b").stop();
     Server restarted = cell.start("a", settings -> settings);
@@ -848,7 +837,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("Lost drops have no keys, so none is repeated")
   void whatAServerHandedOutBeforeItHeardOfLostDropsIsTakenBack() {
     Server alone = cell.start("h", settings -> settings);
     time.pass(10 * SECOND);
@@ -870,7 +858,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("The downtime is not measured, so lost drops look younger than the new server")
   void aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries() {
     dropper.send(origin, OTHERS);
     dropManyOthers();
@@ -890,7 +877,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A kept cache does not say whether it is older than the drops that were lost")
   void aServerThatJoinedAndRestartedWhileTheDropperWasDownKeepsItsEntries() {
     dropper.send(origin, OTHERS);
     dropManyOthers();
@@ -939,7 +925,9 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A server that no peer can reach keeps a dropped key that the feed omits")
+  @ExpectedToFail(
+      value = "A server that no peer can reach keeps a dropped key that the feed omits",
+      withExceptions = AssertionError.class)
   void aServerThatIsCutOffFromAllItsPeersKeepsNoDroppedValue() {
     cell.servers.keySet().forEach(name -> cell.peerWire(name, "b").lose(1));
     writeAndDrop();
@@ -965,7 +953,7 @@ class DropNewsTest {
 
   @Test
   void whatALateHomeHandedOutIsTakenBackThoughItRestarts() {
-    loseDeputies();
+    leaveItToTheDropper();
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     time.pass(1400 * MS);
@@ -994,7 +982,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A late home that is gone for good names no key, so no drop is repeated")
   void whatALateHomeHandedOutIsTakenBackThoughItNeverReturns() {
     handOutOldValuesToC();
     cell.servers.remove("b").host.kill();
@@ -1005,7 +992,7 @@ class DropNewsTest {
   }
 
   private void handOutOldValuesToC() {
-    loseDeputies();
+    leaveItToTheDropper();
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     time.pass(1400 * MS);
@@ -1043,8 +1030,8 @@ class DropNewsTest {
   }
 
   /** Leaves the dropping server as the only one that can tell the others. */
-  private void loseDeputies() {
-    dropper.lostFrames.add(MessageKind.DROPS_LODGED);
+  private void leaveItToTheDropper() {
+    cell.servers.values().forEach(server -> server.passesNoDropsOn = server != dropper);
   }
 
   private void writeAndDrop() {

@@ -266,7 +266,6 @@ class FleetHomesTest {
   }
 
   @Test
-  @ExpectedToFail("a cell that is new to the map is told only of the last minute's drops")
   void aCellThatRanAloneForMinutesUndoesNoDropWhenItJoins() {
     List<String> mapped = NAMES.subList(0, 6);
     for (String name : NAMES) {
@@ -286,13 +285,14 @@ class FleetHomesTest {
   }
 
   @Test
-  void whatALateCellHandedToAThirdIsTakenBack() {
+  void aDropReachesACellThroughAThird() {
     read("", KEYS);
     between("a", "b", wire -> wire.lose(1));
     writeAndDrop();
     time.pass(5 * SECOND);
     lookUpUnjudged("c");
-    assertThat(server("c1").peek(origin, KEYS)).contains("v0");
+    assertThat(server("c1").peek(origin, KEYS)).containsOnly("v1");
+    assertThat(read("b", KEYS)).containsOnly("v1");
 
     between("a", "b", Wire::heal);
     time.pass(3 * SECOND);

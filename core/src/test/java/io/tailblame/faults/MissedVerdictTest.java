@@ -75,8 +75,46 @@ class MissedVerdictTest {
     assertSoonMended();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1200, 1202, 1204})
+  void aServerThatReturnsHearsOfAnOldVerdictWithinASecond(int secondsLater) {
+    ArenaStore kept = server("away").stop();
+    mendByHandAndPassAVerdict();
+    time.pass(secondsLater * SECOND);
+
+    start("away", kept);
+
+    assertThat(server("away").peek(origin, MENDED.toArray(String[]::new))).isEmpty();
+  }
+
   @Test
-  @ExpectedToFail("nobody is left who knows of the verdict")
+  void aVerdictReachesServersThatDoNotPoolTheBackend() {
+    for (Server server : cell.servers.values()) {
+      server.engine.changeBackend(server.backend(origin).settings().withPooled(false));
+    }
+
+    mendByHandAndPassAVerdict();
+
+    assertThat(server("away").peek(origin, MENDED.toArray(String[]::new))).isEmpty();
+  }
+
+  @Test
+  void aVerdictPassesThroughGatewaysThatLackTheBackend() {
+    List<String> gateways = List.of("a1", "a2");
+    gateways.forEach(name -> cell.start(name, each -> each).engine.removeBackend(origin.name));
+    cell.servers.remove("other").host.kill();
+    cell.servers.values().forEach(it -> it.placeAmong(List.of("a1", "a2", "away", "finder")));
+    time.pass(6 * SECOND);
+
+    mendByHandAndPassAVerdict();
+
+    assertThat(server("away").peek(origin, MENDED.toArray(String[]::new))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nobody is left who knows of the verdict",
+      withExceptions = AssertionError.class)
   void aVerdictReachesAServerThoughAllThatHeardItCrashTogether() {
     ArenaStore kept = server("away").stop();
     mendByHandAndPassAVerdict();

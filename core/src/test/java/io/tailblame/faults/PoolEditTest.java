@@ -1,6 +1,7 @@
 package io.tailblame.faults;
 
 import static io.tailblame.faults.Time.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
@@ -13,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PoolEditTest {
   private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
@@ -41,8 +41,30 @@ class PoolEditTest {
     assertThat(asker.fetches).isEqualTo(ownFetches);
   }
 
+  @ParameterizedTest
+  @CsvSource({"{secret}one, 1", "{secret}*, 0", "{}*, 0"})
+  void anUnpooledBackendsDropReachesPeersWithoutItsKey(String drop, int othersLeft) {
+    Server dropper = cell.start("a", settings -> settings.withPooled(false));
+    Server peer = cell.start("b", settings -> settings.withPooled(false));
+    StringBuilder sent = new StringBuilder();
+    dropper.tap = frame -> sent.append(new String(frame, ISO_8859_1));
+    cell.join();
+    for (String key : List.of("{secret}one", "{secret}two")) {
+      peer.read(origin, key);
+      origin.writeUnannounced(key);
+    }
+
+    dropper.drop(origin, drop);
+    cell.time.pass(3 * SECOND / 2);
+
+    assertThat(peer.peek(origin, "{secret}two")).hasSize(othersLeft);
+    assertThat(peer.read(origin, "{secret}one").content).isEqualTo("v1");
+    cell.time.pass(3 * SECOND);
+    assertThat(peer.peek(origin, "{secret}one")).containsExactly("v1");
+    assertThat(sent).doesNotContain("secret");
+  }
+
   @Test
-  @ExpectedToFail("an unpooled backend's drops reach no peer")
   void turningPoolingOnBringsBackNoDroppedValue() {
     Server asker = cell.start("a", settings -> settings.withPooled(false));
     Server home = cell.start("b", settings -> settings.withPooled(false));

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -51,6 +52,7 @@ final class Server {
   static final long CAPACITY_BYTES = 8 << 20;
 
   private static final int FORMAT_IN_STATUS = 34;
+  private static final int FORM_IN_DROP = 9;
 
   /** One lookup of a page. */
   static final class Read {
@@ -61,6 +63,10 @@ final class Server {
     final String key;
     String content = WAITING;
     boolean skipsCache;
+
+    /** Whether a drop that repairs the feed may be out of reach, so that the bound cannot hold. */
+    boolean mayPassItsBound;
+
     boolean hit;
     long tookNanos;
 
@@ -106,8 +112,11 @@ final class Server {
   /** Whether the frames that ask to bypass a hub are lost too. */
   boolean losesRepeats;
 
-  /** Whether it says that it knows peer format 3, and ignores drops that go by a backend's name. */
+  /** Whether it says that it knows peer format 3, and passes over the drop log's frames. */
   boolean knowsOnlyFormatThree;
+
+  /** Whether its offers of drops arrive, but not the drops that it sends. */
+  boolean passesNoDropsOn;
 
   int fetches;
 
@@ -115,6 +124,9 @@ final class Server {
   int framesToOtherCells;
   final Set<String> peersAsked = new HashSet<>();
   long lastPingNanos;
+
+  /** Is shown each frame that it sends to a peer. */
+  Consumer<byte[]> tap = frame -> {};
 
   private final Cell cell;
   private final Map<String, Fetch> outstanding = new HashMap<>();
@@ -137,6 +149,7 @@ final class Server {
     feedReplies = cell.wire();
     engine = new Engine(store, new ZstdCompressor(Runnable::run), host, cell.random.nextLong());
     pool = engine.joinCell(name, this::sendToPeer, host);
+    pool.reachOtherCellsBy(this::sendToOtherCell);
     cell.origins.values().forEach(origin -> add(origin, settings));
   }
 
@@ -294,7 +307,8 @@ final class Server {
       long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
       cell.require(read.content != null, "the right key's value", read);
       cell.require(
-          read.origin.heldAfter(read.key, read.content, servedNanos - read.boundNanos),
+          read.mayPassItsBound
+              || read.origin.heldAfter(read.key, read.content, servedNanos - read.boundNanos),
           "fresh within its bound",
           name + " " + read);
       cell.require(
@@ -394,26 +408,30 @@ final class Server {
         (other, all) ->
             Stream.of(place, place + 1).map(nth -> all.get(nth % all.size())).distinct().toList());
     pool.setMembers(members);
-    pool.setCells(new CellMap(own, weights, cells), this::sendToOtherCell);
+    pool.setCells(new CellMap(own, weights, cells));
   }
 
-  private byte[] bytesOf(Frame frame, String receiver) {
+  private byte[] bytesOf(Frame frame) {
     ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(frame.array(), frame.length()));
     if (knowsOnlyFormatThree && Set.of(MessageKind.PING, MessageKind.PONG).contains(frame.kind())) {
       bytes.put(FORMAT_IN_STATUS, (byte) 3);
     }
-    Server to = cell.servers.get(receiver);
-    if (frame.kind() == MessageKind.DROP
-        && to != null
-        && to.knowsOnlyFormatThree
-        && cell.origins.keySet().stream().anyMatch(it -> Key.of(it).hash() == bytes.getLong(1))) {
-      bytes.putLong(1, 0);
-    }
     return bytes.array();
   }
 
+  private boolean isPassedOver(Frame frame, String receiver) {
+    Server to = cell.servers.get(receiver);
+    return frame.kind() == MessageKind.DROP
+        && ((to != null && to.knowsOnlyFormatThree)
+            || (passesNoDropsOn && frame.array()[FORM_IN_DROP] != 0))
+        && ByteBuffer.wrap(frame.array()).getLong(1) == 0;
+  }
+
   private void sendToOtherCell(String server, Frame frame) {
-    ByteBuffer message = ByteBuffer.wrap(bytesOf(frame, server));
+    if (isPassedOver(frame, server)) {
+      return;
+    }
+    ByteBuffer message = ByteBuffer.wrap(bytesOf(frame));
     framesToOtherCells++;
     cell.peerWire(name, server)
         .carry(
@@ -424,10 +442,13 @@ final class Server {
   }
 
   private void sendToPeer(String peer, Frame frame) {
-    if (lostFrames.contains(frame.kind()) || (losesRepeats && frame.isRepeat())) {
+    if (lostFrames.contains(frame.kind())
+        || (losesRepeats && frame.isRepeat())
+        || isPassedOver(frame, peer)) {
       return;
     }
-    byte[] message = bytesOf(frame, peer);
+    byte[] message = bytesOf(frame);
+    tap.accept(message);
     if (frame.kind() == MessageKind.ASK) {
       asksSent++;
       peersAsked.add(peer);

@@ -18,6 +18,7 @@ import io.tailblame.server.status.FailureLog;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,16 +59,17 @@ final class FleetServer {
     backends = node.own(new OpenBackends(node, new EngineOpener(engine, opener, relays)));
     node.own(engine); // Closing it keeps the entries, which closing each backend would discard.
     backends.match(plans);
-    awaitReplay();
+    // Pages and peers wait, or they would fetch what is about to be a hit.
+    waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
     member = node.own(FleetMember.join(engine, node.network(), membership));
+    waitWhile(engine::mayHaveMissedDrops);
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
     warnIfLeftOutOfPool(fleet);
   }
 
-  /** Pages and peers wait, or they would fetch what is about to be a hit. */
-  private void awaitReplay() {
-    while (engine.isReplaying()) {
+  private static void waitWhile(BooleanSupplier condition) {
+    while (condition.getAsBoolean()) {
       LockSupport.parkNanos(REPLAY_POLL_NANOS);
     }
   }

@@ -46,7 +46,8 @@ public record FleetMap(int parts, List<Listing> cells) {
     List<Listing> all = new ArrayList<>(cells);
     for (Listing cell : earlier.cells) {
       List<ServerId> unlisted = cell.gateways.stream().filter(server -> !lists(server)).toList();
-      if (all.size() < MAX_CELLS && unlisted.stream().anyMatch(linked)) {
+      boolean named = cells.stream().anyMatch(it -> it.name.equals(cell.name));
+      if (!named && all.size() < MAX_CELLS && unlisted.stream().anyMatch(linked)) {
         all.add(new Listing(cell.name, 0, unlisted));
       }
     }

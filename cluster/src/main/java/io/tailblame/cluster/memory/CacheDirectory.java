@@ -57,7 +57,7 @@ final class CacheDirectory {
     }
   }
 
-  /** Deletes the file that a server left in {@code parent}, unless a process is using it. */
+  /** Deletes the file that a server left in {@code parent}. */
   static void discard(Path parent, String server) {
     try {
       if (Files.isDirectory(parent)
@@ -105,6 +105,7 @@ final class CacheDirectory {
       }
       LockSupport.parkNanos(LOCK_PAUSE_NANOS);
     }
+    Files.deleteIfExists(path); // Its entries would not hear of the drops that this process takes.
     throw new IOException("another process with the id " + server + " is using " + path);
   }
 

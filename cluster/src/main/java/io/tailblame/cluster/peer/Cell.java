@@ -82,6 +82,7 @@ public final class Cell implements AutoCloseable {
     synchronized (this) {
       pool = engine.joinCell(self, router, timersOn(loop, engine.scheduler()));
       gateways = new GatewayLinks(network, router, pool, self, settings.name());
+      pool.reachOtherCellsBy(gateways);
       try {
         listener = network.listen(loop, settings.listen(), protocol, self, new Links(false));
       } catch (RuntimeException e) {
@@ -204,7 +205,6 @@ public final class Cell implements AutoCloseable {
   /** Says where a peer can be dialled. */
   public void discover(String name, Address address) {
     if (isOfThisCell(name)) {
-      pool.expect(name);
       membership.discover(name, address);
     }
   }
@@ -305,7 +305,6 @@ public final class Cell implements AutoCloseable {
           String name = Wire.readText(member);
           if (isOfThisCell(name)) {
             membership.hearOf(name, Wire.readAddress(member));
-            pool.expect(name);
           }
         }
         case Records.POLICY ->

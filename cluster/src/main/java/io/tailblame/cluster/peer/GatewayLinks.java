@@ -71,7 +71,7 @@ final class GatewayLinks implements PeerNetwork {
         }
       }
     }
-    pool.setCells(map.forPool(), this);
+    pool.setCells(map.forPool());
     Set<Gateway> kept = new HashSet<>(lastWanted);
     kept.addAll(wanted);
     dialOnly(kept);
@@ -114,6 +114,7 @@ final class GatewayLinks implements PeerNetwork {
     if (known == null || known.link != link) {
       toVisitors.put(link.peer.name, new Line(link, number != 0));
       router.closed(link); // The visitor may become a member, whose answers must not go this way.
+      pool.visitedBy(link.peer.name);
     }
     if (length > 0) {
       pool.receiveFromOtherCell(link.peer.name, in.nioBuffer(in.readerIndex(), length));
@@ -132,7 +133,11 @@ final class GatewayLinks implements PeerNetwork {
 
   @Override
   public void send(String server, Frame frame) {
-    Line line = (frame.kind().isAnswer() ? toVisitors : toGateways).get(server);
+    Line dialled = toGateways.get(server);
+    Line accepted = toVisitors.get(server);
+    // A server with no map has dialled nobody, and tells its visitors of drops.
+    Line line =
+        dialled == null || (frame.kind().isAnswer() && accepted != null) ? accepted : dialled;
     if (line != null) {
       write(line, Unpooled.wrappedBuffer(frame.array(), 0, frame.length()));
       sentBytes.add(frame.length());

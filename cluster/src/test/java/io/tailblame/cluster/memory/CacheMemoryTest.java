@@ -153,13 +153,14 @@ class CacheMemoryTest {
   }
 
   @Test
-  void aSecondProcessStartsEmptyAndLeavesTheFileAlone() {
+  void aSecondProcessStartsEmptyAndEndsTheFirstsFileButNotItsEntries() {
     stopCleanly("a");
     try (CacheMemory first = open("a")) {
-      stopCleanly("a");
       open("b").close();
-      assertThat(inheritedBy("a")).isZero();
       assertThat(file("a")).hasSize(CAPACITY_BYTES);
+      stopCleanly("a");
+      assertThat(file("a")).as("it would miss the second process's drops").doesNotExist();
+      assertThat(inheritedBy("a")).isZero();
       assertThat(inherited(first.store())).isEqualTo(KEYS);
     }
   }

@@ -57,11 +57,9 @@ class FrameFuzzTest {
         .run(input -> pools.get("a").receive("b", ByteBuffer.wrap(input)));
 
     var map = new CellMap("A", Map.of("A", 1, "B", 1), Map.of("B", List.of("b")));
-    pools.get("a").setCells(map, (server, frame) -> {});
+    pools.get("a").setCells(map);
     List.of(MessageKind.PULL, MessageKind.HINT, MessageKind.TRANSFER, MessageKind.DROPS_LODGED)
         .forEach(longestToA::remove);
-    // Between cells, a byte follows each dropped key.
-    longestToA.compute(MessageKind.DROP, (kind, frame) -> Arrays.copyOf(frame, frame.length + 1));
     Fuzzer.of(List.copyOf(longestToA.values()))
         .refusingWith(IllegalArgumentException.class)
         .allowingBytes(1 << 20)

@@ -36,6 +36,12 @@ public record Evidenced(
     return new Evidenced(value, bestNanos, vouched.goodAt, fetchedNanos);
   }
 
+  /** Takes back a cache's word for it past an instant. What its own fetch shows still holds. */
+  public Evidenced upTo(long nanos) {
+    long knownNanos = Math.max(fetchedNanos, Math.min(evidenceNanos, nanos));
+    return new Evidenced(value, knownNanos, isFromCache() ? null : goodAt, fetchedNanos);
+  }
+
   /** Returns it as one that no feed may renew. */
   Evidenced unrenewable() {
     return new Evidenced(value, evidenceNanos, null, fetchedNanos);

@@ -114,6 +114,10 @@ final class FeedJudge {
     return due;
   }
 
+  void remindSoon() {
+    warnedNanos = Long.MIN_VALUE;
+  }
+
   Verdict verdict(long nowNanos) {
     return new Verdict(
         mark, Math.max(nowNanos - LONGEST_AGO_NANOS, distrustedUntilNanos) - nowNanos);

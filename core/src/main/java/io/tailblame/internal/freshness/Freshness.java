@@ -729,8 +729,13 @@ public final class Freshness {
    * that instant, and neither it nor a value that is on its way is renewed.
    */
   public synchronized void droppedByPeer(Key key, long droppedNanos) {
-    peersDrops.add(key, clock.nanos());
+    barValuesFrom(key, clock.nanos());
     droppedLongAgo(key, droppedNanos);
+  }
+
+  /** Does the same for values from before an instant that arrive later, as a replica's may. */
+  public synchronized void barValuesFrom(Key key, long nanos) {
+    peersDrops.add(key, nanos);
   }
 
   /** Does the same for the key's entry alone, and bars no value that arrives later. */
@@ -748,6 +753,11 @@ public final class Freshness {
         });
   }
 
+  /** Returns false only if no drop of the key has been made or heard here since an instant. */
+  public boolean heardOfDropSince(Key key, long nanos) {
+    return peersDrops.latest(key, drops.latest(key, nanos - 1)) >= nanos;
+  }
+
   /** Ends every entry from before now, and any that a peer that missed them too may hand over. */
   public void missedDrops() {
     if (feed.position() == null) {
@@ -757,7 +767,7 @@ public final class Freshness {
     synchronized (applying) {
       feed = feed.trusted(feed.trust(), clock.nanos() + RecentDrops.HEARD_NANOS);
     }
-    wasReset("this server was out of a peer's reach for more drops than the peer remembers");
+    wasReset("this server was away for more drops than its peers remember");
   }
 
   /** Returns whether it may yet serve a value fetched before this instant, as any peer's may be. */

@@ -85,6 +85,11 @@ public final class KeptEntries {
     }
   }
 
+  /** Returns whether the last process left any. */
+  public boolean wereFound() {
+    return resumed;
+  }
+
   /** Returns whether entries are waiting for a replay that should soon end. */
   public boolean isReplaying(long nowNanos) {
     return resumed

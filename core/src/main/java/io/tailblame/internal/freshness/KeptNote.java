@@ -12,13 +12,12 @@ import java.nio.ByteBuffer;
  *   | length 4 | drops | samples | hash of format 8
  * </pre>
  *
- * <p>The last field lets a process with another dataset read the drops. Release 0.7.0 neither
- * writes it nor reads that far.
+ * <p>The last field lets a process with another dataset read the drops.
  */
 @SuppressWarnings("ArrayRecordComponent") // Notes are never compared.
 record KeptNote(
     Position position, long goodEntries, Verdict verdict, byte[] drops, ByteBuffer samples) {
-  private static final int FORMAT = 6;
+  private static final int FORMAT = 7;
   private static final long FORMAT_HASH = hash("");
   private static final int LEAST_BYTES = 5 * Long.BYTES + 2 * Integer.BYTES;
 

@@ -23,11 +23,12 @@ final class RecentDrops {
     this.dropped = new LatestTimes(allowance);
   }
 
-  void add(Key key, long nowNanos) {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  void add(Key key, long nanos) {
     if (Wildcards.isWildcard(key)) {
-      wildcardNanos = nowNanos;
+      wildcardNanos = Math.max(wildcardNanos, nanos);
     }
-    dropped.put(WildcardHashes.ofChange(key), nowNanos);
+    dropped.put(WildcardHashes.ofChange(key), nanos);
   }
 
   /**

@@ -221,6 +221,11 @@ public final class SpotChecks {
     return judge.takeWarning(nowNanos) ? judge.verdict(nowNanos) : null;
   }
 
+  /** Makes the next {@link #takeWarning} give the verdict, if there is one. */
+  public synchronized void remindSoon() {
+    judge.remindSoon();
+  }
+
   /** Counts a peer's check as this server's, which starts its wait again. */
   public synchronized void peerChecked() {
     sharedAtTick = busyTicks;

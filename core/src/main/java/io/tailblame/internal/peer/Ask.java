@@ -18,6 +18,11 @@ final class Ask {
   final Peer peer;
   final long sentNanos;
 
+  /**
+   * See {@link Hearing#through}. What the peer shows later, it may have heard after it answered.
+   */
+  final long heardThrough;
+
   /** Whether something must be done if it goes unanswered. If not, an answer is still used. */
   boolean awaited;
 
@@ -40,6 +45,7 @@ final class Ask {
     this.kind = kind;
     this.peer = peer;
     this.sentNanos = sentNanos;
+    this.heardThrough = peer.hearing.through;
     this.awaited = kind == MessageKind.ASK;
   }
 

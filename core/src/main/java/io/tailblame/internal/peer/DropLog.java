@@ -1,268 +1,281 @@
 package io.tailblame.internal.peer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.Comparator.comparingInt;
 
-import io.tailblame.data.Key;
-import java.nio.ByteBuffer;
+import io.tailblame.internal.freshness.Lease;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The latest drops that this server has to pass on, by backend. Guarded by the pool's lock. */
-@SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
+/**
+ * The fleet's drops, as far as this server has heard them. Guarded by the pool's lock.
+ *
+ * <p>The drops that one process makes in one backend are a <em>stream</em>. They have the same
+ * <em>numbers</em> on every server, and are heard in that order. So one number for each stream says
+ * all that a server has heard. That number outlasts the keys, of which the oldest are <em>lost</em>
+ * when the log is full. A <em>position</em> counts what this server has heard, of all streams.
+ */
 final class DropLog {
   private static final int MAX_BYTES = 4 << 20;
 
   /** What a drop takes of the heap, beyond its key. */
   private static final int DROP_BYTES = 128;
 
-  /** What {@link Drop#write} adds to its key. */
-  private static final int WRITTEN_BYTES = Short.BYTES + Long.BYTES + 1;
+  /** It passes on this many streams, and remembers how far it heard as many again. */
+  static final int MAX_STREAMS = 8192;
 
-  /** By then, the servers that heard at once will soon store a home's value again. */
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
+  /** A drop in the log. */
+  record Entry(Stream stream, long number, long position, Drop drop) {}
 
-  /** How a drop came to be in the log, in the order of their numbers on the wire. */
-  enum Cause {
-    CALLED,
-    /** It is made again for a peer that heard late, and is not itself repeated. */
-    REPEATED,
-    /** It came from another cell, and goes no further than this one. */
-    IMPORTED,
-    /** It is another cell's repeat. If this cell repeated it too, it would echo between them. */
-    IMPORTED_REPEAT
-  }
+  /** How far a stream had been heard when it was no longer passed on. */
+  record Retired(long backendId, long streamId, long newest) {}
 
-  /**
-   * One drop.
-   *
-   * @param nanos when it came into this cell
-   * @param madeNanos when it was made, which is earlier if that was in another cell
-   */
-  record Drop(Key key, long nanos, long madeNanos, Cause cause) {
-    Drop(Key key, long nanos, Cause cause) {
-      this(key, nanos, nanos, cause);
-    }
-
-    /** Returns whether it must be made again, if a home that held its key hears no sooner. */
-    boolean needsRepeat(long nowNanos) {
-      return !isRepeat() && nowNanos - nanos > LATE_NANOS;
-    }
-
-    boolean isRepeat() {
-      return cause == Cause.REPEATED || cause == Cause.IMPORTED_REPEAT;
-    }
-
-    boolean goesTo(Peer peer) {
-      return cause == Cause.CALLED || cause == Cause.REPEATED || !peer.isCell();
-    }
-
-    void write(Frame frame, long nowNanos) {
-      frame.putKey(key).putLong(nowNanos - nanos);
-      frame.room(1).put((byte) cause.ordinal());
-    }
-  }
-
-  /** How far one peer has got with one section. */
-  static final class Cursor {
-    long sent;
-    long heard;
-
-    /** Those up to here have been lodged with {@link Deputies}, if the peer had not heard them. */
-    long lodged;
-
-    /** Those up to here were lost before they could be lodged, and no deputy has been told so. */
-    long skipped;
-
-    long waitingSinceNanos;
-    boolean silent;
-
-    /** It should by now have heard those up to here. */
-    long due;
-
-    /** Those up to here were made before this server knew of the peer. */
-    long madeBeforeMet;
-
-    /** The peer's entries that have heard, or 0 before its first answer. */
-    long cacheId;
-
-    /** The ranges past {@link #heard} whose frames overtook an earlier frame. */
-    private final NavigableMap<Long, Long> heardEarly = new TreeMap<>();
-
-    Cursor(long start) {
-      sent = start;
-      heard = start;
-      madeBeforeMet = start;
-    }
-
-    boolean isOverdue() {
-      return heard < due;
-    }
-
-    /** Takes the peer's word that it has heard a range, and returns whether that is progress. */
-    boolean acknowledge(long after, long through) {
-      long before = heard;
-      if (after < through && through <= sent) {
-        heardEarly.merge(after, through, Math::max);
-      }
-      while (!heardEarly.isEmpty() && heardEarly.firstKey() <= heard) {
-        heard = Math.max(heard, heardEarly.pollFirstEntry().getValue());
-      }
-      sent = Math.max(sent, heard);
-      return heard > before;
-    }
-  }
-
-  /** One backend's drops, numbered in order. */
+  /** One backend's streams. */
   static final class Section {
-    /** The backend's {@link PooledBackend#nameId}, or the id that came with drops for others. */
     final long backendId;
+    final DropDates dates = new DropDates();
 
-    /** What a peer that does not know format 4 calls the backend. */
-    long datasetId;
+    /** The one that grew last comes last. */
+    final Set<Stream> streams = new LinkedHashSet<>();
 
-    /** The number before its first drop. */
-    final long start;
+    /** The stream to which this server adds. */
+    @Nullable Stream own;
 
-    private final NavigableMap<Long, Drop> drops = new TreeMap<>();
+    private Section(long backendId) {
+      this.backendId = backendId;
+    }
+  }
 
-    /** The number of the newest drop. */
+  /** One process's drops in one backend, numbered from 1. */
+  static final class Stream {
+    final long id;
+    final Section section;
+
+    /** The number of the newest drop, and its position. */
     long newest;
 
-    /** The number and the time of the newest drop that is no longer here. */
+    long position;
+
+    /** The number of the newest drop that is no longer here, its position, and its time. */
     long lost;
 
-    long lostNanos;
+    long lostPosition;
+    long lostNanos = Lease.NO_EVIDENCE;
 
-    private Section(long backendId, long start) {
-      this.backendId = backendId;
-      this.datasetId = backendId;
-      this.start = start;
-      this.newest = start;
-      this.lost = start;
+    private Deque<Entry> entries = new ArrayDeque<>(0);
+
+    private Stream(long id, Section section) {
+      this.id = id;
+      this.section = section;
     }
 
-    long idFor(Peer peer) {
-      return peer.knowsFormatFour() ? backendId : datasetId;
+    /** Returns the drops that are here after this number. */
+    DropRun after(long number) {
+      List<Drop> drops = tail(entries, it -> it.number > number).stream().map(Entry::drop).toList();
+      return new DropRun(
+          section.backendId, id, newest - drops.size(), number < lost, lostNanos, drops);
     }
 
-    /** Returns the cursor of a server that is not known to have heard any. */
-    Cursor cursorOfStranger() {
-      Cursor cursor = new Cursor(start);
-      cursor.madeBeforeMet = newest;
-      return cursor;
+    /** Returns a position that no drop after this number has reached. */
+    long positionBefore(long number) {
+      List<Entry> rest = tail(entries, it -> it.number > number);
+      return number < lost ? 0 : rest.isEmpty() ? position : rest.get(0).position - 1;
     }
 
-    /** Returns the cursor of one who is owed only the drops since this instant. */
-    Cursor cursorSince(long nanos) {
-      long owed =
-          drops.descendingMap().values().stream().takeWhile(it -> it.nanos >= nanos).count();
-      return new Cursor(newest - owed);
-    }
-
-    /** Counts drops that an earlier process had already lost, if it has had none of its own. */
-    void beginAfter(long count, long nanos) {
-      if (newest == start) {
-        newest += count;
-        lost = newest;
-        lostNanos = nanos;
+    private void loseUpTo(long number, long atPosition, long madeNanos) {
+      if (number <= lost) {
+        return;
+      }
+      lost = number;
+      lostPosition = atPosition;
+      lostNanos = Math.max(lostNanos, madeNanos);
+      while (!entries.isEmpty() && entries.getFirst().number <= number) {
+        lostNanos = Math.max(lostNanos, entries.removeFirst().drop.madeNanos());
+      }
+      if (entries.isEmpty()) {
+        entries = new ArrayDeque<>(0); // A deque never shrinks its own array.
       }
     }
-
-    @Nullable Drop get(long number) {
-      return drops.get(number);
-    }
-
-    /** Returns the first drops that are here after this number. */
-    List<Drop> after(long number, int most) {
-      return List.copyOf(drops.subMap(number, false, Math.max(number, lost) + most, true).values());
-    }
   }
 
-  private final long start;
+  private final SplittableRandom ids;
   private final Map<Long, Section> sections = new LinkedHashMap<>();
+  private final Map<Long, Stream> streams = new HashMap<>();
+  private final NavigableMap<Long, Stream> byPosition = new TreeMap<>();
 
-  /** Each drop's section, oldest drop first. */
-  private final Deque<Section> order = new ArrayDeque<>();
+  /** Oldest first. */
+  private final Map<Long, Retired> retired = new LinkedHashMap<>();
 
+  /** Oldest first. An entry that its stream has lost counts until its turn comes. */
+  private final Deque<Entry> order = new ArrayDeque<>();
+
+  private long position;
   private int bytes;
 
-  /** Numbers drops from a random point, so that no two logs' are confused. */
-  DropLog(long random) {
-    this.start = random >>> 2;
+  /** Takes a random seed for the ids of its own streams. */
+  DropLog(long seed) {
+    this.ids = new SplittableRandom(seed);
   }
 
-  Section open(long backendId) {
-    return sections.computeIfAbsent(backendId, id -> new Section(id, start));
+  long position() {
+    return position;
   }
 
-  Section open(PooledBackend backend) {
-    Section section = open(backend.nameId);
-    section.datasetId = backend.id;
-    return section;
+  Section section(long backendId) {
+    return sections.computeIfAbsent(backendId, Section::new);
   }
 
-  /** Opens the section for an id that a peer gave, whether or not this server has that backend. */
-  Section open(long id, BackendTable backends) {
-    PooledBackend backend = backends.forDrops(id);
-    return backend == null ? open(id) : open(backend);
+  @Nullable Stream stream(long id) {
+    return streams.get(id);
   }
 
-  void add(Section section, Key key, Cause cause, long nanos, long madeNanos) {
-    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nanos, madeNanos, cause));
-    order.add(section);
-    bytes += DROP_BYTES + key.length();
+  /** Returns the number up to which it has heard a stream. */
+  long heard(long streamId) {
+    Stream stream = streams.get(streamId);
+    Retired ended = retired.get(streamId);
+    return stream != null ? stream.newest : ended != null ? ended.newest : 0;
+  }
+
+  Collection<Stream> grownAfter(long earlierPosition) {
+    return byPosition.tailMap(earlierPosition, false).values();
+  }
+
+  /** Returns one backend's drops after a position, oldest first. */
+  List<Entry> entriesAfter(Section section, long earlierPosition) {
+    return tail(order, it -> it.position > earlierPosition).stream()
+        .filter(it -> it.stream.section == section)
+        .toList();
+  }
+
+  private static List<Entry> tail(Deque<Entry> entries, Predicate<Entry> wanted) {
+    List<Entry> tail = new ArrayList<>();
+    for (Iterator<Entry> back = entries.descendingIterator(); back.hasNext(); ) {
+      Entry entry = back.next();
+      if (!wanted.test(entry)) {
+        break;
+      }
+      tail.add(entry);
+    }
+    Collections.reverse(tail);
+    return tail;
+  }
+
+  /** Adds a drop of this server's, and returns its stream. */
+  Stream addOwn(long backendId, Drop drop) {
+    Section section = section(backendId);
+    Stream own = section.own;
+    if (own == null || streams.get(own.id) != own) {
+      own = open(section, ids.nextLong());
+      section.own = own;
+    }
+    append(own, drop);
+    return own;
+  }
+
+  /** Adds what is new of a run, which must go past what it has heard and leave no gap. */
+  void add(DropRun run, long nowNanos) {
+    long heard = heard(run.streamId());
+    Stream stream = streams.get(run.streamId());
+    if (stream == null) {
+      stream = open(section(run.backendId()), run.streamId());
+    }
+    long before = Math.max(heard, run.after());
+    if (before > stream.newest) {
+      grow(stream, before, Lease.NO_EVIDENCE);
+      stream.loseUpTo(before, position, before > heard ? run.lostNanos() : nowNanos);
+    }
+    for (Drop drop : run.dropsAfter(heard)) {
+      append(stream, drop);
+    }
+  }
+
+  private Stream open(Section section, long id) {
+    retired.remove(id);
+    if (streams.size() >= MAX_STREAMS) {
+      retireOne();
+    }
+    Stream stream = new Stream(id, section);
+    streams.put(id, stream);
+    return stream;
+  }
+
+  private void append(Stream stream, Drop drop) {
+    grow(stream, stream.newest + 1, drop.earliestNanos());
+    Entry entry = new Entry(stream, stream.newest, position, drop);
+    stream.entries.add(entry);
+    order.add(entry);
+    bytes += DROP_BYTES + drop.key().length();
     while (bytes > MAX_BYTES) {
       loseOldest();
     }
   }
 
+  private void grow(Stream stream, long newest, long earliestNanos) {
+    byPosition.remove(stream.position);
+    stream.newest = newest;
+    stream.position = ++position;
+    byPosition.put(position, stream);
+    stream.section.streams.remove(stream);
+    stream.section.streams.add(stream);
+    stream.section.dates.add(position, earliestNanos);
+  }
+
   /** Loses drops until the rest take no more than this once they are written. */
   void trimToWritten(int mostBytes) {
-    while (bytes - order.size() * (DROP_BYTES - WRITTEN_BYTES) > mostBytes) {
+    while (bytes - order.size() * (DROP_BYTES - Drop.WRITTEN_BYTES) > mostBytes) {
       loseOldest();
     }
   }
 
   private void loseOldest() {
-    Section oldest = order.remove();
-    Drop drop = oldest.drops.pollFirstEntry().getValue();
-    oldest.lost++;
-    oldest.lostNanos = drop.nanos();
-    bytes -= DROP_BYTES + drop.key().length();
+    Entry oldest = order.remove();
+    oldest.stream.loseUpTo(oldest.number, oldest.position, oldest.drop.madeNanos());
+    bytes -= DROP_BYTES + oldest.drop.key().length();
   }
 
-  /** Adds what {@link Drop#write} wrote. */
-  void read(Section section, ByteBuffer in, long nowNanos) {
-    Key key = Frame.readKey(in);
-    long nanos = nowNanos - in.getLong();
-    int cause = in.get();
-    if (cause < 0 || cause >= Cause.values().length) {
-      throw new IllegalArgumentException("a drop is damaged");
+  /**
+   * Stops passing on the stream that has been still for longest, of the backend that has most. A
+   * server that missed its end was away for the next stream's too. So that one loses all its drops,
+   * which makes such a server give up its entries.
+   */
+  private void retireOne() {
+    Section largest = Collections.max(sections.values(), comparingInt(it -> it.streams.size()));
+    Iterator<Stream> eldest = largest.streams.iterator();
+    Stream gone = eldest.next();
+    eldest.remove();
+    streams.remove(gone.id);
+    byPosition.remove(gone.position);
+    gone.loseUpTo(gone.newest, gone.position, gone.lostNanos);
+    if (eldest.hasNext()) {
+      Stream next = eldest.next();
+      next.lostNanos = Math.max(next.lostNanos, gone.lostNanos);
+      next.loseUpTo(next.newest, next.position, gone.lostNanos);
     }
-    add(section, key, Cause.values()[cause], nanos, nanos);
+    retire(new Retired(largest.backendId, gone.id, gone.newest));
   }
 
-  @Nullable Section section(long backendId) {
-    return sections.get(backendId);
-  }
-
-  /** Returns the section that has either id, if this number is one of its own. */
-  @Nullable Section section(long backendId, long number) {
-    Section section = sections.get(backendId);
-    if (section == null) {
-      section = sections().stream().filter(it -> it.datasetId == backendId).findAny().orElse(null);
+  void retire(Retired stream) {
+    retired.put(stream.streamId, stream);
+    if (retired.size() > MAX_STREAMS) {
+      retired.remove(retired.keySet().iterator().next());
     }
-    return section != null && start <= number && number <= section.newest ? section : null;
   }
 
-  Collection<Section> sections() {
-    return sections.values();
+  List<Retired> retiredOf(Section section) {
+    return retired.values().stream().filter(it -> it.backendId == section.backendId).toList();
   }
 }

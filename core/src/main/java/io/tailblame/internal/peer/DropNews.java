@@ -1,458 +1,351 @@
 package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.data.Key;
-import io.tailblame.data.ValueSink;
-import io.tailblame.internal.freshness.Freshness;
-import io.tailblame.internal.freshness.Lease;
-import io.tailblame.internal.peer.DropLog.Cause;
-import io.tailblame.internal.peer.DropLog.Cursor;
-import io.tailblame.internal.peer.DropLog.Drop;
-import io.tailblame.internal.peer.DropLog.Section;
-import io.tailblame.source.Wildcards;
+import io.tailblame.internal.peer.DropLog.Stream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes this server's drops on to the whole cell. If the feed does not name a dropped key, any
- * server that holds it would otherwise go on serving the old value, or hand it back. Guarded by the
- * pool's lock.
+ * Spreads drops through the fleet. If the feed does not name a dropped key, any server that holds
+ * the key would otherwise go on serving the old value, or hand it back. Guarded by the pool's lock.
  *
- * <p>Peers acknowledge what they have applied. One that falls silent is probed with empty frames.
- * If it answers one while earlier frames are unacknowledged, those were lost and are sent again. If
- * the log no longer reaches back that far, it gives up all its entries of that backend. A home that
- * hears late may have handed the old value out meanwhile, so the drop is then made once more.
+ * <p>Every server keeps every drop in its {@link DropLog}, whether or not it has the backend. A new
+ * drop goes at once to its server's peers and to a gateway of each other cell, which sends it to
+ * its own peers. That is only for speed. Two rules make it certain:
  *
- * <p>The drops that this server holds as one of another's {@link Deputies} go out in the same way.
- * A clean stop keeps both kinds, as {@link KeptDrops}.
+ * <ol>
+ *   <li>On each tick, a server <em>offers</em> its log to each peer and gateway that has not shown
+ *       that it has heard it all. The answer says what is missing, and that is sent. So a drop
+ *       crosses any chain of servers that can reach each other, whoever made it.
+ *   <li>A server trusts another's value only as far as that one has shown that it has heard the
+ *       key's drops: see {@link PooledBackend#trustedUntilNanos}. So a server that has heard a drop
+ *       never gets the old value back, and no drop needs to be made twice.
+ * </ol>
  *
- * <p>Each of the {@link OtherCells} is told as if it were one more peer, or it would hand the old
- * value back. Its gateway <em>imports</em> the drop, and tells its own cell, even if it lacks the
- * backend.
+ * <p>A drop's 2 s allow {@link Drop#HOP_NANOS} for each wire. If a frame's answer shows that the
+ * frame may have taken longer, its drops are sent again as overdue, and then end their values at
+ * once. See journal/drop-log.md.
  */
 final class DropNews {
+  /** Stands in a frame for the backend, so that a release before format 4 passes the frame over. */
+  private static final long ANY_BACKEND = 0;
+
+  // What a frame is. The time at which it was sent (8 bytes) follows, and an answer echoes both.
+
+  /**
+   * Has a position (8), and for each stream that has grown its id, its newest number and its last
+   * lost number (8 each). The answer has the position, and for each stream that has not been heard
+   * so far its id, the number heard (8 each) and whether to send the rest (1).
+   */
+  private static final byte OFFER = 0;
+
+  /** Has a {@link DropRun}. The answer has its stream, and the numbers that bound it (8 each). */
+  private static final byte NEW = 1;
+
+  /** Is the same, for drops that the receiver asked for. A gateway does not send them on. */
+  private static final byte MISSED = 2;
+
+  /** Has a run that was slow to arrive. There is no answer. */
+  private static final byte OVERDUE = 3;
+
   /** Drops that come closer together than this share frames. */
   private static final long FLUSH_EVERY_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(200);
-
   /**
-   * A frame's ages leave out its time on the wire, so the receiver adds this much. If the answer
-   * shows that it may have taken longer, the sender gives those drops' ages again.
+   * A server is not told that drops are lost while they are younger than this, since they may be on
+   * their way to it. With a tick and the usual deadline, that is still within their 2 s.
    */
-  private static final long TRANSIT_NANOS = MILLISECONDS.toNanos(250);
-
-  /** What a frame says of the drops before its own, which the log no longer has. */
-  private static final byte NONE_LOST = 0;
-
-  private static final byte LOST = 1;
-  private static final byte LOST_BEFORE_MET = 2;
-
-  /** A cell that has just formed is told of the drops of this long before. */
-  private static final long NEW_CELL_NANOS = MINUTES.toNanos(1);
+  private static final long IN_FLIGHT_NANOS = MILLISECONDS.toNanos(1200);
 
   private final Members members;
-  private final PeerNetwork network;
+  private final PeerNetwork listeners;
+  private final PeerNetwork betweenCells;
+  private final Supplier<OtherCells> otherCells;
   private final Frame frame;
   private final LongConsumer flushIn;
   private final DropLog log;
-  private final Deputies deputies;
+  private final DropIntake intake;
+  private final OlderPeers older;
   private final KeptDrops kept;
 
-  /** The sections that it has imported into while it lacked their backends. */
-  private final Set<Section> unapplied = new HashSet<>();
+  /** For each of its own streams that has drops yet to be sent, the number before them. */
+  private final Map<Stream, Long> unsent = new LinkedHashMap<>();
 
+  private BackendTable backends = new BackendTable(List.of());
+  private long flushedPosition;
   private boolean flushDue;
+  private boolean offersDue;
+  private boolean closed;
   private long nextFlushNanos;
 
-  /** Takes what calls {@link #flush} after a delay. */
-  DropNews(Members members, PeerNetwork network, Frame frame, LongConsumer flushIn) {
+  /**
+   * Starts with an empty log.
+   *
+   * @param listeners reaches peers, and other cells as wholes
+   * @param betweenCells reaches the servers of other cells
+   * @param flushIn calls {@link #flush} after a delay
+   */
+  DropNews(
+      Members members,
+      PeerNetwork listeners,
+      PeerNetwork betweenCells,
+      Supplier<OtherCells> otherCells,
+      Frame frame,
+      LongConsumer flushIn) {
     this.members = members;
-    this.network = network;
+    this.listeners = listeners;
+    this.betweenCells = betweenCells;
+    this.otherCells = otherCells;
     this.frame = frame;
     this.flushIn = flushIn;
-    this.log = new DropLog(members.self.run);
-    this.deputies = new Deputies(members, network, frame);
-    this.kept = new KeptDrops(members, log, deputies.held);
+    this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
+    this.intake = new DropIntake(log);
+    this.older = new OlderPeers(members, listeners, frame, log, this::announce);
+    this.kept = new KeptDrops(members.self.run, log);
   }
 
-  /**
-   * Makes up for drops that it imported without the backend, and goes on with the drops that were
-   * kept.
-   */
+  /** Names all this server's backends, pooled or not. */
+  void setBackends(BackendTable all) {
+    backends = all;
+  }
+
+  /** Brings a backend's entries up to date with the log, and the log with the drops they kept. */
   void open(PooledBackend backend, long nowNanos) {
-    for (Section section : log.sections()) {
-      boolean its = section.backendId == backend.nameId || section.backendId == backend.id;
-      if (its && unapplied.remove(section)) {
-        backend.freshness.droppedByPeer(Wildcards.EVERYTHING, Lease.NO_EVIDENCE);
-      }
-    }
+    backend.dropDates = log.section(backend.nameId).dates;
     kept.load(backend, nowNanos);
-    members.known().stream().filter(peer -> peer.expected).forEach(this::expect);
+    offerSoon();
   }
 
-  /** Has later drops lodged for a server while it is not met. Most are met a moment later. */
-  void expect(Peer peer) {
-    peer.expected = true;
-    for (Section section : log.sections()) {
-      if (!peer.drops.containsKey(section)) {
-        cursorOf(peer, section).lodged = section.newest;
-      }
+  /** Adds a drop that has been applied here. */
+  void announce(long backendId, Drop drop, long nowNanos) {
+    Stream stream = log.addOwn(backendId, drop);
+    unsent.putIfAbsent(stream, stream.newest - 1);
+    if (hasFullFrame() || nowNanos >= nextFlushNanos) {
+      sendNew(nowNanos);
+    } else {
+      flushAfter(nextFlushNanos - nowNanos);
     }
   }
 
-  /**
-   * Owes drops to the other cells, even if it never reaches them itself.
-   *
-   * @param newlyFormed whether those that it did not know have only just formed. Their servers have
-   *     then just started, or have heard the older drops in their last cell, and are spared the
-   *     whole log.
-   */
-  void expectOtherCells(boolean newlyFormed, long nowNanos) {
-    for (Peer cell : members.listeners().stream().filter(Peer::isCell).toList()) {
-      cell.expected = true;
-      for (Section section : log.sections()) {
-        cell.drops.computeIfAbsent(
-            section,
-            it -> newlyFormed ? it.cursorSince(nowNanos - NEW_CELL_NANOS) : it.cursorOfStranger());
-      }
+  /** Others' drops count too, since they could push unsent drops out of the log. */
+  private boolean hasFullFrame() {
+    return log.position() - flushedPosition >= Frame.MAX_KEYS;
+  }
+
+  /** Makes the next offers ahead of the tick, since values are refused until they are answered. */
+  void offerSoon() {
+    if (log.position() > 0) {
+      offersDue = true;
+      flushAfter(FLUSH_EVERY_NANOS);
     }
   }
 
-  void dropped(PooledBackend backend, Key key, long nowNanos) {
-    announce(log.open(backend), key, Cause.CALLED, nowNanos, nowNanos);
-  }
-
-  private void announce(Section section, Key key, Cause cause, long madeNanos, long nowNanos) {
-    if (section.newest == section.start) {
-      // Servers that have left are owed these drops too.
-      members.known().forEach(peer -> cursorOf(peer, section));
-    }
-    log.add(section, key, cause, nowNanos, madeNanos);
-    if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
-      flush(nowNanos);
-    } else if (!flushDue) {
+  private void flushAfter(long delayNanos) {
+    if (!flushDue) {
       flushDue = true;
-      flushIn.accept(nextFlushNanos - nowNanos);
+      flushIn.accept(delayNanos);
     }
   }
 
-  /** Sends each peer the drops that it has not been sent. */
   void flush(long nowNanos) {
     flushDue = false;
+    sendNew(nowNanos);
+    if (offersDue) {
+      tick(nowNanos);
+    }
+  }
+
+  private void sendNew(long nowNanos) {
     nextFlushNanos = nowNanos + FLUSH_EVERY_NANOS;
-    forEachCursor((section, peer, cursor) -> sendRest(section, peer, cursor, nowNanos));
+    unsent.forEach(
+        (stream, after) -> {
+          write(NEW, stream.after(after), nowNanos);
+          members.listeners().forEach(peer -> listeners.send(peer.name, frame));
+        });
+    unsent.clear();
+    flushedPosition = log.position();
+    older.flush(backends, nowNanos);
   }
 
-  /** Leaves with others, and with its next process, whatever any peer has yet to hear. */
-  void close(BackendTable backends, long nowNanos) {
-    flush(nowNanos);
-    deputies.lodgeAll(log, nowNanos);
-    deputies.lodgeAll(deputies.held, nowNanos);
+  /** Sends what is unsent, and leaves the log with the backends' entries. */
+  void close(long nowNanos) {
+    sendNew(nowNanos);
     backends.all.forEach(backend -> kept.save(backend, nowNanos));
+    backends = new BackendTable(List.of());
+    offersDue = false;
+    closed = true;
   }
 
-  void onLodged(ByteBuffer in, BackendTable backends, long nowNanos) {
-    deputies.hold(in, backends, nowNanos);
-    flush(nowNanos);
+  void tick(long nowNanos) {
+    offersDue = false;
+    intake.tick(nowNanos);
+    members.peers().forEach(peer -> offer(listeners, peer.name, peer.hearing, nowNanos));
+    otherCells.get().gateways.forEach((name, its) -> offer(betweenCells, name, its, nowNanos));
+    older.tick(backends, nowNanos);
   }
 
-  /** Probes the peers that owe an answer, and catches up those that have joined. */
-  void tick(BackendTable backends, long nowNanos) {
-    for (Peer peer : members.peers()) {
-      if (peer.health.isPrompt() && peer.phase == Phase.SERVING) {
-        repeatUnheard(peer, backends, nowNanos);
-      }
-    }
-    forEachCursor(
-        (section, peer, cursor) -> {
-          cursor.silent |=
-              cursor.heard < cursor.sent
-                  && nowNanos - cursor.waitingSinceNanos > SILENT_AFTER_NANOS;
-          if (cursor.silent) {
-            cursor.due = section.newest;
-            begin(MessageKind.DROP, section.idFor(peer), cursor.sent, cursor.sent);
-            network.send(peer.name, frame);
-          }
-          sendRest(section, peer, cursor, nowNanos);
-        });
-    deputies.lodge(log, cursor -> cursor.silent, nowNanos);
-  }
-
-  private interface CursorAction {
-    void run(Section section, Peer peer, Cursor cursor);
-  }
-
-  private void forEachCursor(CursorAction action) {
-    for (Section section : log.sections()) {
-      for (Peer peer : members.listeners()) {
-        if (peer.hasSpoken()) {
-          action.run(section, peer, cursorOf(peer, section));
-        }
-      }
-    }
-    for (Section section : deputies.held.sections()) {
-      for (Peer peer : members.listeners()) {
-        Cursor cursor = peer.drops.get(section);
-        if (cursor != null && peer.hasSpoken()) {
-          action.run(section, peer, cursor);
-        }
-      }
-    }
-  }
-
-  private static Cursor cursorOf(Peer peer, Section section) {
-    return peer.drops.computeIfAbsent(section, Section::cursorOfStranger);
-  }
-
-  private void sendRest(Section section, Peer peer, Cursor cursor, long nowNanos) {
-    if (cursor.heard == cursor.sent) {
-      cursor.waitingSinceNanos = nowNanos;
-    }
-    while (cursor.sent < section.newest) {
-      List<Drop> drops = section.after(cursor.sent, Frame.MAX_KEYS);
-      long through = Math.max(cursor.sent, section.lost) + drops.size();
-      begin(MessageKind.DROP, section.idFor(peer), cursor.sent, through);
-      send(section, peer, drops, lossOf(section, cursor), nowNanos);
-      cursor.sent = through;
-    }
-  }
-
-  /** Ends the frame that has been begun. */
-  private void send(Section section, Peer peer, List<Drop> drops, byte loss, long nowNanos) {
-    frame
-        .room(2 * Long.BYTES + 1)
-        .putLong(nowNanos - drops.stream().mapToLong(Drop::nanos).max().orElse(section.lostNanos))
-        .putLong(
-            nowNanos
-                - drops.stream()
-                    .filter(it -> it.goesTo(peer))
-                    .mapToLong(Drop::madeNanos)
-                    .min()
-                    .orElse(section.lostNanos))
-        .put(loss);
-    for (Drop drop : drops) {
-      if (drop.goesTo(peer)) {
-        frame.putKey(drop.key());
-        if (peer.isCell()) {
-          frame.room(1).put((byte) (drop.isRepeat() ? 1 : 0));
-        }
-      }
-    }
-    network.send(peer.name, frame);
-  }
-
-  /** Sends again the drops that were heard late, if their old values may not have ended yet. */
-  private void correctAges(Section section, Peer peer, long after, long through, long nowNanos) {
-    List<Drop> drops = section.after(after, (int) Math.min(through - after, Frame.MAX_KEYS));
-    long ageNanos = after < section.lost || drops.isEmpty() ? 0 : nowNanos - drops.get(0).nanos();
-    if (ageNanos > TRANSIT_NANOS && ageNanos < 2 * Lease.NANOS) {
-      begin(MessageKind.DROP, section.idFor(peer), after, through);
-      send(section, peer, drops, NONE_LOST, nowNanos);
-    }
-  }
-
-  private byte lossOf(Section section, Cursor cursor) {
-    if (cursor.sent >= section.lost) {
-      return NONE_LOST;
-    }
-    return section.lost > cursor.madeBeforeMet ? LOST : LOST_BEFORE_MET;
-  }
-
-  private ByteBuffer begin(MessageKind kind, long backendId, long after, long through) {
-    return frame.begin(kind).putLong(backendId).putLong(after).putLong(through);
-  }
-
-  /** Applies a peer's drops. It does not answer for a backend that it has yet to open. */
-  void onDrops(String from, ByteBuffer in, BackendTable backends, long nowNanos) {
-    long id = in.getLong();
-    PooledBackend backend = backends.forDrops(id);
-    long after = in.getLong();
-    long through = in.getLong();
-    if (backend == null) {
+  /** A server that owes an answer is offered nothing new, until it answers such a probe. */
+  private void offer(PeerNetwork way, String to, Hearing hearing, long nowNanos) {
+    if (hearing.through == log.position()) {
       return;
     }
-    List<Long> handedOut =
-        in.hasRemaining() ? apply(in, backend.freshness, through, nowNanos) : List.of();
-    begin(MessageKind.DROPS_HEARD, id, after, through)
-        .putLong(backend.cacheId)
-        .put((byte) (backend.cacheWasKept ? 1 : 0));
-    handedOut.forEach(number -> frame.room(Long.BYTES).putLong(number));
-    network.send(from, frame);
-  }
-
-  /** Imports another cell's drops, and answers through {@code back}. */
-  void onImport(
-      String from, PeerNetwork back, ByteBuffer in, BackendTable backends, long nowNanos) {
-    long id = in.getLong();
-    long after = in.getLong();
-    long through = in.getLong();
-    if (in.hasRemaining()) {
-      importAll(in, log.open(id, backends), backends.forDrops(id), nowNanos);
-    }
-    begin(MessageKind.DROPS_HEARD, id, after, through).putLong(0).put((byte) 0);
-    back.send(from, frame);
-  }
-
-  /**
-   * It passes on even what is too old to bear on its own entries, since its peers' may be older.
-   */
-  private void importAll(
-      ByteBuffer in, Section section, @Nullable PooledBackend backend, long nowNanos) {
-    long unusedNewestAge = in.getLong();
-    long droppedNanos = nowNanos - in.getLong() - TRANSIT_NANOS;
-    if (in.get() == LOST) {
-      importOne(section, backend, Wildcards.EVERYTHING, Cause.IMPORTED, droppedNanos, nowNanos);
-    }
-    for (int count = 0; in.hasRemaining(); count++) {
-      Frame.checkCount(count);
-      Key key = Frame.readKey(in);
-      Cause cause = in.get() == 0 ? Cause.IMPORTED : Cause.IMPORTED_REPEAT;
-      importOne(section, backend, key, cause, droppedNanos, nowNanos);
-    }
-    if (flushDue) {
-      flush(nowNanos); // The other cell stops trying once it has the answer.
-    }
-  }
-
-  private void importOne(
-      Section section,
-      @Nullable PooledBackend backend,
-      Key key,
-      Cause cause,
-      long droppedNanos,
-      long nowNanos) {
-    if (backend == null) {
-      unapplied.add(section);
-    } else {
-      backend.freshness.droppedByPeer(key, droppedNanos);
-    }
-    announce(section, key, cause, droppedNanos, nowNanos);
-  }
-
-  /** Returns the numbers of the drops whose old values it may have given to others. */
-  private List<Long> apply(ByteBuffer in, Freshness freshness, long through, long nowNanos) {
-    long newestNanos = nowNanos - in.getLong();
-    long droppedNanos = nowNanos - in.getLong() - TRANSIT_NANOS;
-    if (!freshness.mayHoldValuesFrom(newestNanos)) {
-      return List.of();
-    }
-    // A server that began empty after these drops must not lose the fill that it has yet to take.
-    boolean longAgo = !freshness.mayHoldOwnValuesFrom(newestNanos);
-    byte loss = in.get();
-    if (loss == LOST || (loss == LOST_BEFORE_MET && freshness.mayHoldOwnValuesFrom(droppedNanos))) {
-      freshness.missedDrops();
-    }
-    List<Key> keys = new ArrayList<>();
-    while (in.hasRemaining()) {
-      Frame.checkCount(keys.size());
-      keys.add(Frame.readKey(in));
-    }
-    List<Long> handedOut = new ArrayList<>();
-    long number = through - keys.size();
-    for (Key key : keys) {
-      number++;
-      if (members.self.phase.holds() && mayHaveHandedOut(freshness, key)) {
-        handedOut.add(number);
-      }
-      if (longAgo) {
-        freshness.droppedLongAgo(key, droppedNanos);
-      } else {
-        freshness.droppedByPeer(key, droppedNanos);
+    boolean probe = hearing.unanswered++ > 0;
+    begin(MessageKind.DROP, OFFER, nowNanos).putLong(probe ? 0 : log.position());
+    if (!probe) {
+      for (Stream stream : log.grownAfter(hearing.through)) {
+        frame.room(3 * Long.BYTES).putLong(stream.id).putLong(stream.newest).putLong(stream.lost);
       }
     }
-    return handedOut;
+    way.send(to, frame);
   }
 
-  private boolean mayHaveHandedOut(Freshness freshness, Key key) {
-    return Wildcards.isWildcard(key)
-        || (freshness.peek(key, ValueSink.DISCARD).present()
-            && (!freshness.holdsCopy(key) || members.homeOf(key) == null));
-  }
-
-  void onHeard(String from, ByteBuffer in, BackendTable backends, long nowNanos) {
+  /** Takes a frame of any kind that is about drops. */
+  void receive(String from, boolean otherCell, MessageKind kind, ByteBuffer in, long nowNanos) {
+    if (closed) {
+      return; // Its entries would not hear.
+    }
+    PeerNetwork back = otherCell ? betweenCells : listeners;
     long backendId = in.getLong();
-    long after = in.getLong();
-    long through = in.getLong();
-    long cacheId = in.getLong();
-    boolean cacheWasKept = in.get() != 0;
-    Peer peer = members.listener(from);
-    Section own = log.section(backendId, through);
-    Section section = own != null ? own : deputies.held.section(backendId, through);
-    Cursor cursor = peer == null || section == null ? null : peer.drops.get(section);
-    if (peer == null || section == null || cursor == null) {
+    if (backendId == ANY_BACKEND && kind == MessageKind.DROP) {
+      onFrame(back, from, otherCell, in, nowNanos);
+    } else if (backendId == ANY_BACKEND) {
+      onAnswer(back, from, hearingOf(from, otherCell), in, nowNanos);
+    } else if (kind == MessageKind.DROP) {
+      older.onDrops(back, from, otherCell, backendId, in, backends, nowNanos);
+    } else if (kind == MessageKind.DROPS_LODGED) {
+      older.onLodged(backendId, in, backends, nowNanos);
+    } else {
+      String name = otherCell ? otherCells.get().cellNameOf(from) : from;
+      older.onHeard(name, backendId, in, backends, nowNanos);
+    }
+  }
+
+  private @Nullable Hearing hearingOf(String server, boolean otherCell) {
+    if (otherCell) {
+      return otherCells.get().gateways.hearingOf(server);
+    }
+    Peer peer = members.get(server);
+    return peer == null ? null : peer.hearing;
+  }
+
+  private void onFrame(
+      PeerNetwork back, String from, boolean otherCell, ByteBuffer in, long nowNanos) {
+    byte form = in.get();
+    long sentNanos = in.getLong();
+    if (form == OFFER) {
+      begin(MessageKind.DROPS_HEARD, OFFER, sentNanos).putLong(in.getLong());
+      listMissing(in, nowNanos);
+      back.send(from, frame);
       return;
     }
-    if (own != null && cacheWasKept && cursor.cacheId != 0 && cursor.cacheId != cacheId) {
-      // What it heard while it ran elsewhere never reached the entries that it has come back to.
-      cursor = section.cursorOfStranger();
-      peer.drops.put(section, cursor);
+    DropRun run = DropRun.read(in, form == OVERDUE ? Drop.MAX_HOPS : 1, nowNanos);
+    PooledBackend backend = backends.forDrops(run.backendId());
+    if (form == OVERDUE && backend != null) {
+      run.applyTo(backend.freshness, run.after());
     }
-    cursor.cacheId = cacheId;
-    List<Long> handedOut = new ArrayList<>();
+    boolean news = run.through() > log.heard(run.streamId());
+    intake.take(run, backends, nowNanos);
+    if (hasFullFrame()) {
+      sendNew(nowNanos);
+    }
+    if (otherCell && (form == OVERDUE || (form == NEW && news))) {
+      write(form, run, nowNanos);
+      members.peers().forEach(peer -> listeners.send(peer.name, frame));
+    } else if (news && form == MISSED && isOld(run, nowNanos)) {
+      offerSoon();
+    }
+    if (form != OVERDUE) {
+      begin(MessageKind.DROPS_HEARD, form, sentNanos)
+          .putLong(run.streamId())
+          .putLong(run.after())
+          .putLong(run.through());
+      back.send(from, frame);
+    }
+  }
+
+  /** A younger run may only have overtaken the frames that bring it to everyone. */
+  private static boolean isOld(DropRun run, long nowNanos) {
+    return run.drops().isEmpty()
+        || nowNanos - run.drops().get(0).madeNanos() > 5 * FLUSH_EVERY_NANOS;
+  }
+
+  private void listMissing(ByteBuffer offered, long nowNanos) {
+    while (offered.hasRemaining()) {
+      long streamId = offered.getLong();
+      long newest = offered.getLong();
+      long lost = offered.getLong();
+      long heard = log.heard(streamId);
+      if (heard < newest) {
+        boolean asks = intake.asksFor(streamId, lost, nowNanos);
+        frame.room(2 * Long.BYTES + 1).putLong(streamId).putLong(heard).put((byte) (asks ? 1 : 0));
+      }
+    }
+  }
+
+  private void onAnswer(
+      PeerNetwork back, String from, @Nullable Hearing hearing, ByteBuffer in, long nowNanos) {
+    byte form = in.get();
+    long sentNanos = in.getLong();
+    if (form == OFFER && hearing != null && sentNanos >= hearing.sinceNanos) {
+      onMissing(back, from, hearing, in, nowNanos);
+    } else if (form != OFFER && nowNanos - sentNanos > Drop.HOP_NANOS) {
+      Stream stream = log.stream(in.getLong());
+      long after = in.getLong();
+      long count = Math.min(in.getLong() - after, Frame.MAX_KEYS);
+      if (stream != null && after >= stream.lost) {
+        write(OVERDUE, stream.after(after).part(0, (int) Math.max(0, count)), nowNanos);
+        back.send(from, frame);
+      }
+    }
+  }
+
+  private void onMissing(
+      PeerNetwork back, String from, Hearing hearing, ByteBuffer in, long nowNanos) {
+    long through = Math.min(in.getLong(), log.position());
+    if (through == 0 && hearing.unanswered <= 1) {
+      return; // Another probe's answer has already led to an offer.
+    }
+    boolean offerAgain = through == 0;
+    hearing.unanswered = 0;
     while (in.hasRemaining()) {
-      Frame.checkCount(handedOut.size());
-      handedOut.add(in.getLong());
-    }
-    long heardBefore = cursor.heard;
-    if (through <= heardBefore) {
-      handedOut.clear(); // Its first answer named them.
-    }
-    if (cursor.acknowledge(after, through)) {
-      correctAges(section, peer, after, through, nowNanos);
-      if (peer.isCell()) {
-        // Any of its servers may have held any of them.
-        LongStream.rangeClosed(Math.max(heardBefore, section.lost) + 1, cursor.heard)
-            .forEach(handedOut::add);
-      }
-      cursor.waitingSinceNanos = nowNanos;
-    }
-    if (after == through && cursor.silent) {
-      cursor.silent = false;
-      cursor.waitingSinceNanos = nowNanos;
-      if (cursor.heard < after) {
-        cursor.sent = cursor.heard;
-        sendRest(section, peer, cursor, nowNanos);
+      Stream stream = log.stream(in.getLong());
+      long heard = in.getLong();
+      boolean asked = in.get() != 0;
+      through = Math.min(through, stream == null ? 0 : stream.positionBefore(heard));
+      if (asked && stream != null && !mayBeInFlight(stream, heard, hearing, nowNanos)) {
+        DropRun rest = stream.after(heard);
+        for (int sent = 0; sent == 0 || sent < rest.drops().size(); sent += Frame.MAX_KEYS) {
+          write(MISSED, rest.part(sent, Frame.MAX_KEYS), nowNanos);
+          back.send(from, frame);
+        }
+        offerAgain = true;
       }
     }
-    if (own == null && cursor.heard == section.newest) {
-      peer.drops.remove(section);
-    }
-    PooledBackend backend = backends.forDrops(backendId);
-    for (long number : handedOut) {
-      Drop drop = section.get(number);
-      if (backend != null && drop != null && drop.goesTo(peer) && drop.needsRepeat(nowNanos)) {
-        repeat(backend, drop.key(), nowNanos);
-      }
+    hearing.through = Math.max(hearing.through, through);
+    if (offerAgain) {
+      offer(back, from, hearing, nowNanos);
     }
   }
 
-  /** Takes a peer that is back from a restart to have held the keys that are now its own. */
-  private void repeatUnheard(Peer peer, BackendTable backends, long nowNanos) {
-    peer.heardAtStop.forEach(
-        (section, heard) -> {
-          PooledBackend backend = backends.forDrops(section.backendId);
-          for (Drop drop : section.after(heard, Integer.MAX_VALUE)) {
-            if (backend != null
-                && drop.needsRepeat(peer.stoppedNanos)
-                && members.holders().homes(drop.key(), backend.redundancy.homes()).contains(peer)) {
-              repeat(backend, drop.key(), nowNanos);
-            }
-          }
-        });
-    peer.heardAtStop.clear();
+  private static boolean mayBeInFlight(Stream stream, long heard, Hearing hearing, long nowNanos) {
+    return heard < stream.lost
+        && stream.section.dates.earliestAfter(hearing.through)
+            > nowNanos - IN_FLIGHT_NANOS - Drop.HOP_NANOS;
   }
 
-  private void repeat(PooledBackend backend, Key key, long nowNanos) {
-    backend.freshness.droppedByPeer(key, nowNanos);
-    announce(log.open(backend), key, Cause.REPEATED, nowNanos, nowNanos);
+  private void write(byte form, DropRun run, long nowNanos) {
+    begin(MessageKind.DROP, form, nowNanos);
+    run.write(frame, nowNanos);
+  }
+
+  private ByteBuffer begin(MessageKind kind, byte form, long sentNanos) {
+    return frame.begin(kind).putLong(ANY_BACKEND).put(form).putLong(sentNanos);
   }
 }

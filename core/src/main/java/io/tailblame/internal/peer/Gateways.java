@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each other cell look like one peer. What is sent to a cell goes to the gateway that is in
  * use. While the cell is silent, frames go to all its gateways, and whichever answers takes over.
- * Verdicts go to them all too, and so do drops while any is overdue. Guarded by the pool's lock.
+ * Verdicts go to them all too, and so do repeated drops. Guarded by the pool's lock.
  *
  * <p>A miss passes through its gateway's loop twice, so one slow gateway slows many of a cell's
  * pages. Gateways keep nothing, so changing to another costs no fetch. A cell's pings therefore go
@@ -77,6 +79,7 @@ final class Gateways implements PeerNetwork {
   private List<PooledBackend> offered = List.of();
   private Map<String, Way> byCell = Map.of();
   private final Map<String, Way> byServer = new HashMap<>();
+  private final Map<String, Hearing> hearings = new TreeMap<>();
 
   /** Takes the network that reaches the servers of other cells by their names. */
   Gateways(PeerNetwork network) {
@@ -96,7 +99,29 @@ final class Gateways implements PeerNetwork {
           byCell.put(cell.name, way);
           byServer.putIfAbsent(way.inUse, way);
           servers.forEach(server -> byServer.put(server, way));
+          servers.forEach(server -> hearings.putIfAbsent(server, new Hearing()));
         });
+    hearings.keySet().retainAll(byServer.keySet());
+  }
+
+  /** Makes a server that has dialled this one the way to its cell, for want of a map. */
+  void addVisitor(String server) {
+    if (hearings.size() < Ranking.MAX_SERVERS || hearings.containsKey(server)) {
+      hearings.put(server, new Hearing());
+    }
+  }
+
+  void sendToEach(Frame frame) {
+    hearings.keySet().forEach(server -> network.send(server, frame));
+  }
+
+  /** Runs an action for each gateway. */
+  void forEach(BiConsumer<String, Hearing> action) {
+    hearings.forEach(action);
+  }
+
+  @Nullable Hearing hearingOf(String server) {
+    return hearings.get(server);
   }
 
   /** Names the backends for which this server is a gateway. Its pongs end with their ids. */
@@ -130,6 +155,7 @@ final class Gateways implements PeerNetwork {
     way.time(server, Math.max(0, Math.min(nowNanos - pingedNanos, LONGEST_TRIP_NANOS)));
     if (!way.cell.health.isPrompt() || server.equals(way.best())) {
       way.inUse = server;
+      way.cell.hearing = hearings.computeIfAbsent(server, name -> new Hearing());
     }
     return isInUse(server);
   }
@@ -153,10 +179,7 @@ final class Gateways implements PeerNetwork {
     boolean prompt = way.cell.health.isPrompt();
     way.askedSincePing = !ping && (way.askedSincePing || frame.kind() == MessageKind.ASK);
     way.pings += ping ? 1 : 0;
-    boolean toAll =
-        ping
-            || frame.kind() == MessageKind.SPOT_CHECK
-            || (frame.kind() == MessageKind.DROP && way.cell.isBehindOnDrops());
+    boolean toAll = ping || (frame.kind() == MessageKind.DROP && frame.isRepeat());
     if (toAll || !prompt) {
       way.servers.forEach(server -> network.send(server, frame));
     }

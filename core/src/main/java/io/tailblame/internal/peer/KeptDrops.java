@@ -1,124 +1,82 @@
 package io.tailblame.internal.peer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tailblame.data.Key;
-import io.tailblame.internal.freshness.Lease;
-import io.tailblame.internal.peer.DropLog.Cursor;
-import io.tailblame.internal.peer.DropLog.Drop;
+import io.tailblame.internal.peer.DropLog.Retired;
 import io.tailblame.internal.peer.DropLog.Section;
+import io.tailblame.internal.peer.DropLog.Stream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Carries a backend's drops from one process to the next, with how far each server has heard. A
- * server that is away with its entries is then told, though all the others have restarted. Guarded
- * by the pool's lock.
+ * Carries a backend's part of the {@link DropLog} from one process to the next, beside the entries
+ * that have heard it. Guarded by the pool's lock. It is written as
+ *
+ * <pre>
+ * cache id 8 | streams 4 | a {@link DropRun} for each | retired streams 4 | id 8 and number 8 for each
+ * </pre>
  */
 final class KeptDrops {
-  /** The downtime is not measured. A peer that has yet to hear must at least count as late. */
-  private static final long DOWNTIME_NANOS = Lease.NANOS;
-
-  /** For each log, of all backends together. Little room is reserved beside a kept cache. */
+  /** For all backends together. Little room is reserved beside a kept cache. */
   private static final int MAX_BYTES = 256 << 10;
 
-  private final Members members;
-  private final DropLog own;
-  private final DropLog held;
+  private final long run;
+  private final DropLog log;
 
   /** By backend id. One that is removed and added again keeps its id, since no peer asks anew. */
   private final Map<Long, Long> cacheIds = new HashMap<>();
 
-  KeptDrops(Members members, DropLog own, DropLog held) {
-    this.members = members;
-    this.own = own;
-    this.held = held;
+  KeptDrops(long run, DropLog log) {
+    this.run = run;
+    this.log = log;
   }
 
   void save(PooledBackend backend, long nowNanos) {
-    own.trimToWritten(MAX_BYTES);
-    held.trimToWritten(MAX_BYTES);
+    log.trimToWritten(MAX_BYTES);
+    Section section = log.section(backend.nameId);
     Frame out = new Frame();
-    out.room(Long.BYTES).putLong(backend.cacheId);
-    List<Peer> peers = members.latestKnown();
-    out.room(Integer.BYTES).putInt(peers.size());
-    peers.forEach(peer -> out.putKey(Key.of(peer.name)));
-    backend.hasDropsToTell =
-        own.section(backend.nameId) != null || held.section(backend.nameId) != null;
-    if (backend.hasDropsToTell) {
-      save(own.open(backend), peers, /* whole= */ true, out, nowNanos + DOWNTIME_NANOS);
-      save(held.open(backend), peers, /* whole= */ false, out, nowNanos + DOWNTIME_NANOS);
-    }
+    out.room(2 * Long.BYTES).putLong(backend.cacheId).putInt(section.streams.size());
+    section.streams.forEach(stream -> stream.after(0).write(out, nowNanos));
+    List<Retired> retired = log.retiredOf(section);
+    out.room(Integer.BYTES).putInt(retired.size());
+    retired.forEach(it -> out.room(2 * Long.BYTES).putLong(it.streamId()).putLong(it.newest()));
+    backend.hasDropsToTell = !section.streams.isEmpty();
     backend.keepDrops(Arrays.copyOf(out.array(), out.length()));
   }
 
-  /**
-   * Its own drops are kept though all have heard them, since a server that it has never met may be
-   * owed them.
-   */
-  private static void save(
-      Section section, List<Peer> peers, boolean whole, Frame out, long nowNanos) {
-    long after = whole ? section.lost : section.newest;
-    for (Peer peer : peers) {
-      Cursor cursor = peer.drops.get(section);
-      after = cursor == null ? after : Math.min(after, Math.max(cursor.heard, section.lost));
-    }
-    List<Drop> drops = section.after(after, Integer.MAX_VALUE);
-    out.room(3 * Long.BYTES)
-        .putLong(whole ? after - section.start : 0)
-        .putLong(nowNanos - section.lostNanos)
-        .putInt(drops.size());
-    drops.forEach(drop -> drop.write(out, nowNanos));
-    for (Peer peer : peers) {
-      Cursor cursor = peer.drops.get(section);
-      if (cursor != null && (whole || (cursor.heard < section.newest && !drops.isEmpty()))) {
-        out.room(1).put((byte) 1);
-        out.putKey(Key.of(peer.name))
-            .putLong(section.newest - (whole ? cursor.heard : Math.max(cursor.heard, after)));
-        out.room(Long.BYTES).putLong(cursor.cacheId);
-      }
-    }
-    out.room(1).put((byte) 0);
-  }
-
-  /** Takes what {@link #save} left, before this server's first drop of the backend. */
+  /** Takes what {@link #save} left, and applies the drops of the log that are not among those. */
   void load(PooledBackend backend, long nowNanos) {
     ByteBuffer in = ByteBuffer.wrap(backend.keptDrops());
     backend.keepDrops(new byte[0]);
     backend.cacheWasKept = in.hasRemaining();
+    List<DropRun> kept = new ArrayList<>();
+    Map<Long, Long> heard = new HashMap<>();
     if (in.hasRemaining()) {
       cacheIds.put(backend.id, in.getLong());
       for (int count = in.getInt(); count > 0; count--) {
-        // It may be away with its entries, and so be owed the drops that are still to come.
-        readPeer(in).expected = true;
+        // The downtime is not measured, so each drop counts as overdue.
+        kept.add(DropRun.read(in, Drop.MAX_HOPS, nowNanos));
+      }
+      for (int count = in.getInt(); count > 0; count--) {
+        Retired retired = new Retired(backend.nameId, in.getLong(), in.getLong());
+        log.retire(retired);
+        heard.put(retired.streamId(), retired.newest());
       }
     }
-    backend.cacheId = cacheIds.computeIfAbsent(backend.id, id -> members.self.run | 1);
-    if (in.hasRemaining()) {
-      load(own, backend, in, nowNanos);
-      load(held, backend, in, nowNanos);
+    backend.cacheId = cacheIds.computeIfAbsent(backend.id, id -> run | 1);
+    kept.forEach(each -> heard.put(each.streamId(), each.through()));
+    for (Stream stream : log.grownAfter(0)) {
+      if (stream.section.backendId == backend.nameId || stream.section.backendId == backend.id) {
+        stream.after(0).applyTo(backend.freshness, heard.getOrDefault(stream.id, 0L));
+      }
     }
-  }
-
-  private Peer readPeer(ByteBuffer in) {
-    return members.remember(new String(Frame.readKey(in).toBytes(), UTF_8));
-  }
-
-  private void load(DropLog log, PooledBackend backend, ByteBuffer in, long nowNanos) {
-    Section section = log.open(backend);
-    section.beginAfter(in.getLong(), nowNanos - in.getLong());
-    for (int count = in.getInt(); count > 0; count--) {
-      log.read(section, in, nowNanos);
-    }
-    while (in.get() != 0) {
-      Peer peer = readPeer(in);
-      Cursor cursor = new Cursor(section.newest - in.getLong());
-      cursor.cacheId = in.getLong();
-      cursor.due = section.newest;
-      peer.drops.putIfAbsent(section, cursor);
+    for (DropRun each : kept) {
+      each.barOldValues(backend.freshness, 0);
+      if (each.through() > log.heard(each.streamId())) {
+        log.add(each, nowNanos);
+      }
     }
   }
 }

@@ -130,18 +130,6 @@ final class Members {
     return peers.getOrDefault(name, otherCells.get(name));
   }
 
-  /** Returns the listeners, and those that were listeners and may come back. */
-  List<Peer> known() {
-    return Stream.concat(listeners().stream(), departed.values().stream()).toList();
-  }
-
-  /** Returns as many of those as it could remember if all had left, the peers last. */
-  List<Peer> latestKnown() {
-    return Stream.concat(departed.values().stream(), listeners().stream())
-        .skip(Math.max(0, departed.size() + listeners().size() - Ranking.MAX_SERVERS))
-        .toList();
-  }
-
   /** Returns the names of the servers that were last heard to be stopping cleanly. */
   Set<String> stopped() {
     return Stream.concat(peers.values().stream(), departed.values().stream())
@@ -305,14 +293,7 @@ final class Members {
     peer.steadyNanos =
         status.steady() && status.phase() == Phase.SERVING ? nowNanos : Long.MIN_VALUE;
     peer.filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
-    if (peer.phase == Phase.SERVING
-        && (status.phase() == Phase.LEAVING || !status.isOfProcess(peer.run))) {
-      peer.stoppedServing(nowNanos);
-    }
-    if (restarted) {
-      // It is probed, so that it says which entries it has come back with.
-      peer.drops.values().forEach(cursor -> cursor.silent |= cursor.cacheId != 0);
-    }
+    peer.hasRestarted |= restarted;
     if (restarted || status.phase().compareTo(peer.phase) > 0) {
       peer.run = status.run();
       peer.phase = status.phase();

@@ -2,8 +2,9 @@ package io.tailblame.internal.peer;
 
 /**
  * The first byte of a frame. Numbers in a frame are big-endian. A <em>backend</em> is its id (8
- * bytes), and a <em>key</em> is its length (2) and its bytes. From format 4, drops may name a
- * backend by the hash of its name.
+ * bytes), and a <em>key</em> is its length (2) and its bytes. From format 4, a frame about drops
+ * has the backend 0 and is as {@link DropNews} says. The forms here are those of {@link
+ * OlderPeers}.
  */
 public enum MessageKind {
   /** Asks for a pong. It has a token (8), and the sender's {@link PeerStatus}. */

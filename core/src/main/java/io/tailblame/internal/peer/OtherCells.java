@@ -94,7 +94,7 @@ final class OtherCells {
     return owner != null && has(owner, backend) ? owner : null;
   }
 
-  private static boolean has(Peer cell, PooledBackend backend) {
+  static boolean has(Peer cell, PooledBackend backend) {
     return Arrays.binarySearch(cell.backendIds, backend.id) >= 0;
   }
 
@@ -104,7 +104,7 @@ final class OtherCells {
     if (cell != null && !tried.isEmpty()) {
       cell = cells.homeOf(key, tried);
     }
-    return cell != null && has(cell, backend) && !cell.isBehindOnDrops(backend) ? cell : null;
+    return cell != null && has(cell, backend) ? cell : null;
   }
 
   /** Takes a ping from any server of another cell, or a pong from a gateway. */
@@ -129,6 +129,10 @@ final class OtherCells {
   }
 
   void unreachable(String server, long nowNanos, Dispatch dispatch) {
+    Hearing hearing = gateways.hearingOf(server);
+    if (hearing != null) {
+      hearing.part(nowNanos);
+    }
     Peer cell = gateways.cellOf(server);
     if (cell != null && cell.health.isPrompt() && gateways.isInUse(server)) {
       cells.fellSilent(cell, nowNanos);
@@ -143,8 +147,7 @@ final class OtherCells {
     client.tick(nowNanos);
     for (Peer cell : cells.peers()) {
       // With no asks, nothing else would show that a gateway has fallen silent.
-      boolean owed =
-          !cell.health.owesPong() && cell.drops.values().stream().anyMatch(it -> it.silent);
+      boolean owed = !cell.health.owesPong() && cell.hearing.unanswered > 0;
       if (cell.health.isPrompt() && (owed || gateways.needTiming(cell))) {
         cells.ping(cell, nowNanos);
       }

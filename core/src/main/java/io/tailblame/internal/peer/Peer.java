@@ -21,9 +21,6 @@ final class Peer {
   @SuppressWarnings("VolatileArrayField") // The array is replaced whole.
   volatile long[] backendIds = {};
 
-  /** Whether a controller or a peer has said that it is in the cell. */
-  boolean expected;
-
   /** Whether it has given this server every entry that it should. */
   boolean filledUs;
 
@@ -33,16 +30,12 @@ final class Peer {
   /** When it said that it is not stalling, if that is what it said last. */
   long steadyNanos = Long.MIN_VALUE;
 
-  /** How far it has heard of the drops that this server has for it. */
-  final Map<DropLog.Section, DropLog.Cursor> drops = new HashMap<>();
+  /** For another cell, this is the hearing of the gateway in use. */
+  Hearing hearing = new Hearing();
 
-  /**
-   * How far it had heard when it stopped serving. It may have handed out the old values of later
-   * drops, and its next process cannot say which.
-   */
-  final Map<DropLog.Section, Long> heardAtStop = new HashMap<>();
-
-  long stoppedNanos;
+  // For OlderPeers. The cursors are by backend id.
+  final Map<Long, OlderPeers.Cursor> olderCursors = new HashMap<>();
+  boolean hasRestarted;
 
   /** The id of the last ask that was begun for it. */
   long latestAskId;
@@ -65,28 +58,10 @@ final class Peer {
     return health.isPrompt() && phase.holds();
   }
 
-  /** Returns whether it is overdue to hear of a drop, so that its values may be from before it. */
-  boolean isBehindOnDrops(PooledBackend backend) {
-    return hasSpoken()
-        && !drops.isEmpty()
-        && drops.entrySet().stream()
-            .anyMatch(it -> it.getKey().backendId == backend.nameId && it.getValue().isOverdue());
-  }
-
-  /** Returns whether it is overdue to hear of a drop of any backend. */
-  boolean isBehindOnDrops() {
-    return drops.values().stream().anyMatch(DropLog.Cursor::isOverdue);
-  }
-
-  /** Notes that it is leaving, or has been found to have restarted without a word. */
-  void stoppedServing(long nowNanos) {
-    stoppedNanos = nowNanos;
-    drops.forEach((section, cursor) -> heardAtStop.putIfAbsent(section, cursor.heard));
-  }
-
-  /** Returns whether others should pass it the drops that it has not heard from this server. */
-  boolean needsDeputies() {
-    return hasSpoken() || expected;
+  /** Returns the position up to which it has heard a backend's drops, given its hearing's word. */
+  long heardThrough(PooledBackend backend, long shown) {
+    OlderPeers.Cursor cursor = isBeforeFormatFour() ? olderCursors.get(backend.id) : null;
+    return cursor == null ? shown : Math.max(shown, cursor.heard);
   }
 
   /** Returns whether it has ever given its status. */
@@ -102,8 +77,8 @@ final class Peer {
     return format >= 3;
   }
 
-  /** Format 4 takes drops by {@link PooledBackend#nameId}. */
-  boolean knowsFormatFour() {
-    return format >= 4;
+  /** Format 4 has the {@link DropLog}. */
+  boolean isBeforeFormatFour() {
+    return hasSpoken() && format < 4;
   }
 }

@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.stats.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asking half of the pool. It sends searches to peers, takes their values, and reports each
@@ -155,23 +157,40 @@ final class PeerClient {
       long nowNanos,
       Dispatch dispatch) {
     Value value = outcome.value();
-    boolean fromStore = backendNanos == 0;
-    if (value == null || (fromStore && ask.peer.isBehindOnDrops(search.pooled))) {
+    if (value == null) {
       return false;
     }
     // If the clock has stood still since the ask, the time that the peer took says nothing.
     long latestNanos =
         search.pooled.freshness.isFromBeforeWaking(ask.sentNanos) ? ask.sentNanos : nowNanos;
     Evidenced arrival = ask.arrival(value, outcome, latestNanos);
-    boolean passedOver =
-        ask.peer.isCell() && search.takes(arrival) && search.pooled.passesOverCellCopy(search.key);
-    Evidenced answer = passedOver ? arrival : search.keep(arrival);
-    if (!search.takes(answer)) {
+    Evidenced answer = keep(ask, search, arrival, /* fetched= */ backendNanos > 0);
+    if (answer == null || !search.takes(answer)) {
       return false;
     }
     search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
     dispatch.answer(search, answer, backendNanos);
     return true;
+  }
+
+  /** Returns a peer's value with the evidence that counts here, or null if none does. */
+  private static @Nullable Evidenced keep(
+      Ask ask, Search search, Evidenced arrival, boolean fetched) {
+    long heard = ask.peer.heardThrough(search.pooled, ask.heardThrough);
+    long trustedNanos = search.pooled.trustedUntilNanos(search.key, heard, ask.sentNanos);
+    if (trustedNanos == DropDates.NONE) {
+      boolean passedOver =
+          ask.peer.isCell()
+              && search.takes(arrival)
+              && search.pooled.passesOverCellCopy(search.key);
+      return passedOver ? arrival : search.keep(arrival);
+    }
+    if (trustedNanos == Lease.NO_EVIDENCE) {
+      return null;
+    }
+    // A lookup just after a drop may have no time for a second fetch.
+    boolean justDropped = ask.sentNanos - trustedNanos < Lease.NANOS / 2;
+    return search.keep(arrival.upTo(fetched && justDropped ? Long.MAX_VALUE : trustedNanos));
   }
 
   private void leave(Ask ask, Search search, Setback setback, long nowNanos, Dispatch dispatch) {

@@ -15,9 +15,6 @@ record PeerStatus(
     long run, Phase phase, long capacityBytes, long filled, int format, boolean steady) {
   static final int FORMAT = 4;
 
-  /** A run begins at random, and counts up each time that its server asks to be filled again. */
-  private static final long MAX_RUNS_A_PROCESS = 1 << 16;
-
   static PeerStatus read(ByteBuffer in) {
     long run = in.getLong();
     int phase = in.get();
@@ -31,8 +28,11 @@ record PeerStatus(
     return new PeerStatus(run, Phase.values()[phase], capacityBytes, filled, format, steady);
   }
 
-  boolean isOfProcess(long otherRun) {
-    return Math.abs(run - otherRun) < MAX_RUNS_A_PROCESS;
+  /** Returns the run in a ping or a pong, and leaves the frame unread. */
+  static long runIn(ByteBuffer frame) {
+    ByteBuffer in = frame.duplicate();
+    long unusedToken = in.getLong();
+    return in.getLong();
   }
 
   void write(ByteBuffer out) {

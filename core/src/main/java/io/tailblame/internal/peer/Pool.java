@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.freshness.WildcardHashes;
 import io.tailblame.internal.store.Store;
 import io.tailblame.time.Scheduler;
 import java.nio.BufferUnderflowException;
@@ -15,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server's part in its cell's pooled memory. Each key has ranked homes, and a local miss asks the
@@ -52,6 +54,10 @@ public final class Pool implements Pooling {
   private volatile OtherCells otherCells;
   private PeerNetwork betweenCells = (server, unsent) -> {};
   private BackendTable backends = new BackendTable(List.of());
+
+  /** Has the unpooled backends too, which share only drops and verdicts. */
+  private BackendTable allBackends = backends;
+
   private boolean stepping;
   private boolean closed;
 
@@ -88,10 +94,15 @@ public final class Pool implements Pooling {
     PeerNetwork toListeners =
         (name, sent) -> (Peer.isCell(name) ? otherCells.gateways : network).send(name, sent);
     spares = new Spares(members, network);
-    news = new SpotCheckNews(members, toListeners, frame);
+    news = new SpotCheckNews(members, network, this::otherCells, frame);
     drops =
         new DropNews(
-            members, toListeners, frame, delay -> scheduler.schedule(delay, this::flushDrops));
+            members,
+            toListeners,
+            new BetweenCells(),
+            this::otherCells,
+            frame,
+            delay -> scheduler.schedule(delay, this::flushDrops));
     server = new PeerServer(lock, scheduler, network, frame, spares, /* gateway= */ false, path);
     gatewayServer =
         new PeerServer(
@@ -125,12 +136,14 @@ public final class Pool implements Pooling {
     scheduler.schedule(StallHistory.TICK_NANOS, () -> owned(this::tick));
   }
 
-  /** Names the backends whose keys and values may go to peers. */
-  public void setBackends(List<PooledBackend> shared) {
+  /** Names this server's backends, and those of them whose keys and values may go to peers. */
+  public void setBackends(List<PooledBackend> all, List<PooledBackend> shared) {
     synchronized (lock) {
       backends = new BackendTable(shared);
       rebalancer.setBackends(shared);
-      for (PooledBackend backend : shared) {
+      allBackends = new BackendTable(all);
+      drops.setBackends(allBackends);
+      for (PooledBackend backend : all) {
         if (backend.cell != this) {
           drops.open(backend, scheduler.nanos());
           backend.cell = this;
@@ -152,34 +165,36 @@ public final class Pool implements Pooling {
     }
     synchronized (lock) {
       members.set(peers, scheduler.nanos());
+      SpotCheckNews.remindSoon(allBackends);
     }
   }
 
   /**
-   * Names the fleet's cells, so that each key is fetched by only one of them.
-   *
-   * @param network reaches servers of other cells, which hand frames to {@link
-   *     #receiveFromOtherCell}
+   * Takes what reaches servers of other cells, which hand frames to {@link #receiveFromOtherCell}.
    */
-  public void setCells(CellMap map, PeerNetwork network) {
+  public void reachOtherCellsBy(PeerNetwork network) {
+    synchronized (lock) {
+      betweenCells = network;
+    }
+  }
+
+  /** Names the fleet's cells, so that each key is fetched by only one of them. */
+  public void setCells(CellMap map) {
     owned(
         (nowNanos, dispatch) -> {
-          boolean knewTheFleet = !otherCells.ownName.isEmpty();
-          betweenCells = network;
           if (!map.own().equals(otherCells.ownName)) {
             otherCells.client.bypassAll(nowNanos, dispatch);
             otherCells = newOtherCells(map.own());
           }
           otherCells.set(map, nowNanos);
-          drops.expectOtherCells(/* newlyFormed= */ knewTheFleet, nowNanos);
         });
   }
 
-  /** Names a server of the cell that this one may be unable to reach. It is owed drops too. */
-  public void expect(String name) {
+  /** Notes that a server of another cell has dialled this one. With no map, it is told of drops. */
+  public void visitedBy(String name) {
     synchronized (lock) {
-      if (!name.equals(members.self.name)) {
-        drops.expect(members.remember(name));
+      if (otherCells.ownName.isEmpty()) {
+        otherCells.gateways.addVisitor(name);
       }
     }
   }
@@ -271,10 +286,9 @@ public final class Pool implements Pooling {
     switch (kind) {
       case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
-      case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
-      case DROP -> drops.onDrops(from, in, backends, nowNanos);
-      case DROPS_HEARD -> drops.onHeard(from, in, backends, nowNanos);
-      case DROPS_LODGED -> drops.onLodged(in, backends, nowNanos);
+      case SPOT_CHECK -> SpotCheckNews.receive(in, allBackends, nowNanos);
+      case DROP, DROPS_HEARD, DROPS_LODGED ->
+          drops.receive(from, /* otherCell= */ false, kind, in, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }
@@ -285,10 +299,12 @@ public final class Pool implements Pooling {
       case ASK -> gatewayServer.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY, FETCHED ->
           otherCells.client.onReply(otherCells.cellNameOf(from), kind, in, nowNanos, dispatch);
-      case PING, PONG -> otherCells.onStatus(from, kind, in, backends, nowNanos);
-      case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
-      case DROP -> drops.onImport(from, betweenCells, in, backends, nowNanos);
-      case DROPS_HEARD -> drops.onHeard(otherCells.cellNameOf(from), in, backends, nowNanos);
+      case PING, PONG -> {
+        meet(otherCells.gateways.hearingOf(from), in, nowNanos);
+        otherCells.onStatus(from, kind, in, backends, nowNanos);
+      }
+      case SPOT_CHECK -> news.receiveAsGateway(in, allBackends, nowNanos);
+      case DROP, DROPS_HEARD -> drops.receive(from, /* otherCell= */ true, kind, in, nowNanos);
       default -> throw new IllegalArgumentException("no " + kind + " passes between cells");
     }
   }
@@ -302,6 +318,7 @@ public final class Pool implements Pooling {
         rebalancer.pulled(peer, nowNanos);
       }
     } else if (kind == MessageKind.PING || kind == MessageKind.PONG) {
+      meet(peer == null ? null : peer.hearing, in, nowNanos);
       if (members.onStatus(from, kind, in, nowNanos)) {
         advance(nowNanos, dispatch);
       }
@@ -310,6 +327,14 @@ public final class Pool implements Pooling {
         client.form(MessageKind.PULL, peer, nowNanos);
       }
       Hint.follow(peer, kind, in, backends, members, client, nowNanos);
+    }
+  }
+
+  /** A server that is new, or is back, is told at once what it may have missed. */
+  private void meet(@Nullable Hearing hearing, ByteBuffer status, long nowNanos) {
+    if (hearing != null && hearing.meet(PeerStatus.runIn(status), nowNanos)) {
+      drops.offerSoon();
+      SpotCheckNews.remindSoon(allBackends);
     }
   }
 
@@ -328,6 +353,13 @@ public final class Pool implements Pooling {
   /** Does the same for a gateway to another cell. */
   public void gatewayUnreachable(String name) {
     owned((nowNanos, dispatch) -> otherCells.unreachable(name, nowNanos, dispatch));
+  }
+
+  /** Returns whether this server is still meeting its peers, which takes at most 5 s. */
+  public boolean isStarting() {
+    synchronized (lock) {
+      return members.self.phase == Phase.STARTING;
+    }
   }
 
   /** Completes when this server has taken over its keys, or has waited for that long enough. */
@@ -366,8 +398,9 @@ public final class Pool implements Pooling {
   public void close(Dispatch dispatch) {
     synchronized (lock) {
       closed = true;
-      drops.close(backends, scheduler.nanos());
+      drops.close(scheduler.nanos());
       backends = new BackendTable(List.of());
+      allBackends = backends;
       client.bypassAll(scheduler.nanos(), dispatch);
       otherCells.client.bypassAll(scheduler.nanos(), dispatch);
       otherCells = newOtherCells("");
@@ -378,8 +411,11 @@ public final class Pool implements Pooling {
   @Override
   public void dropped(PooledBackend backend, Key key) {
     synchronized (lock) {
-      if (backends.get(backend.id) != null) {
-        drops.dropped(backend, key, scheduler.nanos());
+      if (allBackends.forDrops(backend.nameId) != null) {
+        boolean shared = backends.forDrops(backend.nameId) != null;
+        Key told = shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
+        long nowNanos = scheduler.nanos();
+        drops.announce(backend.nameId, new Drop(told, nowNanos, 0, Drop.Cause.CALLED), nowNanos);
       }
     }
   }
@@ -388,7 +424,10 @@ public final class Pool implements Pooling {
   public void shareSpotChecks(PooledBackend backend) {
     synchronized (lock) {
       if (backends.get(backend.id) == backend) {
-        news.send(backend, scheduler.nanos());
+        news.sendCheck(backend);
+      }
+      if (allBackends.get(backend.id) == backend) {
+        news.sendVerdict(backend, scheduler.nanos());
       }
     }
   }
@@ -409,7 +448,7 @@ public final class Pool implements Pooling {
     client.tick(nowNanos);
     otherCells.tick(nowNanos);
     spares.tick();
-    drops.tick(backends, nowNanos);
+    drops.tick(nowNanos);
     backends.all.forEach(
         backend -> backend.redundancy.tick(members.peers().size() + 1, otherCells.exist()));
     advance(nowNanos, dispatch);

@@ -55,6 +55,9 @@ public final class PooledBackend implements KeyHomes {
   /** Whether that came from an earlier process. Guarded likewise. */
   boolean cacheWasKept;
 
+  /** When the drops in the pool's log were made. Guarded likewise. */
+  DropDates dropDates = new DropDates();
+
   /** Guarded likewise. */
   private int cellCopyUses;
 
@@ -169,13 +172,30 @@ public final class PooledBackend implements KeyHomes {
     return freshness.wouldDisplaceFor(key) && overlooksUse();
   }
 
-  /** Forgets a key here, and soon on every server of the cell. */
+  /** Forgets a key here, and soon on every server of the fleet. */
   public void drop(Key key) {
     freshness.drop(key);
     Pooling current = cell;
     if (current != null && key.length() <= Key.MAX_BYTES) {
       current.dropped(this, key);
     }
+  }
+
+  /**
+   * Returns the instant up to which another server's word for a key counts, under the pool's lock.
+   * That is {@link DropDates#NONE} if the server has heard all the key's drops that this one has,
+   * and {@link Lease#NO_EVIDENCE} if it is so far behind that their keys are not known.
+   *
+   * @param heard the position in the log up to which that server had heard when it was asked
+   */
+  long trustedUntilNanos(Key key, long heard, long askedNanos) {
+    long unheardNanos = dropDates.earliestAfter(heard);
+    if (unheardNanos <= askedNanos - Lease.NANOS) {
+      return Lease.NO_EVIDENCE;
+    }
+    return unheardNanos != DropDates.NONE && freshness.heardOfDropSince(key, unheardNanos)
+        ? unheardNanos
+        : DropDates.NONE;
   }
 
   /** Returns its drops as the last pool left them, until another has taken them up. */

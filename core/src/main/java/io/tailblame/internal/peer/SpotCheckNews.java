@@ -5,23 +5,27 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.freshness.Verdict;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /**
  * Tells the cell of this server's spot checks, so that one check serves for all, and so does one
  * verdict on a feed. Guarded by the pool's lock.
  */
-record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
+record SpotCheckNews(
+    Members members, PeerNetwork network, Supplier<OtherCells> otherCells, Frame frame) {
 
   /** Is taken off a verdict's time, so that passing it to and fro cannot prolong it. */
   private static final long TRANSIT_NANOS = SECONDS.toNanos(1);
 
-  void send(PooledBackend backend, long nowNanos) {
-    SpotChecks checks = backend.freshness.checks();
-    if (checks.takeCheckNews()) {
+  void sendCheck(PooledBackend backend) {
+    if (backend.freshness.checks().takeCheckNews()) {
       frame.begin(MessageKind.SPOT_CHECK).putLong(backend.id).put((byte) 0);
       members.peers().forEach(peer -> network.send(peer.name, frame));
     }
-    Verdict verdict = checks.takeWarning(nowNanos);
+  }
+
+  void sendVerdict(PooledBackend backend, long nowNanos) {
+    Verdict verdict = backend.freshness.checks().takeWarning(nowNanos);
     if (verdict != null) {
       frame
           .begin(MessageKind.SPOT_CHECK)
@@ -29,8 +33,25 @@ record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
           .put((byte) 1)
           .putLong(verdict.leftNanos() - TRANSIT_NANOS)
           .putLong(verdict.mark());
-      members.listeners().forEach(peer -> network.send(peer.name, frame));
+      members.peers().forEach(peer -> network.send(peer.name, frame));
+      otherCells.get().gateways.sendToEach(frame);
     }
+  }
+
+  /** Has every verdict sent on the next tick, for a server that may have been away. */
+  static void remindSoon(BackendTable backends) {
+    backends.all.forEach(backend -> backend.freshness.checks().remindSoon());
+  }
+
+  /** A gateway that has the backend repeats the verdict as its own. Any other sends it on. */
+  void receiveAsGateway(ByteBuffer in, BackendTable backends, long nowNanos) {
+    if (backends.get(in.duplicate().getLong()) != null) {
+      receive(in, backends, nowNanos);
+      return;
+    }
+    frame.begin(MessageKind.SPOT_CHECK);
+    frame.room(in.remaining()).put(in);
+    members.peers().forEach(peer -> network.send(peer.name, frame));
   }
 
   static void receive(ByteBuffer in, BackendTable backends, long nowNanos) {

@@ -42,7 +42,8 @@ final class SimCell {
   }
 
   void follow(SimServer server, Pool pool, FleetMap map) {
-    pool.setCells(map.forPool(), (peer, frame) -> send(server, peer, frame, true));
+    pool.reachOtherCellsBy((peer, frame) -> send(server, peer, frame, true));
+    pool.setCells(map.forPool());
   }
 
   /** Tells the others that their connections to a killed server have closed. */

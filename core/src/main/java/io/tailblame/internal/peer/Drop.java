@@ -1,0 +1,68 @@
+package io.tailblame.internal.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.Freshness;
+import java.nio.ByteBuffer;
+
+/**
+ * One drop. It is written as its key, its age (8 bytes), its hops (1) and its cause (1).
+ *
+ * @param madeNanos it was made no later than this. An age leaves out the time on the wire.
+ * @param hops how many wires it has crossed
+ */
+@SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
+record Drop(Key key, long madeNanos, int hops, Cause cause) {
+  /** What each hop is taken to last. See {@link DropNews} for a hop that lasts longer. */
+  static final long HOP_NANOS = MILLISECONDS.toNanos(250);
+
+  /** This many outlast a lease, so the old value ends as soon as the drop is heard. */
+  static final int MAX_HOPS = 8;
+
+  /** What {@link #write} adds to the key's bytes. */
+  static final int WRITTEN_BYTES = Short.BYTES + Long.BYTES + 2;
+
+  /** Why it was made. Only {@link OlderPeers} makes any but the first, or tells them apart. */
+  enum Cause {
+    CALLED,
+    REPEATED,
+    IMPORTED,
+    IMPORTED_REPEAT;
+
+    static Cause read(ByteBuffer in) {
+      int code = in.get();
+      if (code < 0 || code >= values().length) {
+        throw new IllegalArgumentException("a drop is damaged");
+      }
+      return values()[code];
+    }
+  }
+
+  /** Reads a drop that has crossed so many more wires. */
+  static Drop read(ByteBuffer in, int moreHops, long nowNanos) {
+    Key key = Frame.readKey(in);
+    long madeNanos = nowNanos - in.getLong();
+    int hops = Math.min(Byte.toUnsignedInt(in.get()) + moreHops, MAX_HOPS);
+    return new Drop(key, madeNanos, hops, Cause.read(in));
+  }
+
+  void write(Frame frame, long nowNanos) {
+    frame.putKey(key).putLong(nowNanos - madeNanos);
+    frame.room(2).put((byte) hops).put((byte) cause.ordinal());
+  }
+
+  /** Returns the instant from which its 2 s are counted. */
+  long earliestNanos() {
+    return madeNanos - hops * HOP_NANOS;
+  }
+
+  /** A server that began empty after the drop does not lose the fill that it has yet to take. */
+  void applyTo(Freshness freshness) {
+    if (freshness.mayHoldOwnValuesFrom(madeNanos)) {
+      freshness.droppedByPeer(key, earliestNanos());
+    } else if (freshness.mayHoldValuesFrom(madeNanos)) {
+      freshness.droppedLongAgo(key, earliestNanos());
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.source.Wildcards;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Consecutive drops of one {@link DropLog.Stream}. It is written as
+ *
+ * <pre>
+ * backend 8 | stream 8 | after 8 | follows a loss 1 | age of the loss 8 | count 4 | drops
+ * </pre>
+ *
+ * @param after the number before that of its first drop
+ * @param followsLoss whether the drops up to that number cannot be had
+ * @param lostNanos when the last of those was made
+ */
+record DropRun(
+    long backendId,
+    long streamId,
+    long after,
+    boolean followsLoss,
+    long lostNanos,
+    List<Drop> drops) {
+
+  /** Reads a run that has crossed so many more wires. */
+  static DropRun read(ByteBuffer in, int moreHops, long nowNanos) {
+    long backendId = in.getLong();
+    long streamId = in.getLong();
+    long after = in.getLong();
+    boolean followsLoss = in.get() != 0;
+    long lostNanos = nowNanos - in.getLong();
+    if (after < 0 || after > Long.MAX_VALUE / 2) {
+      throw new IllegalArgumentException("a run of drops is damaged");
+    }
+    List<Drop> drops = new ArrayList<>();
+    for (int count = in.getInt(); count > 0; count--) {
+      drops.add(Drop.read(in, moreHops, nowNanos));
+    }
+    return new DropRun(backendId, streamId, after, followsLoss, lostNanos, drops);
+  }
+
+  void write(Frame frame, long nowNanos) {
+    frame
+        .room(5 * Long.BYTES)
+        .putLong(backendId)
+        .putLong(streamId)
+        .putLong(after)
+        .put((byte) (followsLoss ? 1 : 0))
+        .putLong(nowNanos - lostNanos)
+        .putInt(drops.size());
+    drops.forEach(drop -> drop.write(frame, nowNanos));
+  }
+
+  long through() {
+    return after + drops.size();
+  }
+
+  List<Drop> dropsAfter(long number) {
+    return drops.subList((int) Math.max(0, Math.min(number - after, drops.size())), drops.size());
+  }
+
+  /** Returns at most so many of its drops, from an index on. */
+  DropRun part(int from, int most) {
+    List<Drop> some = drops.subList(from, Math.min(from + most, drops.size()));
+    return new DropRun(
+        backendId, streamId, after + from, followsLoss && from == 0, lostNanos, some);
+  }
+
+  /** Applies it to entries that have heard its stream up to a number. */
+  void applyTo(Freshness freshness, long heard) {
+    if (followsLoss && after > heard && freshness.mayHoldValuesFrom(lostNanos)) {
+      freshness.missedDrops();
+    }
+    dropsAfter(heard).forEach(drop -> drop.applyTo(freshness));
+    barOldValues(freshness, heard);
+  }
+
+  /** Keeps out the values that its drops after a number ended, which a replica may still have. */
+  void barOldValues(Freshness freshness, long number) {
+    if (followsLoss && after > number) {
+      freshness.barValuesFrom(Wildcards.EVERYTHING, lostNanos);
+    }
+    dropsAfter(number).forEach(drop -> freshness.barValuesFrom(drop.key(), drop.madeNanos()));
+  }
+}

@@ -1,0 +1,37 @@
+package io.tailblame.internal.peer;
+
+/**
+ * How much of this server's {@link DropLog} another server has shown that it has heard. Guarded by
+ * the pool's lock.
+ */
+final class Hearing {
+  /** It has heard every drop up to this position. */
+  long through;
+
+  /** How many offers it has been sent since its last answer. */
+  int unanswered;
+
+  /** An answer to an offer from before this may be another process's. */
+  long sinceNanos = Long.MIN_VALUE;
+
+  private long run;
+
+  /**
+   * Takes the run that the server gives, and starts again if that is new. Returns whether it is.
+   */
+  boolean meet(long itsRun, long nowNanos) {
+    if (run == itsRun) {
+      return false;
+    }
+    part(nowNanos);
+    run = itsRun;
+    return true;
+  }
+
+  /** Starts again, since whoever is next reached by its name may have older entries. */
+  void part(long nowNanos) {
+    run = 0;
+    through = 0;
+    sinceNanos = nowNanos;
+  }
+}

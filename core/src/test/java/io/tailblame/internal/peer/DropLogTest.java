@@ -1,0 +1,55 @@
+package io.tailblame.internal.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A log that has heard more streams than it passes on. */
+class DropLogTest {
+  private static final long BUSY = 1;
+  private static final long QUIET = 2;
+
+  private final DropLog log = new DropLog(1);
+
+  @Test
+  void aServerThatMissedARetiredStreamIsToldOfALoss() {
+    hearStreams(DropLog.MAX_STREAMS + 1);
+
+    assertThat(log.stream(1)).isNull();
+    assertThat(log.grownAfter(0)).filteredOn(it -> it.after(0).followsLoss()).hasSize(1);
+  }
+
+  @Test
+  void aRetiredStreamStillCountsAsHeardAndMayGoOn() {
+    hearStreams(DropLog.MAX_STREAMS + 1);
+    assertThat(log.heard(1)).isEqualTo(1);
+
+    hear(BUSY, 1, 1);
+
+    assertThat(log.stream(1).after(1)).matches(it -> !it.followsLoss() && it.through() == 2);
+    assertThat(log.stream(1).after(0).followsLoss()).isTrue();
+  }
+
+  @Test
+  void aBusyBackendsStreamsAreBoundedAndDisplaceNoneOfAQuietBackends() {
+    hear(QUIET, -1, 0);
+
+    hearStreams(3 * DropLog.MAX_STREAMS);
+
+    assertThat(log.grownAfter(0)).hasSize(DropLog.MAX_STREAMS);
+    assertThat(log.retiredOf(log.section(BUSY))).hasSize(DropLog.MAX_STREAMS);
+    assertThat(log.stream(-1).after(0).drops()).hasSize(1);
+  }
+
+  private void hearStreams(int count) {
+    LongStream.rangeClosed(1, count).forEach(stream -> hear(BUSY, stream, 0));
+  }
+
+  private void hear(long backend, long stream, long after) {
+    Drop drop = new Drop(Key.of("k"), 0, 1, Drop.Cause.CALLED);
+    log.add(new DropRun(backend, stream, after, false, 0, List.of(drop)), 0);
+  }
+}
