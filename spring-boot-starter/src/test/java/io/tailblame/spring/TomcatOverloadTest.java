@@ -22,7 +22,8 @@ import org.apache.coyote.ProtocolHandler;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.boot.tomcat.TomcatWebServer;
@@ -78,12 +79,16 @@ class TomcatOverloadTest {
     assertAnOverloadIsShed();
   }
 
-  @Test
-  @ExpectedToFail("the starter can time only the queue of Tomcat's own pool")
-  void aLastingOverloadIsShedThoughTomcatRunsOnTheAppsOwnExecutor() throws InterruptedException {
+  static List<ExecutorService> appsExecutors() {
+    return List.of(Executors.newSingleThreadExecutor(), Executors.newFixedThreadPool(1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("appsExecutors")
+  void aLastingOverloadIsShedThoughTomcatRunsOnTheAppsOwnExecutor(ExecutorService own)
+      throws InterruptedException {
     var server =
         (TomcatWebServer) requireNonNull(((WebServerApplicationContext) app).getWebServer());
-    ExecutorService own = Executors.newSingleThreadExecutor();
     ProtocolHandler http = server.getTomcat().getConnector().getProtocolHandler();
     ((ExecutorService) http.getExecutor()).shutdown();
     http.setExecutor(own);

@@ -1,8 +1,12 @@
 package io.tailblame.spring.cache;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.time.Clock;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A miss whose thread is working out the value. Other threads may only wait for it. */
@@ -10,8 +14,15 @@ final class OpenLoad {
   /** The age of a value that must not be stored. */
   static final long UNDATED = Long.MIN_VALUE;
 
+  /** How long a miss waits for a load that may need something that it holds, such as a lock. */
+  static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** An older load may be stuck on a dead connection, where a new one would not be. */
+  private static final long LIFETIME_NANOS = SECONDS.toNanos(5);
+
   final TailblameCache cache;
   final CacheKey key;
+  final long beganNanos = Clock.SYSTEM.nanos();
   private final Thread owner = Thread.currentThread();
   private final CountDownLatch ended = new CountDownLatch(1);
   private Runnable onEnd = () -> {};
@@ -72,6 +83,29 @@ final class OpenLoad {
   void end() {
     onEnd.run();
     ended.countDown();
+  }
+
+  /** Waits for as long as its thread is seen to wait for no other, and returns whether it ended. */
+  boolean awaitWhileAtWork() {
+    while (Clock.SYSTEM.nanos() - beganNanos < LIFETIME_NANOS
+        && !Thread.currentThread().isInterrupted()
+        && isAtWork()) {
+      if (await(PATIENCE_NANOS)) {
+        return true;
+      }
+    }
+    return ended.getCount() == 0;
+  }
+
+  /** A thread that runs, sleeps or reads a socket has no blocker. */
+  private boolean isAtWork() {
+    if (owner.equals(Thread.currentThread())
+        || owner.getState() == Thread.State.BLOCKED
+        || LockSupport.getBlocker(owner) != null) {
+      return false;
+    }
+    StackTraceElement[] stack = owner.getStackTrace();
+    return stack.length > 0 && !stack[0].getClassName().equals(Object.class.getName());
   }
 
   /** Returns whether it ended in this time. Its own thread does not wait. */

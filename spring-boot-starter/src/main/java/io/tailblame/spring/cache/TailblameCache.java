@@ -11,6 +11,7 @@ import io.tailblame.AsideCache.AsideLookup;
 import io.tailblame.engine.Aside.FreshEntry;
 import io.tailblame.spring.SpringTransactions;
 import io.tailblame.time.Clock;
+import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -35,10 +36,9 @@ import org.springframework.cache.Cache.ValueWrapper;
 final class TailblameCache {
   private static final Logger LOG = LoggerFactory.getLogger(TailblameCache.class);
 
-  /** How long a miss waits for another thread's load, which may need a lock that it holds. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
-
-  /** The same with {@code sync = true}, in a thread for which no other can be waiting. */
+  /**
+   * How long a miss waits with {@code sync = true}, in a thread for which no other can be waiting.
+   */
   private static final long SYNC_PATIENCE_NANOS = SECONDS.toNanos(30);
 
   /** After this many loads that were too old for it, a waiter runs the method itself. */
@@ -54,6 +54,7 @@ final class TailblameCache {
   private record Found(@Nullable ValueWrapper value, @Nullable OpenLoad load) {}
 
   private final String name;
+  private final long boundNanos;
   private final AsideCache entries;
   private final Parts parts;
   private final EntryCodec codec;
@@ -71,11 +72,13 @@ final class TailblameCache {
 
   TailblameCache(
       String name,
+      Duration bound,
       AsideCache entries,
       Parts parts,
       Function<Consumer<String>, EntryCodec> codec,
       @Nullable AppChangeTables changeTables) {
     this.name = name;
+    this.boundNanos = bound.toNanos();
     this.entries = entries;
     this.parts = parts;
     this.changeTables = changeTables;
@@ -164,7 +167,7 @@ final class TailblameCache {
       lookup.hit(entry);
     }
     long askedNanos = Clock.SYSTEM.nanos();
-    long untilNanos = askedNanos + (sync ? SYNC_PATIENCE_NANOS : PATIENCE_NANOS);
+    long untilNanos = askedNanos + (sync ? SYNC_PATIENCE_NANOS : OpenLoad.PATIENCE_NANOS);
     int uselessLoads = 0;
     for (boolean patient = !mustLoad;
         value == null;
@@ -178,7 +181,7 @@ final class TailblameCache {
       }
       boolean shared = load.asOfNanos() != OpenLoad.UNDATED;
       OpenLoad other = shared ? running.putIfAbsent(key.text(), load) : null;
-      if (other == null || !patient || !other.await(untilNanos - Clock.SYSTEM.nanos())) {
+      if (other == null || !patient || !await(other, askedNanos, untilNanos)) {
         lookup.beginLoad();
         load.onEnd(
             () -> {
@@ -203,6 +206,14 @@ final class TailblameCache {
     }
     lookup.close();
     return new Found(value, null);
+  }
+
+  /** Waits past the limit if the load's value will be fresh enough, and it needs no row's lock. */
+  private boolean await(OpenLoad other, long askedNanos, long untilNanos) {
+    boolean useful = spanNanos > 0 || askedNanos - other.beganNanos < boundNanos / 2;
+    boolean writing = isActualTransactionActive() && !isCurrentTransactionReadOnly();
+    return other.await(untilNanos - Clock.SYSTEM.nanos())
+        || (useful && !writing && other.awaitWhileAtWork());
   }
 
   private @Nullable ValueWrapper use(CacheKey key, @Nullable FreshEntry entry) {

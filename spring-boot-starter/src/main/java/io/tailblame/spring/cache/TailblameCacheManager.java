@@ -108,6 +108,7 @@ final class TailblameCacheManager implements CacheManager {
       cache =
           new TailblameCache(
               name,
+              bound,
               new AsideCache(tailblame, name, feed, bound),
               parts,
               whyOnHeap -> new EntryCodec(plain, maxOnHeap, timeToLive.plus(bound), whyOnHeap),

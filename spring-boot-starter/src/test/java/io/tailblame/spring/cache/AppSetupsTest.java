@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.jdbc.DataSourceBuilder;
@@ -294,6 +295,27 @@ class AppSetupsTest {
 
       letTheBoundPass();
       assertThat(watching.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows which tables a method reads",
+      withExceptions = AssertionError.class)
+  void aValueFromATableThatItsWatchOmitsIsNotRenewed() {
+    postgres.sql("CREATE TABLE discounts AS SELECT 10 AS percent");
+    try (Shop shop = start(WATCH + "sales=id")) {
+      shop.awaitRenewals();
+      Supplier<Integer> discount =
+          () ->
+              shop.sales()
+                  .find(2L, () -> shop.jdbc().queryForObject("TABLE discounts", Integer.class));
+      var unused = discount.get();
+
+      postgres.sql("UPDATE discounts SET percent = 20");
+
+      letTheBoundPass();
+      assertThat(discount.get()).isEqualTo(20);
     }
   }
 

@@ -155,6 +155,34 @@ class LoadsTest {
     assertThat(loads).hasValue(2);
   }
 
+  @Test
+  void aMissWaitsForALoadThatIsOnlySlow() throws Exception {
+    FutureTask<String> waiter = new FutureTask<>(() -> sales.find(1, () -> "its own"));
+
+    sales.find(
+        1,
+        () -> {
+          new Thread(waiter).start();
+          Thread.sleep(1500);
+          return "shared";
+        });
+
+    assertThat(waiter.get()).isEqualTo("shared");
+  }
+
+  @Test
+  void aMissStopsWaitingForALoadThatMayBeWaitingForIt() {
+    FutureTask<String> waiter = new FutureTask<>(() -> sales.find(1, () -> "its own"));
+
+    sales.find(
+        1,
+        () -> {
+          new Thread(waiter).start();
+          assertThat(waiter).succeedsWithin(Duration.ofSeconds(4)).isEqualTo("its own");
+          return "too late";
+        });
+  }
+
   private static Supplier<List<Object>> blockersOfOthers(List<Thread> threads, Thread own) {
     return () ->
         threads.stream()

@@ -1,0 +1,11 @@
+# A watch that omits a table is trusted
+
+**Open. Found by** a model-written review of the limits in 0.7.0's manual.
+
+**Shows.** A write to a table that the method reads, and that `watch` does not list, is missed for `time-to-live`.
+
+**Cause.** A cached method is any code, and tailblame sees only its key and its result. Two methods that differ only in a second table look alike until that is written, so the only full cure is to renew neither.
+
+**Weighed, not built.** A proxy around the app's `DataSource` would show a load's SQL, but would be in the way of every write, and would need a parser for views and functions. PostgreSQL's `pg_locks` shows the tables that a transaction has read, but a load usually has no transaction, and has given its connection back when it returns.
+
+**Test.** `AppSetupsTest.aValueFromATableThatItsWatchOmitsIsNotRenewed`, expected to fail.
