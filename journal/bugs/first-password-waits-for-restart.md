@@ -4,6 +4,8 @@
 
 **Cause.** A new secret field counts as a change of source.
 
-**Open.** No fix has been tried. Reopen a backend that has only gained a secret.
+**Fix.** A backend that has only gained secrets is opened again at once. One that has lost a secret still waits for a restart, since half of a file looks like that.
 
-`FleetWatcherTest.aFirstPasswordIsAChangeOfSecretsAlone` shows the bug, and is expected to fail.
+**Tests.** `RotationTest.aFirstPasswordNeedsNoRestart` and `FleetWatcherTest.aFirstPasswordIsAChangeOfSecretsAlone`.
+
+**Cost.** That backend starts empty on every server together.

@@ -15,4 +15,4 @@ stray peer looks just like one good peer beside an old disk.
 A later policy of its own controller is taken even if most peers run a lower one of another, so a server can follow a split's loser until a controller leads.
 That is kept: its disk may be an old copy, and if it had run that policy, going with the others would be going back. No order of peers lowers its version.
 
-**Test.** `FleetTest.oneStrayDiskDoesNotGiveItsPolicyToAMajorityThatRestarts`, and `PeerPoliciesTest`.
+**Undone.** The vote let [policies go back](restart-takes-policy-back.md), which is worse, so the vote and its test were removed.

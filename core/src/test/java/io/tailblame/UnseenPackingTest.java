@@ -10,6 +10,7 @@ import io.tailblame.engine.Aside;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.store.Partition;
@@ -95,6 +96,22 @@ class UnseenPackingTest {
     aside.store(KEY, VALUE, nowNanos, Lease.FOREVER);
 
     assertThat(aside.read(KEY, nowNanos).value()).usingRecursiveComparison().isEqualTo(VALUE);
+  }
+
+  @Test
+  void aMissWithNoRoomEndsWithNothingUnpacked() {
+    Backend backend =
+        engine.addBackend(
+            BackendSettings.of("stock", batch -> batch.answer(0, VALUE))
+                .withMaxStalenessNanos(BOUND.toNanos()));
+    Round round = engine.openPage().round();
+    Miss miss = round.lookupFresh(backend, KEY);
+    miss.unpackOnlyIf(lengthBytes -> lengthBytes < VALUE.bytes().length);
+    round.send(() -> {});
+
+    assertThat(round.waiting()).isFalse();
+    assertThat(miss.value()).isNull();
+    assertThat(miss.failure()).isNull();
   }
 
   @Test

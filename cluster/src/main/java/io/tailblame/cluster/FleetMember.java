@@ -13,7 +13,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,14 +29,17 @@ public final class FleetMember implements AutoCloseable {
   private final ControlLink control;
   private final FleetPresence presence;
 
-  private FleetMember(Engine engine, Network network, FleetSettings settings) {
+  private FleetMember(
+      Engine engine, Network network, FleetSettings settings, @Nullable Path sparePolicyFile) {
     Path state = settings.stateDirectory();
-    PolicyFile saved = state == null ? null : new PolicyFile(state);
+    PolicyFile saved =
+        state != null
+            ? new PolicyFile(state)
+            : sparePolicyFile == null ? null : PolicyFile.ifPossible(sparePolicyFile);
     // With no controller listed, nothing could ever replace a saved policy or a peer's.
     boolean controlled = !settings.controllers().isEmpty();
     var keeper = new PolicyKeeper(controlled ? saved : null, engine::apply);
-    BiConsumer<String, Policy> peerPolicies =
-        controlled ? keeper::offerFromPeer : (peer, policy) -> {};
+    Consumer<Policy> peerPolicies = controlled ? keeper::offerFromPeer : policy -> {};
     CellSettings pooling = settings.cell();
     settings.identify(network);
     cell =
@@ -56,7 +59,13 @@ public final class FleetMember implements AutoCloseable {
 
   /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
   public static FleetMember join(Engine engine, Network network, FleetSettings settings) {
-    return new FleetMember(engine, network, settings);
+    return join(engine, network, settings, null);
+  }
+
+  /** Does the same. With no state directory, it keeps its policy in this file if it can. */
+  public static FleetMember join(
+      Engine engine, Network network, FleetSettings settings, @Nullable Path sparePolicyFile) {
+    return new FleetMember(engine, network, settings, sparePolicyFile);
   }
 
   private static void logPlace(Address advertised, FleetSettings settings) {

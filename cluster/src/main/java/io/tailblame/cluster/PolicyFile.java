@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -33,11 +34,26 @@ final class PolicyFile {
 
   private final Path directory;
   private final Path file;
+  private final boolean required;
 
   /** The directory is made by the first save, so that a bad disk stops no start. */
   PolicyFile(Path directory) {
-    this.directory = directory;
-    this.file = directory.resolve("policy");
+    this(directory.resolve("policy"), /* required= */ true);
+  }
+
+  private PolicyFile(Path file, boolean required) {
+    this.directory = requireNonNull(file.toAbsolutePath().getParent());
+    this.file = file;
+    this.required = required;
+  }
+
+  /** Returns one that nobody asked for, and that must therefore hold no policy back. */
+  static PolicyFile ifPossible(Path file) {
+    return new PolicyFile(file, /* required= */ false);
+  }
+
+  boolean isRequired() {
+    return required;
   }
 
   /** Some releases of Java 17 refuse to "create" a link to a directory. */
@@ -59,7 +75,7 @@ final class PolicyFile {
 
   /** Returns once the policy would survive a power cut. */
   void save(Policy policy) throws IOException {
-    Path next = made(directory).resolve("policy.new");
+    Path next = made(directory).resolve(file.getFileName() + ".new");
     try (FileChannel channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
       for (ByteBuffer bytes = encode(policy); bytes.hasRemaining(); ) {
         channel.write(bytes);

@@ -28,7 +28,7 @@ final class PolicyKeeper implements AutoCloseable {
   private final Consumer<Policy> apply;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("tailblame-policy", true));
-  private final PeerPolicies peers = new PeerPolicies();
+  private Policy peersHighest = Policy.INITIAL;
   private volatile Consumer<PolicyVersion> listener = version -> {};
   private @Nullable Policy waiting;
   private boolean directed;
@@ -58,38 +58,40 @@ final class PolicyKeeper implements AutoCloseable {
 
   /**
    * Hears of a peer's policy, which counts until a controller has said which is in force. A later
-   * one from the issuer of this server's own is taken at once, and any other waits for the vote.
+   * one from the issuer of this server's own is taken at once, and any other waits for a controller
+   * to have its say. The highest may be from the losing side of a split, but this server may have
+   * run it too.
    */
-  synchronized void offerFromPeer(String peer, Policy policy) {
+  synchronized void offerFromPeer(Policy policy) {
     if (directed) {
       return;
     }
-    peers.put(peer, policy);
-    if (ControllerId.issuerOf(policy.version()).equals(ControllerId.issuerOf(applied.version()))) {
+    peersHighest = policy.version().isAfter(peersHighest.version()) ? policy : peersHighest;
+    if (followsPeers
+        || ControllerId.issuerOf(policy.version())
+            .equals(ControllerId.issuerOf(applied.version()))) {
       offer(withoutBudgets(policy));
-    } else if (followsPeers) {
-      offer(withoutBudgets(peers.elect(applied)));
     }
   }
 
-  /** Takes the policy that most peers run, unless a controller has spoken, and then runs a task. */
+  /** Takes its peers' highest policy, unless a controller has spoken, and then runs a task. */
   synchronized void followPeers(Runnable then) {
     if (!directed && !thread.isShutdown()) {
       followsPeers = true;
-      offer(withoutBudgets(peers.elect(applied)));
+      offer(withoutBudgets(peersHighest));
       thread.execute(then);
     }
   }
 
   /**
    * Says that the policy in force has been offered, if this server lacked it. The first time, it
-   * runs {@code caughtUp} once that offer has had its turn. Peers still have their vote, since the
-   * controller may have heard none of them.
+   * runs {@code caughtUp} once that offer has had its turn. Peers still count, since the controller
+   * may have heard none of them.
    */
   synchronized void directed(Runnable caughtUp) {
     if (!directed && !thread.isShutdown()) {
       directed = true;
-      offer(withoutBudgets(peers.elect(waiting == null ? applied : waiting)));
+      offer(withoutBudgets(peersHighest));
       thread.execute(caughtUp);
     }
   }
@@ -117,22 +119,30 @@ final class PolicyKeeper implements AutoCloseable {
     if (next == null || !next.version().isAfter(applied.version())) {
       return;
     }
-    try {
-      if (file != null) {
-        file.save(next);
-      }
-    } catch (IOException e) {
-      if (!failing) {
-        LOG.error("Staying on the last policy, since a new one cannot be saved: {}", e.toString());
-      }
-      failing = true;
+    if (file != null && !save(next, file) && file.isRequired()) {
       return;
     }
-    failing = false;
     applied = next;
     apply.accept(next);
     listener.accept(next.version());
     LOG.debug("Applied policy {} from {}", next.version().counter(), next.version().controller());
+  }
+
+  private boolean save(Policy policy, PolicyFile to) {
+    try {
+      to.save(policy);
+      failing = false;
+    } catch (IOException e) {
+      if (!failing && to.isRequired()) {
+        LOG.error("Staying on the last policy, since a new one cannot be saved: {}", e.toString());
+      } else if (!failing) {
+        LOG.warn(
+            "A restart may bring back an older policy. Give this server a state directory: {}",
+            e.toString());
+      }
+      failing = true;
+    }
+    return !failing;
   }
 
   /** Waits a little for a save that has begun. */

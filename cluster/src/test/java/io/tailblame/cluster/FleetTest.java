@@ -480,14 +480,6 @@ class FleetTest {
   }
 
   @Test
-  void oneStrayDiskDoesNotGiveItsPolicyToAMajorityThatRestarts() throws IOException {
-    var stray = new PolicyVersion(9, "loser", 1);
-    var good = new PolicyVersion(3, "c", 1);
-
-    assertThat(versionsAfterStartingOn(stray, good, good)).containsExactly(stray, good, good);
-  }
-
-  @Test
   void aServerThatHasALeaderTakesNoPolicyFromAPeer() throws IOException {
     Server p = new Server("p", List.of(controller("c", 0.25).address()), EAST);
     Await.until("it has a policy", () -> p.runs(250_000));
@@ -519,7 +511,6 @@ class FleetTest {
   }
 
   @Test
-  @ExpectedToFail("they look just like a majority with good disks, beside the loser of a split")
   void aPolicyDoesNotGoBackWhenMostOfACellHasOldDisks() throws IOException {
     var newest = new PolicyVersion(9, "later", 1);
     var old = new PolicyVersion(3, "c", 1);

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
 class PeerPoliciesTest {
-  @Parameter boolean aControllerCallsTheVote;
+  @Parameter boolean aControllerAnswers;
   @TempDir Path directory;
 
   @Test
@@ -49,16 +49,16 @@ class PeerPoliciesTest {
     file.save(policy(3, "c"));
     List<Policy> applied = new CopyOnWriteArrayList<>();
     try (PolicyKeeper keeper = new PolicyKeeper(file, applied::add)) {
-      for (int i = 0; i < peers.length; i++) {
-        keeper.offerFromPeer("p" + i, peers[i]);
+      for (Policy policy : peers) {
+        keeper.offerFromPeer(policy);
       }
-      CompletableFuture<Boolean> voted = new CompletableFuture<>();
-      if (aControllerCallsTheVote) {
-        keeper.directed(() -> voted.complete(true));
+      CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+      if (aControllerAnswers) {
+        keeper.directed(() -> caughtUp.complete(true));
       } else {
-        keeper.followPeers(() -> voted.complete(true));
+        keeper.followPeers(() -> caughtUp.complete(true));
       }
-      voted.join();
+      caughtUp.join();
     }
     return applied;
   }

@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -144,5 +146,17 @@ class SavedPolicyTest {
 
   private static byte[] saved() {
     return Fuzz.bytes(out -> out.writeBytes(PolicyFile.encode(policy(9))));
+  }
+
+  @Test
+  void aFileThatNobodyAskedForHoldsNoPolicyBack() throws IOException {
+    Path blocked = Files.createFile(directory.resolve("no directory")).resolve("policy");
+    var applied = new CompletableFuture<Policy>();
+    var policy = new Policy(new PolicyVersion(1, "c", 1), Allocation.SHARED);
+    try (var keeper = new PolicyKeeper(PolicyFile.ifPossible(blocked), applied::complete)) {
+      keeper.offer(policy);
+
+      assertThat(applied).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(policy);
+    }
   }
 }

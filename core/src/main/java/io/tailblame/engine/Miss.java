@@ -1,6 +1,7 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Value;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A lookup that the cache could not answer at once. It ends with a value or with a failure. */
@@ -19,6 +20,12 @@ public sealed interface Miss permits OpenMiss {
 
   /** Returns the value of a lookup that has ended, or throws its failure. */
   Value valueOrThrow();
+
+  /**
+   * Has it end with no value, in place of unpacking one whose length {@code hasRoomFor} refuses.
+   * Call it before the round is sent.
+   */
+  void unpackOnlyIf(IntPredicate hasRoomFor);
 
   /** Sets what to run, on any thread, when this lookup ends. Call it before the round is sent. */
   void whenEnded(Runnable listener);

@@ -7,11 +7,13 @@ import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.Search;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Tasks;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Miss} on its way. Peers, the backend and its deadline race to end it, with no lock. */
@@ -52,6 +54,7 @@ final class OpenMiss extends Search implements Miss {
 
   private final Round round;
   private @Nullable Runnable listener;
+  private IntPredicate hasRoomFor = lengthBytes -> true;
 
   @SuppressWarnings("FieldCanBeFinal") // Written through STATE.
   private volatile int state = OPEN;
@@ -98,6 +101,11 @@ final class OpenMiss extends Search implements Miss {
     this.listener = listener;
   }
 
+  @Override
+  public void unpackOnlyIf(IntPredicate hasRoomFor) {
+    this.hasRoomFor = hasRoomFor;
+  }
+
   boolean ended() {
     return state == ENDED;
   }
@@ -132,8 +140,10 @@ final class OpenMiss extends Search implements Miss {
     if (state != OPEN) {
       return;
     }
-    Value plain = backend.packer.plain(key, answer.value());
-    if (plain == null) {
+    int plainBytes = ZstdCompressor.plainBytes(answer.value());
+    boolean wanted = plainBytes == 0 || hasRoomFor.test(plainBytes);
+    Value plain = wanted ? backend.packer.plain(key, answer.value()) : null;
+    if (wanted && plain == null) {
       Dispatch.after(this::fetchHere);
       return;
     }

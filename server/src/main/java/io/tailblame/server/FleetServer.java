@@ -62,7 +62,7 @@ final class FleetServer {
     // Pages and peers wait, or they would fetch what is about to be a hit.
     waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
-    member = node.own(FleetMember.join(engine, node.network(), membership));
+    member = node.own(FleetMember.join(engine, node.network(), membership, memory.policyFile()));
     waitWhile(engine::mayHaveMissedDrops);
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
     warnIfLeftOutOfPool(fleet);

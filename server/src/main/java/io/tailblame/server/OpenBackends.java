@@ -23,7 +23,9 @@ final class OpenBackends implements AutoCloseable {
   /** A backend of the file, checked in full. */
   record Plan(BackendConfig config, Connector connector, FeedRoute route) {
     boolean opensLike(Plan other) {
-      return route == other.route && config.hasSourceOf(other.config);
+      return route == other.route
+          && config.hasSourceOf(other.config)
+          && config.secrets().covers(other.config.secrets());
     }
 
     boolean readsLike(Plan other) {
@@ -100,7 +102,7 @@ final class OpenBackends implements AutoCloseable {
   private void takeSecrets(Open was, Plan now) {
     String name = now.config().name();
     BackendSecrets edited = now.config().secrets();
-    if (!was.secrets().inDataset().equals(edited.inDataset())) {
+    if (!was.secrets().covers(edited) || !was.secrets().inDataset().equals(edited.inDataset())) {
       LOG.info("The new secret of {} may select other data, so it starts afresh", name);
       reopen(was, now);
       return;

@@ -8,9 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class FirstPolicyTest {
@@ -39,9 +40,6 @@ class FirstPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it never waits for a policy, so until it is ready it serves on what it found",
-      withExceptions = AssertionError.class)
   void aSidecarAnswersNobodyBeforeItRunsThePolicyInForce() throws IOException {
     try (Running controller = start(new ControllerCommand(), "c", "")) {
       String controllers = controller.address().toString();
@@ -66,8 +64,12 @@ class FirstPolicyTest {
 
   private Running start(Daemon command, String id, String controllers) throws IOException {
     Path file = Files.writeString(directory.resolve(id + ".yaml"), FLEET.formatted(controllers));
-    Main.configure(new CommandLine(command))
-        .parseArgs(file.toString(), "--id=" + id, "--listen=0", "--http=0");
+    List<String> words =
+        new ArrayList<>(List.of(file.toString(), "--id=" + id, "--listen=0", "--http=0"));
+    if (command instanceof ServerCommand) {
+      words.add("--shared-memory=" + directory); // In place of /dev/shm, which no test uses.
+    }
+    Main.configure(new CommandLine(command)).parseArgs(words.toArray(String[]::new));
     return command.open();
   }
 }

@@ -54,6 +54,21 @@ class RotationTest {
   }
 
   @Test
+  void aFirstPasswordNeedsNoRestart() throws Exception {
+    ScratchRedis redis = running.own(new ScratchRedis());
+    RawClient admin = running.own(new RawClient(redis.port()));
+    admin.call("SET", "k", "v");
+    admin.call("CONFIG", "SET", "requirepass", "pw");
+    String backend = "{name: r, type: redis, feed: none, source: {url: '%s'%s}}";
+    write("", backend.formatted(redis.url(), ""));
+    RawClient client = running.own(new RawClient(start(new ServerCommand(), 0).address().port()));
+
+    write("", backend.formatted(redis.url(), ", password: pw"));
+
+    eventually().untilAsserted(() -> read(client));
+  }
+
+  @Test
   void aRunningServerShowsACertificateThatHasBeenReplaced() throws Exception {
     new SelfSigned().writePem(directory.resolve("c.pem"), directory.resolve("k.pem"));
     write(

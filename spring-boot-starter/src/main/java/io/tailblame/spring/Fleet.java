@@ -13,6 +13,7 @@ import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.time.Tasks;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
   private final FleetMember member;
   private final @Nullable FeedClient relays;
 
-  Fleet(Engine engine, String name, TailblameProperties properties) {
+  Fleet(Engine engine, String name, TailblameProperties properties, @Nullable Path policyFile) {
     FleetSettings settings =
         new FleetSettings(
             name,
@@ -39,7 +40,7 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
     List<Address> relayAddresses = addresses(properties.relays());
     network = new Network(security(properties), EVENT_LOOPS);
     try {
-      member = FleetMember.join(engine, network, settings);
+      member = FleetMember.join(engine, network, settings, policyFile);
     } catch (RuntimeException e) {
       network.close();
       throw e;

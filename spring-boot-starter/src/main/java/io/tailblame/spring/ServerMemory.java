@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.memory.CacheMemory;
 import io.tailblame.internal.store.ArenaStore;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,10 @@ final class ServerMemory implements AutoCloseable {
             properties.controllers().stream().map(Address::parse).toList());
     memory = CacheMemory.open(properties.sharedMemory(), owner, capacityBytes);
     return memory.store();
+  }
+
+  @Nullable Path policyFile() {
+    return memory == null ? null : memory.policyFile();
   }
 
   @Override

@@ -61,9 +61,14 @@ public class TailblameAutoConfiguration {
   @Bean
   @ConditionalOnProperty("tailblame.name")
   @ConditionalOnMissingBean(type = "io.tailblame.server.EmbeddedServer")
-  Fleet tailblameFleet(Tailblame cache, TailblameProperties properties) {
+  Fleet tailblameFleet(Tailblame cache, TailblameProperties properties, ServerMemory memory) {
     return Tasks.callOnOwnThread(
-        () -> new Fleet(cache.engine(), requireNonNull(properties.name()), properties));
+        () ->
+            new Fleet(
+                cache.engine(),
+                requireNonNull(properties.name()),
+                properties,
+                memory.policyFile()));
   }
 
   @Bean

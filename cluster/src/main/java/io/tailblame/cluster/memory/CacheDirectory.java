@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.data.Key;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.DirectoryStream;
@@ -31,6 +32,8 @@ final class CacheDirectory {
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
   private static final String SUFFIX = ".cache";
+  private static final String POLICY_MARK = ".policy-";
+  private static final Duration POLICY_LIFE = Duration.ofDays(30);
 
   /** A server that is starting beside this one locks each file for a moment, to look at it. */
   private static final int LOCK_ATTEMPTS = 20;
@@ -87,6 +90,28 @@ final class CacheDirectory {
     }
   }
 
+  Path policyFileOf(CacheMemory.Owner owner) {
+    String fleet = Long.toHexString(Key.of(owner.fleet()).hash());
+    return directory.resolve(fileNameOf(owner.id()) + POLICY_MARK + fleet);
+  }
+
+  /** Deletes the policies of servers that are long gone. */
+  private void sweepPolicies() throws IOException {
+    long oldestMillis = Instant.now().minus(POLICY_LIFE).toEpochMilli();
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(directory, "*" + SUFFIX + POLICY_MARK + "*")) {
+      for (Path path : paths) {
+        Path cache =
+            Path.of(path.toString().substring(0, path.toString().lastIndexOf(POLICY_MARK)));
+        if (Files.isRegularFile(path)
+            && path.toFile().lastModified() < oldestMillis
+            && !Files.exists(cache)) {
+          Files.deleteIfExists(path);
+        }
+      }
+    }
+  }
+
   SharedFile lock(String server) throws IOException {
     Path path = directory.resolve(fileNameOf(server));
     try {
@@ -120,6 +145,7 @@ final class CacheDirectory {
    * tmpfs does and would not without them.
    */
   void sweep(long neededBytes) throws IOException {
+    sweepPolicies();
     long idleBytes =
         sweep(
             file -> !Trailer.ends(file) || waitedTooLong(file),

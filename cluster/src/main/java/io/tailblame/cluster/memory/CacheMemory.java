@@ -34,6 +34,7 @@ public final class CacheMemory implements AutoCloseable {
   private static final int LEAST_TRAILER_ROOM_BYTES = 7 << 19;
 
   private final ArenaStore store;
+  private final @Nullable Path policyFile;
   private @Nullable Attachment attachment;
 
   /**
@@ -57,7 +58,9 @@ public final class CacheMemory implements AutoCloseable {
 
   private record Attachment(SharedFile file, Trailer trailer) {}
 
-  private CacheMemory(ArenaStore store, @Nullable Attachment attachment) {
+  private CacheMemory(
+      ArenaStore store, @Nullable Attachment attachment, @Nullable Path policyFile) {
+    this.policyFile = policyFile;
     this.store = store;
     this.attachment = attachment;
   }
@@ -71,12 +74,15 @@ public final class CacheMemory implements AutoCloseable {
   public static CacheMemory open(@Nullable String place, Owner owner, long capacityBytes) {
     String chosen =
         place != null ? place : Objects.toString(System.getenv(VARIABLE), DEFAULT_PLACE);
+    Path policyFile = null;
     if (chosen.equals(OFF)) {
       // Entries that were kept before this run will not hear of its drops.
       CacheDirectory.discard(Path.of(usualPlace()), owner.id());
     } else {
       try {
-        return attach(new CacheDirectory(Path.of(chosen)), owner, capacityBytes);
+        var directory = new CacheDirectory(Path.of(chosen));
+        policyFile = directory.policyFileOf(owner);
+        return attach(directory, owner, capacityBytes);
       } catch (IOException e) {
         LOG.warn(
             "The cache starts empty and will not outlive this process, since the shared memory in"
@@ -85,7 +91,7 @@ public final class CacheMemory implements AutoCloseable {
             e.getClass() == IOException.class ? e.getMessage() : e.toString());
       }
     }
-    return new CacheMemory(new ArenaStore(capacityBytes), null);
+    return new CacheMemory(new ArenaStore(capacityBytes), null, policyFile);
   }
 
   /** Returns where a run that kept its cache would have left it, unless it was told otherwise. */
@@ -119,7 +125,7 @@ public final class CacheMemory implements AutoCloseable {
       }
       ArenaStore empty = ArenaStore.over(mapping.chunks(), capacityBytes);
       ArenaStore store = layout == null ? empty : restore(empty, layout, file);
-      return new CacheMemory(store, new Attachment(file, trailer));
+      return new CacheMemory(store, new Attachment(file, trailer), directory.policyFileOf(owner));
     } catch (IOException | RuntimeException e) {
       try (file) {
         Files.deleteIfExists(file.path);
@@ -200,6 +206,11 @@ public final class CacheMemory implements AutoCloseable {
 
   private static void logColdStart(SharedFile file, @Nullable String doubt) {
     LOG.warn("The cache starts empty, since {} cannot be trusted: {}", file.path, doubt);
+  }
+
+  /** Returns a place beside the cache where the server's policy can outlive it, if there is one. */
+  public @Nullable Path policyFile() {
+    return policyFile;
   }
 
   public ArenaStore store() {

@@ -32,7 +32,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +51,7 @@ public final class Cell implements AutoCloseable {
 
   private final String self;
   private final Engine engine;
-  private final BiConsumer<String, Policy> peerPolicies;
+  private final Consumer<Policy> peerPolicies;
   private final Router router;
   private final Pool pool;
   private final Membership membership;
@@ -67,7 +67,7 @@ public final class Cell implements AutoCloseable {
       Network network,
       String self,
       CellSettings settings,
-      BiConsumer<String, Policy> peerPolicies) {
+      Consumer<Policy> peerPolicies) {
     Protocol protocol = Records.protocol(settings.name());
     String host = reachableHost(network, settings);
     EventLoop loop = network.firstLoop();
@@ -107,7 +107,7 @@ public final class Cell implements AutoCloseable {
 
   /** Starts to pool an engine. It waits for no peer. */
   public static Cell join(Engine engine, Network network, String self, CellSettings settings) {
-    return join(engine, network, self, settings, (peer, policy) -> {});
+    return join(engine, network, self, settings, policy -> {});
   }
 
   /** Joins, and gives each peer's policy to {@code peerPolicies}, which must not block. */
@@ -116,7 +116,7 @@ public final class Cell implements AutoCloseable {
       Network network,
       String self,
       CellSettings settings,
-      BiConsumer<String, Policy> peerPolicies) {
+      Consumer<Policy> peerPolicies) {
     return new Cell(engine, network, self, settings, peerPolicies);
   }
 
@@ -308,8 +308,7 @@ public final class Cell implements AutoCloseable {
           }
         }
         case Records.POLICY ->
-            peerPolicies.accept(
-                link.peer.name, ControlCodec.readPolicy(frame.slice(frame.readerIndex(), length)));
+            peerPolicies.accept(ControlCodec.readPolicy(frame.slice(frame.readerIndex(), length)));
         default -> throw new IllegalArgumentException("there is no record of kind " + kind);
       }
     }

@@ -7,8 +7,20 @@ import java.util.stream.IntStream;
 public final class BackendSecrets {
   private final List<Field> fields;
 
+  /** Where each is within the backend, whose own place in the file may change. */
+  private final List<String> places;
+
   BackendSecrets(Field backend) {
     fields = backend.leaves().filter(Field::isSecret).toList();
+    places =
+        fields.stream()
+            .map(field -> Field.fold(field.path().substring(backend.path().length())))
+            .toList();
+  }
+
+  /** Returns whether it has a secret wherever the other has one. */
+  public boolean covers(BackendSecrets other) {
+    return places.containsAll(other.places);
   }
 
   /** Returns the text of those that may select the backend's data. */

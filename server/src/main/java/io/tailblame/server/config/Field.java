@@ -178,6 +178,10 @@ public final class Field implements Setting {
     return secret != null;
   }
 
+  private boolean holdsOnlySecrets() {
+    return leaves().findAny().isPresent() && leaves().allMatch(Field::isSecret);
+  }
+
   boolean isSecretInDataset() {
     return secretInDataset;
   }
@@ -399,7 +403,9 @@ public final class Field implements Setting {
   Object plain() {
     if (content instanceof Mapping mapping) {
       Map<String, Object> plain = new LinkedHashMap<>();
-      mapping.fields().forEach((key, field) -> plain.put(key, field.plain()));
+      mapping.fields().entrySet().stream()
+          .filter(each -> !each.getValue().holdsOnlySecrets())
+          .forEach(each -> plain.put(each.getKey(), each.getValue().plain()));
       return plain;
     }
     if (content instanceof Sequence sequence) {

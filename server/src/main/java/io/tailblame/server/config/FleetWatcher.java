@@ -3,6 +3,7 @@ package io.tailblame.server.config;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.sources.support.Retries;
 import io.tailblame.time.Tasks;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,6 +41,7 @@ public final class FleetWatcher implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tailblame-file", true));
   private final boolean readsSources;
+  private final Retries retries = new Retries();
   private Fleet inForce;
   private byte[] seen;
   private byte[] tried;
@@ -85,7 +87,9 @@ public final class FleetWatcher implements AutoCloseable {
     try {
       byte[] before = seen;
       seen = Yaml.load(file);
-      if (Arrays.equals(seen, before) && !Arrays.equals(seen, tried)) {
+      if (!Arrays.equals(seen, before) || Arrays.equals(seen, tried)) {
+        retries.reset();
+      } else if (retries.isDue()) {
         tried = seen;
         applyEdit(fileKey(file), apply, checkStart);
         holdFile();

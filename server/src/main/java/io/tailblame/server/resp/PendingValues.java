@@ -40,6 +40,7 @@ final class PendingValues {
   Gap add(Miss miss) {
     Gap gap = new Gap(miss);
     gaps.add(gap);
+    miss.unpackOnlyIf(this::hasRoomFor);
     miss.whenEnded(() -> settle(gap));
     return gap;
   }
@@ -82,13 +83,17 @@ final class PendingValues {
 
   private synchronized long keep(Gap gap) {
     Value value = gap.miss.takeValue();
-    if (value != null && heldBytes + value.bytes().length <= roomBytes) {
+    if (value != null && hasRoomFor(value.bytes().length)) {
       gap.value = value;
       heldBytes += value.bytes().length;
       chargedBytes += heapBytes(value);
       return heapBytes(value);
     }
     return 0;
+  }
+
+  private synchronized boolean hasRoomFor(int lengthBytes) {
+    return heldBytes + lengthBytes <= roomBytes;
   }
 
   private static long heapBytes(Value value) {

@@ -241,12 +241,31 @@ class FleetWatcherTest {
   }
 
   @Test
-  @ExpectedToFail("only a secret that a backend was opened with can follow an edit")
   void aFirstPasswordIsAChangeOfSecretsAlone() {
     BackendConfig running = checked("redis", "{url: 'redis://127.0.0.1'}");
     BackendConfig edited = checked("redis", "{url: 'redis://127.0.0.1', password: made-up}");
 
     assertThat(edited.hasSourceOf(running)).isTrue();
+    assertThat(edited.secrets().covers(running.secrets())).isTrue();
+    assertThat(running.secrets().covers(edited.secrets())).isFalse();
+  }
+
+  @Test
+  void aRefusedEditIsTriedEverLessOftenAndTheNextEditAtOnce() throws IOException {
+    FleetWatcher watcher = watcher(true);
+    Files.writeString(directory.resolve("fleet.yaml"), FILE + "# refused");
+    List<Fleet> tried = new ArrayList<>();
+    for (int poll = 0; poll < 500; poll++) {
+      watcher.poll(
+          fleet -> {
+            tried.add(fleet);
+            throw new ConfigException("refused");
+          },
+          fleet -> {});
+    }
+
+    assertThat(tried).hasSizeBetween(20, 50);
+    assertThat(edit(watcher, FILE + "# mended").backends()).containsKey("a");
   }
 
   @ParameterizedTest

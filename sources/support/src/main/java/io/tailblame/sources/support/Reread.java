@@ -44,6 +44,7 @@ public final class Reread<T> implements Supplier<T> {
   private volatile T value;
 
   // After the constructor, only the background thread touches these.
+  private final Retries retries = new Retries();
   private byte[][] seen;
   private byte[][] parsed;
   private String problem = "";
@@ -90,7 +91,9 @@ public final class Reread<T> implements Supplier<T> {
     try {
       byte[][] before = seen;
       seen = readAll();
-      if (Arrays.deepEquals(seen, before) && !Arrays.deepEquals(seen, parsed)) {
+      if (!Arrays.deepEquals(seen, before) || Arrays.deepEquals(seen, parsed)) {
+        retries.reset();
+      } else if (retries.isDue()) {
         value = parser.apply(List.of(seen));
         parsed = seen;
         LOG.info("Read a change of {}", files);
