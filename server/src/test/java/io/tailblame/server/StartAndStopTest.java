@@ -150,7 +150,7 @@ class StartAndStopTest {
     List<String> byTimers = new ArrayList<>(compilations("idle"));
     byTimers.removeAll(Set.copyOf(whenReady));
     Set.copyOf(byTimers).forEach(byPages::remove);
-    assertThat(byPages).hasSizeLessThan(90);
+    assertThat(byPages).hasSizeLessThan(80);
   }
 
   @Test
