@@ -45,6 +45,7 @@ final class SealCatalog {
         SELECT 'waiting', '', ID FROM information_schema.PROCESSLIST
         WHERE STATE LIKE 'Waiting for%%' AND LOWER(INFO) REGEXP '(^|[^[:alnum:]_])(view|rename|exchange)[[:space:]`]'
           AND LOWER(LEFT(INFO, 2000)) NOT REGEXP '^([[:space:](]|/[*][^*!]*[*]/)*(select|insert|update|delete|replace|load|with|call)';
+        SELECT 'unlogged', '', ID FROM information_schema.PROCESSLIST WHERE IS_USED_LOCK(CONCAT('%1$s ', ID));
         SET @tailblame_ids = '%2$s';
         IF VERSION() NOT LIKE '%%MariaDB%%' THEN
           SET @tailblame_files = REPLACE(REPLACE(@tailblame_ids, '.INNODB_SYS_TABLES', '.INNODB_TABLESPACES_BRIEF'), ' TABLE_ID,', '');
@@ -163,6 +164,7 @@ final class SealCatalog {
   static String check(Connection connection, SealSchema schema) throws SQLException, Refusal {
     SealCatalog catalog = new SealCatalog(connection, schema);
     catalog.requireSound();
+    catalog.requireAllLogged(connection);
     // MySQL keeps no trace of a table that is renamed and renamed back, and neither server does
     // of a partition that is exchanged twice. Only their counts of all such statements show those,
     // and a view that is replaced. A count rises as its statement starts, so the procedure also
@@ -212,6 +214,23 @@ final class SealCatalog {
       requireOneSpelling(each.getKey(), each.getValue());
       requireSteadyColumns(each.getKey());
       requireCascadesCovered(each.getKey(), each.getValue());
+    }
+  }
+
+  /** The recorded loss starts an epoch for every reader, once the writer has gone. */
+  private void requireAllLogged(Connection connection) throws SQLException, Refusal {
+    List<List<String>> unlogged = rowsOf("unlogged", "");
+    if (!unlogged.isEmpty()) {
+      Jdbc.execute(
+          connection,
+          "UPDATE "
+              + schema.table()
+              + "_head SET losses = losses + 1 WHERE sole = 1 AND NOT "
+              + MysqlPrimary.READ_ONLY);
+      throw new Refusal(
+          ("connection %s has made writes that could not be logged, as a procedure does that began before the set-up;"
+                  + " the feed goes on when that connection ends")
+              .formatted(unlogged.get(0).get(0)));
     }
   }
 

@@ -146,14 +146,15 @@ record SealSchema(String table, SortedMap<String, WatchedKey> watched) {
   /**
    * A write goes through though its key's column has been renamed, or its key has no Unicode
    * spelling: it names every key. It also goes through if the procedure or a table is missing, as
-   * after a restore. The feed sees that for itself.
+   * after a restore. The feed sees that for itself. But MariaDB also hides them from a stored
+   * program that began before the trigger was made. Only a lock can then tell the feed.
    */
   private static final String TRIGGER_START =
       """
       BEGIN
         DECLARE named LONGBLOB;
         DECLARE CONTINUE HANDLER FOR 1054, 1300, 1977 SET named = '{}*';
-        DECLARE CONTINUE HANDLER FOR 1146, 1305 BEGIN END;
+        DECLARE CONTINUE HANDLER FOR 1146, 1305 DO VERSION() LIKE '%%MariaDB%%' AND GET_LOCK(CONCAT('%s ', CONNECTION_ID()), 0);
       """;
 
   /**
@@ -234,6 +235,6 @@ record SealSchema(String table, SortedMap<String, WatchedKey> watched) {
     String log = "  SET named = %s;\n  IF named IS NOT NULL THEN CALL %s_log(named); END IF;\n";
     return Stream.of(keys)
         .map(key -> log.formatted(key, table))
-        .collect(joining("", TRIGGER_START, "END"));
+        .collect(joining("", TRIGGER_START.formatted(table), "END"));
   }
 }

@@ -24,6 +24,10 @@ record SealSetup(SealSchema schema) {
   static final int HEAD_ROWS = 2 - Byte.MIN_VALUE;
 
   private static final String END = ";;\n";
+
+  /** MySQL fails a prepared write that meets over three changes in a row. */
+  private static final String PAUSE = "DO SLEEP(0.05)" + END;
+
   private static final int LOCK_TIMEOUT = 1205;
   private static final int MOST_TRIES = 5;
 
@@ -163,9 +167,10 @@ record SealSetup(SealSchema schema) {
     List<Procedure> procedures = new ArrayList<>(schema.procedures());
     procedures.add(SealCatalog.procedure(schema));
     for (Procedure each : procedures) {
-      sql.append("DROP PROCEDURE IF EXISTS " + each.name() + END);
+      // In MariaDB, a writer that found no procedure would stop the feed.
+      sql.append(PAUSE + "/*!80000 DROP PROCEDURE IF EXISTS " + each.name() + " */" + END);
       sql.append(
-          "CREATE PROCEDURE %s(%s) SQL SECURITY %s\n%s"
+          "CREATE /*M! OR REPLACE */ PROCEDURE %s(%s) SQL SECURITY %s\n%s"
               .formatted(each.name(), each.parameters(), each.security(), each.body() + END));
     }
     return sql.toString();
@@ -174,7 +179,7 @@ record SealSetup(SealSchema schema) {
   /** The rows come once no outdated seal can delete them, and while no trigger stamps them. */
   private String triggers() {
     Lull lull = new Lull(schema.table() + "_in_lull");
-    StringBuilder sql = new StringBuilder(lull.drop() + END + lull.create() + END);
+    StringBuilder sql = new StringBuilder(PAUSE + lull.drop() + END + lull.create() + END);
     for (Trigger each : schema.triggers()) {
       sql.append(change(each.table(), "DROP TRIGGER IF EXISTS " + each.name(), lull));
       if (each.timing().equals("BEFORE")) {
@@ -190,7 +195,9 @@ record SealSetup(SealSchema schema) {
 
   /** No transaction of the user's reads the change table itself. */
   private String change(String table, String ddl, Lull lull) {
-    return (table.equals(schema.table()) ? ddl : String.join(END, lull.running(ddl, table))) + END;
+    return PAUSE
+        + (table.equals(schema.table()) ? ddl : String.join(END, lull.running(ddl, table)))
+        + END;
   }
 
   private String rows() {

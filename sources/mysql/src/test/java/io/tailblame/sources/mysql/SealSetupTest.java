@@ -12,6 +12,8 @@ import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import java.io.InputStream;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
@@ -179,6 +181,78 @@ class SealSetupTest extends EachFlavour {
       assertThat(catchThrowable(() -> Jdbc.execute(app, "UPDATE p SET v = 'new'"))).isNull();
     } finally {
       setUp.get();
+    }
+  }
+
+  @Test
+  void preparedWritesSucceedWhileTheSetUpIsRunAgain() throws Exception {
+    installChangeTable();
+    String url = db.url() + "?useServerPrepStmts=true";
+    try (Connection app = DriverManager.getConnection(url, ScratchMysql.USER, "");
+        PreparedStatement write = app.prepareStatement("UPDATE p SET v = ? WHERE id = 1")) {
+      FutureTask<?> setUps = new FutureTask<>(() -> db.sql(changes().sql().repeat(5)));
+      new Thread(setUps).start();
+
+      for (int value = 0; !setUps.isDone(); value++) {
+        write.setInt(1, value);
+        assertThat(write.executeUpdate()).isOne();
+      }
+      setUps.get();
+    }
+  }
+
+  /** Starts a job that writes, waits for the holder's lock, and writes again. */
+  private FutureTask<?> startJob(Connection worker, Connection holder) throws Exception {
+    assumeTrue(flavour == Flavour.MARIADB);
+    Jdbc.execute(
+        holder,
+        """
+        CREATE TABLE trail (id INT);
+        CREATE TRIGGER own AFTER UPDATE ON p FOR EACH ROW INSERT INTO trail VALUES (NEW.id);
+        CREATE PROCEDURE job() FOR i IN 1..4 DO UPDATE p SET v = i WHERE id = 1; DO i > 1 AND GET_LOCK('job', 60); END FOR;
+        DO GET_LOCK('job', 60)""");
+    FutureTask<?> job = new FutureTask<>(() -> worker.createStatement().execute("CALL job()"));
+    new Thread(job).start();
+    eventually().until(() -> db.sql("SHOW PROCESSLIST").contains("User lock"));
+    return job;
+  }
+
+  @Test
+  void aProcedureThatBeganBeforeTheSetUpStopsTheFeedUntilItsConnectionEnds() throws Exception {
+    try (Connection worker = db.connect();
+        Connection holder = db.connect()) {
+      FutureTask<?> job = startJob(worker, holder);
+      try (Sealer reader = new Sealer(installChangeTable())) {
+        Jdbc.execute(holder, "DO RELEASE_LOCK('job')");
+        job.get();
+
+        assertThatThrownBy(reader::dropped).hasMessageContaining("could not be logged");
+        end(worker);
+        assertThat(reader.droppedOnReturn()).containsExactly(Sealer.EVERY_KEY);
+      }
+    }
+    assertThat(db.sql("SELECT v FROM p WHERE id = 1")).isEqualTo("4");
+  }
+
+  private void end(Connection worker) throws Exception {
+    String lock = "tailblame_changes " + Jdbc.ask(worker, "SELECT CONNECTION_ID()");
+    worker.close();
+    eventually().until(() -> db.sql("SELECT IS_FREE_LOCK('" + lock + "')").equals("1"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "its lock goes with it", withExceptions = AssertionError.class)
+  void suchAProcedureIsNoticedThoughItsConnectionEndsBetweenTwoRounds() throws Exception {
+    try (Connection worker = db.connect();
+        Connection holder = db.connect()) {
+      FutureTask<?> job = startJob(worker, holder);
+      try (Sealer reader = new Sealer(installChangeTable())) {
+        Jdbc.execute(holder, "DO RELEASE_LOCK('job')");
+        job.get();
+        end(worker);
+
+        assertThat(reader.dropped()).isNotEmpty();
+      }
     }
   }
 

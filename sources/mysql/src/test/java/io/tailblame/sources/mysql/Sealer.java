@@ -49,6 +49,17 @@ final class Sealer implements AutoCloseable {
       close();
       connect();
     }
+    return droppedSince(before);
+  }
+
+  /** Does the same after a refusal. */
+  List<String> droppedOnReturn() throws Exception {
+    Position before = log.head();
+    connect();
+    return droppedSince(before);
+  }
+
+  private List<String> droppedSince(Position before) {
     Changes news = log.read(before);
     return news.from() == null
         ? List.of(EVERY_KEY)

@@ -1,0 +1,16 @@
+# A MariaDB procedure that ran through the set-up named no keys
+
+**Found by** an independent, model-run test of the MySQL, Kafka and Redis connectors.
+
+**How it showed.** All 20 keys that a looping job wrote were stale until a spot check caught the feed, 6 s later.
+
+**Cause.** A running procedure keeps its statement's list of tables to lock, so a new trigger is told that the change table, or the procedure that writes it, does not exist. In 0.7.0 that killed the job. The trigger now lets the write go on, but the feed could not see that.
+
+**Fix.** In part. The trigger takes a named lock, which needs no table. The feed stops while any connection holds such a lock, and starts a new epoch afterwards.
+
+**What is left.** A connection that ends between its first such write and the next poll leaves no sign. The only lasting sign that needs no table is one of the server's counters, such as that of `EXTRACTVALUE`. Any app that
+used the same counter would lose all its hits, so that was not built.
+
+**Test.** `SealSetupTest.aProcedureThatBeganBeforeTheSetUpStopsTheFeedUntilItsConnectionEnds`. `suchAProcedureIsNoticedThoughItsConnectionEndsBetweenTwoRounds` is expected to fail.
+
+**Cost.** A pooled connection that ran such a job, or wrote while a restore had dropped the change table, stops the feed until the pool closes it.
