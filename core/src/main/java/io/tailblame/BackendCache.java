@@ -80,10 +80,10 @@ public final class BackendCache<V> {
 
   /**
    * Forgets a key. Call it once the backend has acknowledged your write: lookups on this server
-   * then see that write at once. Other servers see it within 2 s, as always. Inside one of the
-   * {@link Transactions} that the cache knows of, such as Spring's, the key is forgotten again when
-   * that ends. A {@linkplain io.tailblame.source.Wildcards wildcard} forgets a group of keys, or
-   * all of them.
+   * then see that write at once. Other servers see it within 2 s of hearing of it, from this server
+   * or from the feed. Inside one of the {@link Transactions} that the cache knows of, such as
+   * Spring's, the key is forgotten again when that ends. A {@linkplain
+   * io.tailblame.source.Wildcards wildcard} forgets a group of keys, or all of them.
    */
   public void invalidate(String key) {
     Key bytes = TextKeys.toKey(key);

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface ChangeFeed {
   /**
-   * Asks for the changes after a position. Any thread may call this, so it must not block. The
-   * caller may ask again before it has an answer, and cancels a future that it has given up on.
+   * Asks for the changes after a position. Any thread may call this, so it must not block. Only a
+   * plugin's feed may, since it is given threads of its own. The caller may ask again before it has
+   * an answer, and cancels a future that it has given up on.
    *
    * @param since where the caller is, or null if it has no position yet
    */

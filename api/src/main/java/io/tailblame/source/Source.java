@@ -11,7 +11,10 @@ package io.tailblame.source;
  */
 @FunctionalInterface
 public interface Source {
-  /** Starts to fetch a batch. Any thread may call this, so it must not block. */
+  /**
+   * Starts to fetch a batch. Any thread may call this, so it must not block. Only a plugin's source
+   * may, since it is given threads of its own.
+   */
   void fetch(Batch batch);
 
   /** Returns how much it can fetch at once. The engine calls this once. */

@@ -157,7 +157,7 @@ public final class Backend {
 
   /**
    * Forgets a key that the caller has just written. No later lookup on this server gets a value
-   * from before this call. Other servers catch up within 2 s, as always.
+   * from before this call. Other servers catch up within 2 s of hearing of it.
    */
   public void drop(Key key) {
     pooled.drop(key);
