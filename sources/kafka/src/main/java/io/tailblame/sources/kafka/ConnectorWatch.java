@@ -35,8 +35,12 @@ final class ConnectorWatch {
 
   synchronized void see(DatabaseView view, Map<String, Table> now, long nanos) {
     Set<Long> sending =
-        view.slots().values().stream().map(DatabaseView.Slot::sender).collect(Collectors.toSet());
-    if (!sending.equals(senders)) {
+        view.slots().values().stream()
+            .map(DatabaseView.Slot::sender)
+            .filter(sender -> sender != 0)
+            .collect(Collectors.toSet());
+    // Once a trial has passed, the connector's sender is among those that were running then.
+    if (needsTrial ? !sending.equals(senders) : !sending.containsAll(senders)) {
       senders = sending;
       restartNanos = nanos;
       needsTrial = true;

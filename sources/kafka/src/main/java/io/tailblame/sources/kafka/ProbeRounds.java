@@ -23,10 +23,12 @@ final class ProbeRounds implements AutoCloseable {
 
   private final Admin admin;
   private final List<TopicFacts> topics;
+  private final BrokerNames names;
   private final Thread thread;
   private volatile @Nullable Exception failure;
 
-  ProbeRounds(Admin admin, List<TopicFacts> topics, TopicReader.Prober prober) {
+  ProbeRounds(Admin admin, List<TopicFacts> topics, BrokerNames names, TopicReader.Prober prober) {
+    this.names = names;
     this.admin = admin;
     this.topics = topics;
     thread = Tasks.daemons("tailblame-kafka-probes").newThread(() -> run(prober));
@@ -40,6 +42,7 @@ final class ProbeRounds implements AutoCloseable {
         if (round % ROUNDS_A_VISIT == 0) {
           visitLeaders();
         }
+        names.check(admin, topics);
         checkTopics(admin, topics);
         prober.send(beganNanos);
         NANOSECONDS.sleep(beganNanos + ROUND_NANOS - Clock.SYSTEM.nanos());

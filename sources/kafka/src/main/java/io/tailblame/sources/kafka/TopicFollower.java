@@ -50,7 +50,7 @@ final class TopicFollower implements OpenFeed {
   }
 
   private final KafkaCluster cluster;
-  private final NameWatch names;
+  private final NameWatch.Resolver resolver;
   private final Pipeline pipeline;
   private final Thread thread;
   private volatile boolean closed;
@@ -75,7 +75,7 @@ final class TopicFollower implements OpenFeed {
 
   private TopicFollower(KafkaCluster cluster, Pipeline pipeline, NameWatch.Resolver resolver) {
     this.cluster = cluster;
-    names = new NameWatch(resolver, cluster.hosts().toArray(String[]::new));
+    this.resolver = resolver;
     this.pipeline = pipeline;
     thread = Tasks.daemons("tailblame-kafka").newThread(this::follow);
   }
@@ -121,9 +121,9 @@ final class TopicFollower implements OpenFeed {
   private void connectAndRead() {
     try {
       Thread.sleep(retryMillis);
-      List<InetAddress> dialled =
-          cluster.hosts().stream().flatMap(host -> names.find(host).addresses().stream()).toList();
+      BrokerNames dialled = new BrokerNames(cluster, resolver);
       try (KafkaClients clients = cluster.connect()) {
+        dialled.noteBrokers(clients.admin());
         read(clients, dialled);
       }
     } catch (LostChanges e) {
@@ -141,7 +141,7 @@ final class TopicFollower implements OpenFeed {
     }
   }
 
-  private void read(KafkaClients clients, List<InetAddress> dialled) throws Exception {
+  private void read(KafkaClients clients, BrokerNames dialled) throws Exception {
     Followed current = resume(clients.admin());
     TopicReader reader = current.reader();
     // After a loss, a replay would vouch for positions from the history that was lost.
@@ -154,13 +154,10 @@ final class TopicFollower implements OpenFeed {
       current.bookmarks().stepBack(consumer);
     }
     try (var rounds =
-        new ProbeRounds(clients.admin(), current.topics(), reader.newProber(clients))) {
+        new ProbeRounds(clients.admin(), current.topics(), dialled, reader.newProber(clients))) {
       long connectedNanos = Clock.SYSTEM.nanos();
       while (!closed) {
         rounds.check();
-        if (dialled.stream().anyMatch(names::hasLost)) {
-          throw new Refusal("a broker's name has moved, perhaps to another cluster");
-        }
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
         // This comes first, since the records may follow a restore that a paused reader missed.
         long silentNanos = Clock.SYSTEM.nanos() - Math.max(connectedNanos, heardNanos);

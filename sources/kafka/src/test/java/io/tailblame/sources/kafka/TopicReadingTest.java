@@ -127,6 +127,29 @@ class TopicReadingTest {
     }
   }
 
+  @Test
+  void aNameThatRotatesAmongOneClustersAddressesCostsNoConnection() {
+    ScratchKafka kafka = ScratchKafka.shared();
+    AlwaysProven pipeline = new AlwaysProven(Set.of(kafka.newTopic(1)), new AtomicInteger());
+    AtomicInteger answers = new AtomicInteger();
+    OpenFeed feed =
+        TopicFollower.start(
+            KafkaCluster.at(kafka.address().replace("127.0.0.1", "localhost")),
+            pipeline,
+            host ->
+                InetAddress.getAllByName(
+                    host.equals("localhost")
+                        ? "127.0.0." + (1 + answers.incrementAndGet() % 3)
+                        : host));
+    try (feed) {
+      int before = eventually().until(pipeline.connections()::get, count -> count > 0);
+      int enough = answers.get() + 10;
+      eventually().until(() -> answers.get() > enough);
+
+      assertThat(pipeline.connections()).hasValue(before);
+    }
+  }
+
   private record AlwaysProven(Set<String> topics, AtomicInteger connections)
       implements Pipeline, TopicReader {
     @Override
