@@ -11,3 +11,5 @@
 **Cost.** A cache that ignores both `no-cache` and the query, and shows itself only by `Age`, is found out by an answer that is 2 s old, where 1 s was enough.
 
 **Test.** `ProxyTest.anAnswerThatWasPassedOnIsServed`.
+
+**Again, on busy cores.** A rerun failed 1 page of 273. By RFC 2616's formula a proxy can count one change of the second twice, and so give a fresh answer an age of 2. That cause is inferred: the run did not record the header. Such an answer is now thrown away and asked for once more. Allowing that age would have let a cache's answer be 3 s old. `ProxyTest.anAgeThatRoundingCanExplainIsAskedAboutOnceMore` tests it.

@@ -19,3 +19,5 @@ let a hung backend hold four times as much. `RandomTrouble` gave the same result
 
 **Test.** `SourceConcurrencyTest.brokenConnectionsKeepToMaxFetchesThoughAKeyIsAnsweredNowAndThen`, and `keysThatAGatewayGivesUpOnCostOtherKeysNothing` for the other side.
 `keysWhoseConnectionsKeepBreakingCostOtherKeysNothing` shows the cost, and is expected to fail.
+
+**A 502 and promise 5.** The promise once assumed that a backend stops work at a 502. It need not, since the key stays barred for its lifetime. What a 502 frees is only its place in `max_fetches`. A gateway sends the same 502 for a shard that refused the connection and for one that works on, so keeping the place would bring back [the starved keys](gateway-errors-starve-good-keys.md). `aBackendThatWorksOnAfterA502GetsNoMoreThanMaxFetches` is expected to fail.

@@ -6,8 +6,9 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 1,1
 
 **Fix.** `Handovers` notices a relay or peer that vouches within 14 s of a handover's start. The cell then stops believing the feed until 15 s after it last heard of the handover.
 
-**Still open** if no server that saw the deploy hears from the new one in that time, or if the old process drains for longer than the verdict lasts. A deploy that a feed has missed sends it the same bytes as no deploy. A log in the database has neither gap.
-With no relays, and lookups only at a server that started during the deploy, 550 of 1,100 were still stale. The fix left to try is a verdict at every handover, of a new kind that raises no alert.
+**Second fix.** With no relays, and lookups only at a server that started during the deploy, 550 of 1,100 were still stale. A source now gives the end of the wait as `feedIncompleteUntilNanos`, and servers pass it on as they do a verdict, but with no alert. A server whose feed goes from one log to another with no handover, as when its only relay restarts, starts the same wait. Each such deploy now costs 19 s of hits, not 15. `SourcesVerdictTest` and `DeployTest.aServerThatSeesADeployHasTheFleetWaitWithNoAlarm` test it.
+
+**Still open** for a server that hears from none that saw the deploy. A service that has run alone for a day with no write, and one whose predecessor is still writing, send it the same bytes. The only safe rule is to renew nothing for 15 s after every start. That was not built: it would lose every kept cache, for logs in a database too, which have no such gap.
 
 **Rejected.** A verdict at every handover, which was written first. It would raise a critical alert at each ordinary deploy.
 

@@ -11,3 +11,7 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. The
 **Test.** `CrossedCloseTest.aRequestThatAServiceOrProxyHasReadIsNotSentAgain`.
 
 **Cost.** With no TLS, behind a TCP balancer that swallows resets, a request that crosses a proxy's reload now fails.
+
+**Still open.** Behind a TCP balancer, a proxy that closed with the request unread and one that passed it on and then aborted both send one reset. A lone server must repeat the second or fail the first. Letting a peer fetch instead keeps the promise's words, but the service gets the same two fetches. `CrossedCloseTest.aRequestThatAProxyPassedOnJustBeforeItsResetIsNotSentAgain` is expected to fail.
+
+**The test that changed.** In 0.7.0, `aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce` wanted a request sent again after a proxy had read all of it and closed in order, which is this bug. That case now leaves the request unread, as a reload does. Both cases also check that no third connection comes.

@@ -59,6 +59,11 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public long feedIncompleteUntilNanos() {
+    return inner.feedIncompleteUntilNanos();
+  }
+
+  @Override
   public ChangeFeed follow(ChangeFeed feed) {
     return inner.follow(feed);
   }

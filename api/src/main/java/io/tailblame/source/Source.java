@@ -94,6 +94,15 @@ public interface Source {
   }
 
   /**
+   * Returns an instant until which its feed may omit changes through nobody's fault, as while a
+   * service is being replaced. No server of the fleet renews a value from before then. The engine
+   * asks four times a second, and tells its peers only while over a second is left.
+   */
+  default long feedIncompleteUntilNanos() {
+    return Long.MIN_VALUE;
+  }
+
+  /**
    * Returns the feed through which to renew its values, given the one that was configured. The
    * engine calls this once.
    */

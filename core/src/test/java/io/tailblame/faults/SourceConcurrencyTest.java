@@ -137,7 +137,19 @@ class SourceConcurrencyTest {
 
   @Test
   void aBackendThatAnswersNothingStillGetsNoMoreThanMaxFetches() {
-    Server server = cell.start("a", settings -> settings.withSource(this::breaking));
+    assertDeadKeysKeepToMaxFetches(this::breaking);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a 502 frees its place, or one dead shard would fail the others' keys",
+      withExceptions = AssertionError.class)
+  void aBackendThatWorksOnAfterA502GetsNoMoreThanMaxFetches() {
+    assertDeadKeysKeepToMaxFetches(this::gateway);
+  }
+
+  private void assertDeadKeysKeepToMaxFetches(Source source) {
+    Server server = cell.start("a", settings -> settings.withSource(source));
     server.read(prices, "k");
 
     for (int i = 0; i < 1000; i++) {

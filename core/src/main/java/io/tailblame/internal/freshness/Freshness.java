@@ -90,6 +90,9 @@ public final class Freshness {
   /** The feed's evidence stops here. It is written under {@link #applying}. */
   private volatile long uncheckedSinceNanos = Long.MAX_VALUE;
 
+  /** See {@link Source#feedIncompleteUntilNanos}. */
+  private final AtomicLong incompleteUntilNanos = new AtomicLong(Long.MIN_VALUE);
+
   private volatile long heededFailoversNanos;
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
@@ -680,7 +683,32 @@ public final class Freshness {
       }
     }
     heedFailovers();
+    heedIncompleteFeed();
     checks.takeLogLines().forEach(Runnable::run);
+  }
+
+  /** Returns until when the feed may omit changes, on the word of any server's source. */
+  public long feedIncompleteUntilNanos() {
+    return incompleteUntilNanos.get();
+  }
+
+  /** Takes such a word. The next tick acts on it. */
+  public void noteFeedIncompleteUntil(long nanos) {
+    incompleteUntilNanos.accumulateAndGet(nanos, Math::max);
+  }
+
+  /** A feed that vouches for nothing is left alone, so that its entries serve out their leases. */
+  private void heedIncompleteFeed() {
+    noteFeedIncompleteUntil(source.feedIncompleteUntilNanos());
+    long untilNanos = incompleteUntilNanos.get();
+    if (untilNanos > feed.firstNanos() && feed.evidenceNanos() > Lease.NO_EVIDENCE) {
+      synchronized (applying) {
+        feed = feed.trusted(feed.trust(), untilNanos);
+      }
+      if (!lostEntries) {
+        wasReset("its service is being replaced");
+      }
+    }
   }
 
   /** What a check has found takes effect before the feed may vouch past the check before it. */

@@ -17,6 +17,9 @@ record SpotCheckNews(
   /** Is taken off a verdict's time, so that passing it to and fro cannot prolong it. */
   private static final long TRANSIT_NANOS = SECONDS.toNanos(1);
 
+  private static final byte PAUSE = 2;
+  private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
+
   void sendCheck(PooledBackend backend) {
     if (backend.freshness.checks().takeCheckNews()) {
       frame.begin(MessageKind.SPOT_CHECK).putLong(backend.id).put((byte) 0);
@@ -25,6 +28,7 @@ record SpotCheckNews(
   }
 
   void sendVerdict(PooledBackend backend, long nowNanos) {
+    sendPause(backend, nowNanos);
     Verdict verdict = backend.freshness.checks().takeWarning(nowNanos);
     if (verdict != null) {
       frame
@@ -60,12 +64,30 @@ record SpotCheckNews(
       return;
     }
     SpotChecks checks = backend.freshness.checks();
-    if (in.get() == 0) {
+    byte kind = in.get();
+    if (kind == 0) {
       checks.peerChecked();
+    } else if (kind == PAUSE) {
+      backend.freshness.noteFeedIncompleteUntil(
+          nowNanos + Math.min(in.getLong(), LONGEST_PAUSE_NANOS));
     } else {
       long leftNanos = in.getLong();
       long mark = in.getLong();
       checks.hear(new Verdict(mark, leftNanos), backend.freshness.feed(), nowNanos);
+    }
+  }
+
+  /** Says that nothing is to be renewed for a while. 0.7.0 reads that as a verdict. */
+  private void sendPause(PooledBackend backend, long nowNanos) {
+    long untilNanos = backend.freshness.feedIncompleteUntilNanos();
+    if (untilNanos > nowNanos + TRANSIT_NANOS) {
+      frame
+          .begin(MessageKind.SPOT_CHECK)
+          .putLong(backend.id)
+          .put(PAUSE)
+          .putLong(untilNanos - nowNanos - TRANSIT_NANOS)
+          .putLong(0);
+      members.listeners().forEach(peer -> network.send(peer.name, frame));
     }
   }
 }

@@ -13,6 +13,7 @@ import io.tailblame.sources.http.FetchUrl.Nonce;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.WantedKey;
+import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,7 @@ abstract class FetchExchange extends Exchange {
 
   private @Nullable Position position;
   private boolean provisional;
+  private boolean rechecksAge;
 
   /** What is sent once this response has been read and thrown away. */
   private @Nullable FetchExchange replacement;
@@ -96,6 +98,11 @@ abstract class FetchExchange extends Exchange {
       replaceWith(again(nonce));
     } else if (nonce == Nonce.ON_TRIAL && rejects(status)) {
       throw nonceNotTaken("answers " + status);
+    } else if (!rechecksAge
+        && Proxies.mayBeRoundedUp(response.headers(), Clock.SYSTEM.nanos() - sentNanos())) {
+      FetchExchange next = again(nonce);
+      next.rechecksAge = true;
+      replaceWith(next);
     } else {
       readHead(response);
     }

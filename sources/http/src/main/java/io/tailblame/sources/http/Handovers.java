@@ -1,21 +1,31 @@
 package io.tailblame.sources.http;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.source.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out that some relay or server does not wait for a replaced process's last writes. One that
- * has started since the deploy knows nothing of that process. Any thread may call it.
+ * Makes the whole fleet wait for a replaced process's last writes. A relay or server that has
+ * started since the deploy knows nothing of that process. Any thread may call it.
  *
- * <p>The whole cell then stops believing the feed. That raises an alert, so a deploy that all have
- * seen does not count.
+ * <p>If one is seen to vouch all the same, the cell stops believing the feed, which raises an
+ * alert.
  */
 final class Handovers {
   /** A feed that saw the deploy vouches no sooner than this, though it saw it before we did. */
   private static final long EARLIEST_END_NANOS = HttpFeed.LAST_WRITES_NANOS - SECONDS.toNanos(1);
 
+  /** Each server that passes the word on takes a second off it. */
+  private static final long PASSING_ON_NANOS = SECONDS.toNanos(4);
+
+  /** A feed that has stood for this long may only be cut off, and must not hold the others up. */
+  private static final long LONGEST_WAIT_NANOS = MINUTES.toNanos(5);
+
+  private @Nullable Position lastInLog;
+  private long inLogNanos;
+  private long waitsUntilNanos = Long.MIN_VALUE;
   private @Nullable Position standing;
   private long beganNanos = Long.MIN_VALUE / 2;
   private long heardNanos;
@@ -23,7 +33,16 @@ final class Handovers {
 
   /** Notes the position of one of the feed's answers. */
   synchronized void noteFeedAt(Position feed, long nowNanos) {
+    // A relay that has just started goes from one log to the next with no handover.
+    if (lastInLog != null
+        && lastInLog.epoch() != feed.epoch()
+        && nowNanos - inLogNanos < HttpFeed.LAST_WRITES_NANOS) {
+      waitsUntilNanos = nowNanos + HttpFeed.LAST_WRITES_NANOS + PASSING_ON_NANOS;
+    }
+    lastInLog = null;
     if (!Positions.isInNoLog(feed)) {
+      lastInLog = feed;
+      inLogNanos = nowNanos;
       standing = null;
       noteVouching(feed.epoch(), nowNanos);
       return;
@@ -49,5 +68,11 @@ final class Handovers {
 
   synchronized boolean isIgnored(long nowNanos) {
     return ignored && (standing != null || nowNanos - heardNanos < HttpFeed.LAST_WRITES_NANOS);
+  }
+
+  /** Returns until when no server is to renew an entry. */
+  synchronized long waitsUntilNanos(long nowNanos) {
+    boolean stillDrains = standing != null && nowNanos - beganNanos < LONGEST_WAIT_NANOS;
+    return Math.max(waitsUntilNanos, stillDrains ? nowNanos + PASSING_ON_NANOS : Long.MIN_VALUE);
   }
 }

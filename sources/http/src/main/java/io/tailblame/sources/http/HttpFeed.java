@@ -1,5 +1,6 @@
 package io.tailblame.sources.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +11,9 @@ import io.tailblame.sources.http.FeedUrl.Polled;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,8 @@ final class HttpFeed implements OpenFeed {
   /** An old process may be waiting for our connection to end, so a quiet one is left after this. */
   private static final long QUIET_NANOS = SECONDS.toNanos(60);
 
+  private static final int MAX_LOGS_LEFT = 16;
+
   /** The log being followed: its head, when it was last in use, and the way to its process. */
   private record Followed(Position head, long usedNanos, Connection connection) {}
 
@@ -52,6 +58,11 @@ final class HttpFeed implements OpenFeed {
 
   /** The log's head when the feed last began to vouch again. */
   private @Nullable Position resumed;
+
+  /** How far each log had got when it was last left. A reader that was away may still be there. */
+  private final Deque<Position> left = new ArrayDeque<>();
+
+  private @Nullable Position vouched;
 
   private volatile long endedEpoch;
   private volatile long handoverEndsNanos = Long.MIN_VALUE;
@@ -66,7 +77,8 @@ final class HttpFeed implements OpenFeed {
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     long sentNanos = clock.nanos();
     boolean inNoLog = since != null && Positions.isInNoLog(since);
-    CompletableFuture<Polled> asked = url.poll(inNoLog ? null : since);
+    CompletableFuture<Polled> asked =
+        url.poll(since == null || inNoLog ? null : Positions.unmarked(since));
     CompletableFuture<Changes> result =
         asked.thenCompose(polled -> judge(polled, sentNanos, since));
     var unused = result.whenComplete((changes, failure) -> asked.cancel(false));
@@ -91,27 +103,53 @@ final class HttpFeed implements OpenFeed {
               }
               return drains || clock.nanos() < handoverEndsNanos
                   ? standAt(Positions.handoverFrom(endedEpoch), since, DRAINING)
-                  : completedFuture(resume(polled.changes()));
+                  : completedFuture(resume(polled.changes(), since));
             });
   }
 
   /**
    * Resets a reader that was away while another log took writes, though its own log is unbroken.
    */
-  private synchronized Changes resume(Changes changes) {
+  private synchronized Changes resume(Changes changes, @Nullable Position since) {
     Position from = changes.from();
-    boolean missed = interrupted || (resumed != null && from != null && resumed.isAfter(from));
+    Position to = markIfLeft(changes.to());
+    boolean missed =
+        from != null
+            && (interrupted
+                || (resumed != null && resumed.isAfter(from))
+                || !markIfLeft(from).equals(since)
+                || !to.covers(requireNonNull(since)));
     if (interrupted) {
       resumed = changes.to();
       interrupted = from != null && changes.more();
     }
-    return missed && from != null ? Changes.startAt(changes.to(), INTERRUPTED) : changes;
+    if (from == null || missed) {
+      return Changes.startAt(to, missed ? INTERRUPTED : changes.reason());
+    }
+    if (vouched == null || !vouched.covers(changes.to())) {
+      vouched = changes.to();
+    }
+    return to.equals(changes.to())
+        ? changes
+        : new Changes(to, to, List.of(), changes.ageNanos(), false);
+  }
+
+  /** Tells a reader that has been reset to a place from one that has been there all along. */
+  private Position markIfLeft(Position place) {
+    return Positions.marked(place, left.stream().filter(head -> head.covers(place)).count());
   }
 
   /** Resets a reader to a position, and then fails its polls, so that it logs the reason. */
   private synchronized CompletableFuture<Changes> standAt(
       Position position, @Nullable Position since, String reason) {
     interrupted = true;
+    if (vouched != null) {
+      left.addLast(vouched);
+      vouched = null;
+    }
+    if (left.size() > MAX_LOGS_LEFT) {
+      left.removeFirst();
+    }
     return position.equals(since)
         ? failedFuture(new Refusal(reason))
         : completedFuture(Changes.startAt(position, reason));

@@ -34,7 +34,8 @@ final class HttpFetch {
     this.job = Job.of(batch);
     this.open = new OpenRequests(batch);
     this.deadlineNanos = Clock.SYSTEM.nanos() + batch.lifetimeNanos();
-    this.feed = batch.notBefore();
+    Position reached = batch.notBefore();
+    this.feed = reached == null ? null : Positions.unmarked(reached);
     this.floor = source.log.floorAt(feed);
     this.unsettled = source.log.unsettled(batch.keys());
   }

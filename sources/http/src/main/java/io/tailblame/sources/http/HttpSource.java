@@ -174,6 +174,11 @@ final class HttpSource implements OpenSource {
   }
 
   @Override
+  public long feedIncompleteUntilNanos() {
+    return log.incompleteUntilNanos();
+  }
+
+  @Override
   public void close() {
     client.close();
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Refusal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,16 @@ final class Positions {
    */
   static Position handoverFrom(long endedEpoch) {
     return new Position(HANDOVER, endedEpoch);
+  }
+
+  /** Returns a place in a log that the feed has come back to. It covers no unmarked position. */
+  static Position marked(Position place, long timesLeft) {
+    return timesLeft == 0 ? place : new Position(place.epoch(), place.offset(), List.of(timesLeft));
+  }
+
+  /** Returns a position as the service knows it. */
+  static Position unmarked(Position feed) {
+    return feed.logs() == 1 ? feed : new Position(feed.epoch(), feed.offset());
   }
 
   static boolean isInNoLog(Position feed) {

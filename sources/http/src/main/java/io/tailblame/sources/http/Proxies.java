@@ -55,6 +55,20 @@ final class Proxies {
   }
 
   /**
+   * Returns whether an age is just one more than is allowed. Traffic Server can count the same
+   * second twice: once since the {@code Date}, and once in its wait (RFC 2616, section 13.2.3).
+   */
+  static boolean mayBeRoundedUp(HttpHeaders headers, long waitedNanos) {
+    return headers
+        .getAll(HttpHeaderNames.AGE)
+        .contains(Long.toString(greatestAge(waitedNanos) + 1));
+  }
+
+  private static long greatestAge(long waitedNanos) {
+    return NANOSECONDS.toSeconds(waitedNanos) + 1;
+  }
+
+  /**
    * Refuses an answer that a cache admits to, or that is older than its request. Each cache adds a
    * line, and one that answers by itself repeats the lines of those behind it.
    *
@@ -64,8 +78,7 @@ final class Proxies {
   static void requireUncached(HttpHeaders headers, long waitedNanos) throws Refusal {
     boolean cached = false;
     for (String age : headers.getAll(HttpHeaderNames.AGE)) {
-      cached |=
-          !age.matches("\\d{1,9}") || Long.parseLong(age) > NANOSECONDS.toSeconds(waitedNanos) + 1;
+      cached |= !age.matches("\\d{1,9}") || Long.parseLong(age) > greatestAge(waitedNanos);
     }
     for (AsciiString name : VERDICTS) {
       for (String verdict : headers.getAll(name)) {

@@ -152,6 +152,10 @@ final class ServiceLog {
     return direct != null;
   }
 
+  long incompleteUntilNanos() {
+    return handovers.waitsUntilNanos(clock.nanos());
+  }
+
   boolean hasRivals() {
     return rivals.found(clock.nanos()) || handovers.isIgnored(clock.nanos());
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -19,6 +20,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLSocketFactory;
@@ -81,7 +83,7 @@ class CrossedCloseTest {
       readRequest(kept);
     }
 
-    assertThat(second.await()).containsExactly(LOST);
+    assertEndsAndIsNotSentAgain(LOST);
   }
 
   @Test
@@ -99,18 +101,46 @@ class CrossedCloseTest {
     }
   }
 
-  @Test
-  void aRequestThatAProxyResetsAtOnceIsSentAgainButOnlyOnce() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce(boolean resets) throws Exception {
     try (Socket kept = keptConnection("nginx")) {
-      kept.setSoLinger(true, 0);
+      kept.setSoLinger(resets, 0);
       source.fetch(second);
-      readRequest(kept); // As a TCP balancer in front of the proxy would.
+      if (resets) {
+        readRequest(kept); // As a TCP balancer in front of the proxy would.
+      } else {
+        assertThat(kept.getInputStream().read()).isEqualTo('G'); // The rest goes unread.
+        kept.shutdownOutput();
+      }
     }
     try (Socket fresh = server.accept()) {
+      fresh.setSoLinger(resets, 0);
       readRequest(fresh);
     }
 
-    assertThat(second.await()).containsExactly(LOST);
+    assertEndsAndIsNotSentAgain(resets ? "lost: the request failed with SocketException" : LOST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its reset is the same as that of a proxy which closed with the request unread",
+      withExceptions = AssertionError.class)
+  void aRequestThatAProxyPassedOnJustBeforeItsResetIsNotSentAgain() throws IOException {
+    try (Socket kept = keptConnection("nginx")) {
+      kept.setSoLinger(true, 0);
+      source.fetch(second);
+      readRequest(kept);
+    }
+
+    server.setSoTimeout(5000);
+    assertThatThrownBy(() -> server.accept().close()).isInstanceOf(SocketTimeoutException.class);
+  }
+
+  private void assertEndsAndIsNotSentAgain(String outcome) throws IOException {
+    assertThat(second.await()).containsExactly(outcome);
+    server.setSoTimeout(200);
+    assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
   }
 
   private Socket keptConnection(String serverName) throws IOException {

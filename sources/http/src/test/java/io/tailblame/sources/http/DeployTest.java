@@ -23,7 +23,6 @@ import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
@@ -166,8 +165,8 @@ class DeployTest {
     assertThat(absent.catchUp()).containsExactly(EVERYTHING);
   }
 
-  /** Returns what a reader is told that polls again only once the feed vouches again. */
-  private Set<String> afterARollback(Runnable meanwhile) {
+  /** Returns a reader that has not polled since before a rollback that is long over. */
+  private FeedReader missingARollback(Runnable meanwhile) {
     FeedReader absent = FeedReader.caughtUp(feed);
     try (Release successor = new Release(database)) {
       balancer.moveTo(successor.service.port());
@@ -179,18 +178,62 @@ class DeployTest {
     feed.changesSince(null).join();
     skippedNanos = MINUTES.toNanos(10);
     FeedReader.caughtUp(feed);
-    return Set.copyOf(absent.catchUp());
+    return absent;
   }
 
   @Test
   void aReaderThatWasAwayUntilAfterARollbackIsReset() {
-    assertThat(afterARollback(() -> draining.write("b", "new"))).containsExactly(EVERYTHING);
+    assertThat(missingARollback(() -> draining.write("b", "new")).catchUp())
+        .containsExactly(EVERYTHING);
   }
 
   @Test
-  @ExpectedToFail("its position is the very one at which the other readers went on")
   void aLoneReaderThatWasAwayForARollbackIsResetThoughTheLogHasNotMoved() {
-    assertThat(afterARollback(() -> {})).containsExactly(EVERYTHING);
+    assertThat(missingARollback(() -> {}).catchUp()).containsExactly(EVERYTHING);
+  }
+
+  @Test
+  void afterARollbackEntriesAreRenewedAndALaterWriteExcusesNoAbsentReader() {
+    FeedReader absent = missingARollback(() -> {});
+    try (TestCache cache = new TestCache(source, feed)) {
+      cache.awaitRenewal("a");
+
+      draining.write("a", "newer");
+      letTheBoundPass();
+
+      assertThat(cache.get("a")).isEqualTo("newer");
+      cache.awaitRenewal("a");
+    }
+    assertThat(absent.catchUp()).containsExactly(EVERYTHING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first process's log is unbroken, and nothing that runs has seen another",
+      withExceptions = AssertionError.class)
+  void aRollbackThatNoRunningProcessSawResetsAReader() {
+    FeedReader absent = missingARollback(() -> {});
+
+    try (OpenFeed restarted = backend.openFeed()) {
+      assertThat(new FeedReader(restarted, absent.position()).catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void aServerThatSeesADeployHasTheFleetWaitWithNoAlarm() {
+    try (Release successor = new Release(database)) {
+      ChangeFeed followed = source.follow(feed);
+      Position before = FeedReader.caughtUp(followed).position();
+      assertThat(source.feedIncompleteUntilNanos()).isLessThan(Clock.SYSTEM.nanos());
+      balancer.moveTo(successor.service.port());
+      long switchedNanos = Clock.SYSTEM.nanos();
+
+      followed.changesSince(before).join();
+
+      assertThat(source.feedIncompleteUntilNanos())
+          .isGreaterThan(switchedNanos + HttpFeed.LAST_WRITES_NANOS);
+      assertThat(source.distrustsFeed()).isFalse();
+    }
   }
 
   @Test

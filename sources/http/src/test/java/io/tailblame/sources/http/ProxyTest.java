@@ -27,6 +27,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proxies, caches and balancers between a source and its service. */
@@ -357,5 +358,32 @@ class ProxyTest {
 
   private static HttpBackend through(ScratchNginx nginx) {
     return HttpBackend.at(nginx.url() + "/v/{key}").feedUrl(nginx.url() + "/changes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, v", "2, failed: a cache on the way"})
+  void anAgeThatRoundingCanExplainIsAskedAboutOnceMore(String secondAge, String outcome) {
+    try (Service proxy = new Service()) {
+      String url =
+          proxy.on(
+              "/v/",
+              exchange -> {
+                exchange
+                    .getResponseHeaders()
+                    .set("Age", proxy.requests.size() == 1 ? "2" : secondAge);
+                reply(exchange, 200, "v");
+              });
+      try (OpenSource source =
+          HttpBackend.at(url + "{key}").cacheBuster(CacheBuster.ALWAYS).openSource()) {
+        // A request that takes over a second is allowed that age anyway.
+        eventually()
+            .untilAsserted(
+                () -> {
+                  proxy.requests.clear();
+                  assertThat(Outcomes.of("a").from(source).get(0)).startsWith(outcome);
+                  assertThat(proxy.requests).hasSize(2);
+                });
+      }
+    }
   }
 }

@@ -87,6 +87,30 @@ class UndetectableTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a 304 for a reused tag is the same as a 304 for a value that has not changed",
+      withExceptions = AssertionError.class)
+  void aWriteThatReusesItsTagIsSeen() {
+    AtomicReference<String> value = new AtomicReference<>("old");
+    String url =
+        service.on(
+            "/v/",
+            exchange -> {
+              boolean hasTag = exchange.getRequestHeaders().containsKey("If-None-Match");
+              exchange.getResponseHeaders().set("ETag", "\"1\"");
+              reply(exchange, hasTag ? 304 : 200, hasTag ? "" : value.get());
+            });
+    try (OpenSource source = HttpBackend.at(url + "{key}").etags(true).openSource();
+        TestCache cache = new TestCache(source, since -> new CompletableFuture<>())) {
+      cache.get("a");
+      value.set("new");
+      TestCache.letTheBoundPass();
+
+      assertThat(cache.get("a")).isEqualTo("new");
+    }
+  }
+
+  @Test
   @ExpectedToFail("a second log that this server is never sent to cannot be seen")
   void aWriteThroughAnInstanceThatABalancerHidesIsNamed() {
     ChangeEndpoint pinned = new ChangeEndpoint();

@@ -33,7 +33,8 @@ import redis.clients.jedis.Protocol.Command;
  * Keeps asking every node of a cluster for its slots. Any thread may call it.
  *
  * <p>Each survey also logs in at the configured address, and starts afresh if that leads to another
- * cluster. If that login fails, it goes on with the nodes that it knows.
+ * cluster. If that login is slow, a later survey acts on it. If it fails, the survey goes on with
+ * the nodes that it knows.
  */
 final class SlotSurvey implements AutoCloseable {
   /** Once enough nodes have answered, a survey ends at the first silence of this length. */
@@ -125,6 +126,11 @@ final class SlotSurvey implements AutoCloseable {
 
   private SlotMap survey(boolean mayRepeat) throws InterruptedException, Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
+    Hearing late = newHearing(beganNanos);
+    late.add(atSeed.lastAnswer.getAndSet(List.of()), /* isFromSeed= */ true);
+    if (late.seedHasMoved()) {
+      adopt(late.map());
+    }
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     Set<ClusterNode> known = informants.open().keySet();
     boolean askedSeed = atSeed.ask(answers);
@@ -132,8 +138,7 @@ final class SlotSurvey implements AutoCloseable {
     for (Informant informant : informants.open().values()) {
       asked += informant.ask(answers) ? 1 : 0;
     }
-    Set<String> members = known.stream().map(ClusterNode::id).collect(Collectors.toSet());
-    Hearing hearing = new Hearing(beganNanos, members, primaries);
+    Hearing hearing = newHearing(beganNanos);
     while (asked > 0 && !hearing.seedHasMoved()) {
       Answer answer = answers.poll(PATIENCE_NANOS, NANOSECONDS);
       if (answer == null) {
@@ -150,19 +155,28 @@ final class SlotSurvey implements AutoCloseable {
       }
     }
     SlotMap map = hearing.map();
-    boolean learned = false;
-    if (!map.primaryIds().isEmpty()) {
-      primaries = map.primaryIds();
-      learned = !known.containsAll(informants.keep(map.nodes()).keySet());
-    }
-
+    adopt(map);
     if (isEnough.test(map)) {
       return map;
     }
-    if (learned && mayRepeat) {
+    if (mayRepeat && !known.containsAll(informants.open().keySet())) {
       return survey(/* mayRepeat= */ false);
     }
     throw new Refusal(Fault.UNREACHED, "too few of the cluster's primaries answer: " + aFailure());
+  }
+
+  private Hearing newHearing(long beganNanos) {
+    Set<String> members =
+        informants.open().keySet().stream().map(ClusterNode::id).collect(Collectors.toSet());
+    return new Hearing(beganNanos, members, primaries);
+  }
+
+  /** Takes a map's nodes as those to ask. */
+  private void adopt(SlotMap map) {
+    if (!map.primaryIds().isEmpty()) {
+      primaries = map.primaryIds();
+      informants.keep(map.nodes());
+    }
   }
 
   private String aFailure() {
@@ -182,6 +196,10 @@ final class SlotSurvey implements AutoCloseable {
   private final class Informant {
     private final @Nullable ClusterNode node;
     private final RedisLogin login;
+
+    /** Kept in case it came after its survey had ended. */
+    private final AtomicReference<List<Claim>> lastAnswer = new AtomicReference<>(List.of());
+
     private volatile boolean busy;
     private volatile boolean gone;
     private volatile @Nullable Connection connection;
@@ -215,6 +233,7 @@ final class SlotSurvey implements AutoCloseable {
               if (answer.isEmpty() || gone || login.nodeId == null) {
                 disconnect();
               }
+              lastAnswer.set(node == null ? answer : List.of());
               busy = false;
               answers.add(new Answer(answer, login.nodeId == null));
             }

@@ -12,10 +12,12 @@ import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedContract;
 import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchRedis;
 import io.tailblame.sources.testkit.SourceContract;
 import io.tailblame.sources.testkit.TestCache;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -266,6 +268,25 @@ class RedisClusterTest implements SourceContract, FeedContract {
           .containsExactly("expiring: v");
       assertThat(Outcomes.of(key).after(FeedReader.caughtUp(feed).position()).from(source))
           .containsExactly("v");
+    }
+  }
+
+  @Test
+  void anAddressThatNowLeadsToAnotherClusterIsFollowedThoughLoginsThereAreSlow()
+      throws IOException {
+    String key = cluster.keyAt(0);
+    write(key, "blue");
+    try (ScratchCluster green = new ScratchCluster(3);
+        Forwarder name = new Forwarder(cluster.nodes.get(0).port());
+        OpenSource moving =
+            RedisBackend.at("redis://127.0.0.1:" + name.port()).cluster().openSource()) {
+      green.set(key, "green");
+      assertThat(Outcomes.of(key).from(moving)).containsExactly("blue");
+
+      name.delayNewConnections(Duration.ofMillis(600));
+      name.moveTo(green.nodes.get(0).port());
+
+      eventually().until(() -> Outcomes.of(key).from(moving).contains("green"));
     }
   }
 
