@@ -31,6 +31,10 @@ final class Absentees {
     return expected == null ? null : expected.server();
   }
 
+  boolean isEmpty() {
+    return absent.isEmpty();
+  }
+
   boolean includes(String name) {
     return absent.containsKey(name);
   }

@@ -62,6 +62,7 @@ public final class Controller {
 
   private CellPlan cellPlan = CellPlan.EMPTY;
   private boolean wasLed;
+  private long inheritedSteps;
   private long rounds;
   private long roundNanos;
   private @Nullable Address http;
@@ -123,7 +124,10 @@ public final class Controller {
     Learned learned = report.learned();
     if (learned != null && learned.steps() > learner.steps()) {
       learner.adopt(learned);
+      inheritedSteps = learned.steps();
       expectServersOf(learned, nowNanos);
+    } else if (learned != null && learned.steps() >= inheritedSteps) {
+      roster.keepAbsentees(learned.servers(), nowNanos).forEach(merger::forget);
     }
     if (report.leaving()) {
       roster.remove(server, nowNanos);
@@ -262,7 +266,10 @@ public final class Controller {
           entry.id().equals(keeper)
               ? learner.learned(Learned.inOrder(roster.sightings(nowNanos), merger::counts))
               : null;
-      direct(entry.id(), entry.applied(), learned, entry.id().equals(teacher), cells, nowNanos);
+      // A keeper hands the list back without the peers that it saw stop.
+      boolean wantsLearned =
+          entry.id().equals(teacher) || (learned != null && roster.hasAbsentees());
+      direct(entry.id(), entry.applied(), learned, wantsLearned, cells, nowNanos);
     }
   }
 

@@ -133,7 +133,7 @@ final class Roster {
    * Forgets and returns the silent ones that are not among them, which that one heard leave.
    */
   List<String> expect(List<Sighting> servers, long nowNanos) {
-    Set<String> listed = servers.stream().map(it -> it.server().name()).collect(toSet());
+    Set<String> listed = namesOf(servers);
     // An earlier release sends no list.
     List<String> gone =
         entries.values().stream()
@@ -156,6 +156,27 @@ final class Roster {
             absentees.sightings(nowNanos))
         .limit(MAX_SERVERS)
         .toList();
+  }
+
+  /** Forgets and returns the absentees that a later list omits, and that must have stopped. */
+  List<String> keepAbsentees(List<Sighting> servers, long nowNanos) {
+    Set<String> listed = namesOf(servers);
+    List<String> gone =
+        absentees
+            .sightings(nowNanos)
+            .map(it -> it.server().name())
+            .filter(name -> !listed.isEmpty() && !listed.contains(name))
+            .toList();
+    gone.forEach(name -> absentees.stopped(name, nowNanos));
+    return gone;
+  }
+
+  private static Set<String> namesOf(List<Sighting> servers) {
+    return servers.stream().map(it -> it.server().name()).collect(toSet());
+  }
+
+  boolean hasAbsentees() {
+    return !absentees.isEmpty();
   }
 
   boolean knows(String server) {

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RedisLane implements Lane {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final int MAX_TRIES = 4;
   private static final int MAX_OPENING_A_SERVER = 8;
   private static final int READ_BYTES = 256 << 10;
 
@@ -141,8 +140,10 @@ final class RedisLane implements Lane {
   private void unreachable(int server) {
     balancer.failed(server);
     for (Attempt attempt : giveUpOpening(server)) {
-      if (attempt.tries() < MAX_TRIES && servers.size() > 1) {
-        int step = ThreadLocalRandom.current().nextInt(1, servers.size());
+      if (attempt.tries() <= servers.size() && servers.size() > 1) {
+        // The first step spreads a lost server's pages, and the rest go round every server.
+        int step =
+            attempt.tries() == 1 ? ThreadLocalRandom.current().nextInt(1, servers.size()) : 1;
         send(attempt.page(), (server + step) % servers.size(), attempt.tries() + 1);
       } else {
         judge.score(attempt.page(), attempt.page().lookups());

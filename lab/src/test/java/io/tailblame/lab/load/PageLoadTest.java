@@ -26,7 +26,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every page here is two lookups of {@code a:1}, and the server gives one fixed reply. */
 class PageLoadTest {
@@ -92,7 +91,6 @@ class PageLoadTest {
   }
 
   @Test
-  @ExpectedToFail("a page is given up after four servers, drawn at random, have refused it")
   void aPageFindsTheOneServerThatListensAmongManyThatRefuse() throws Exception {
     try (Socket notListening = new Socket()) {
       notListening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

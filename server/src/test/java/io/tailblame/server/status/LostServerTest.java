@@ -71,7 +71,6 @@ class LostServerTest {
   }
 
   @Test
-  @ExpectedToFail("a controller takes one server's list, which may be from another cell")
   void aServerWhoseStopOnlyItsOwnCellSawIsNotMissed() {
     for (String peer : List.of("s1", "s2")) {
       var cells = new VirtualFleet("stock");
