@@ -8,6 +8,6 @@
 
 **Fix.** tailblame's cache is put in the old manager's map, as a subclass of the cache that was there, so that casts work. Any change to its native Caffeine cache evicts everything. A cache that cannot be replaced lasts under 2 s, as do all caches while a bean holds that manager, since it may have taken the cache earlier.
 
-**Cost.** It reads private fields of Spring's managers. If those go, entries last under 2 s. A change to a `ConcurrentMapCache`'s native map is not heard, and `removeCache` is heard only at that instance's next use of the cache.
+**Cost.** It reads private fields of Spring's managers. If those go, entries last under 2 s.
 
-**Test.** `AppManagersTest.annotationsThatNameTheOldManagerShareTheCacheOfThoseThatDoNot` and `evictionsThroughAnOldManagerThatIsLookedUpReachOtherInstances`.
+**Test.** `AppManagersTest.annotationsThatNameTheOldManagerShareEvictionsWithThoseThatDoNot` and `evictionsThroughAnOldManagerThatIsLookedUpReachOtherInstances`.

@@ -1,12 +1,14 @@
 package io.tailblame.spring.cache;
 
-import static java.util.Objects.requireNonNull;
-
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.support.NoOpCache;
@@ -18,109 +20,80 @@ import org.springframework.cache.support.NoOpCache;
  * call. Two calls share entries only if they are given the same store, by classes that are known to
  * add nothing to a key.
  */
-final class AppCaches {
-  private static final String SPRINGS = "org.springframework.cache.";
-  private static final Set<String> PLAIN_CACHES =
-      Set.of(
-          SPRINGS + "caffeine.CaffeineCache",
-          SPRINGS + "concurrent.ConcurrentMapCache",
-          SPRINGS + "jcache.JCacheCache");
-  private static final Set<String> PACKAGES_OF_PLAIN_STORES =
-      Set.of(
-          "java.util.concurrent",
-          "com.github.benmanes.caffeine.cache",
-          "com.github.benmanes.caffeine.jcache",
-          "com.google.common.cache",
-          "org.ehcache.jsr107");
+final class AppCaches implements AutoCloseable {
+  /** The backend of caches that get none of their own. */
+  static final String OTHERS = "other-caches";
 
   private final Function<String, TailblameCache> backends;
-  private final StandIns standIns = new StandIns();
+  private final CacheManager fallback;
+  private final Imitations imitations = new Imitations();
+  private final StandIns standIns = new StandIns(imitations);
 
-  /** The app's manager may wrap tailblame's. */
-  private final ThreadLocal<Boolean> asking = ThreadLocal.withInitial(() -> false);
+  /** What the app's own code was last given in place of each of its caches. */
+  private final Map<Cache, Cache> handedOut =
+      Caffeine.newBuilder().weakKeys().weakValues().<Cache, Cache>build().asMap();
 
   private volatile Set<String> served = Set.of();
 
-  AppCaches(Function<String, TailblameCache> backends) {
+  /** Takes the manager to ask if the app has none, or its own lacks a name. */
+  AppCaches(Function<String, TailblameCache> backends, CacheManager fallback) {
     this.backends = backends;
+    this.fallback = fallback;
   }
 
-  static boolean isSprings(Class<?> type) {
-    return type.getName().startsWith(SPRINGS);
-  }
-
-  private static boolean isPlain(Cache cache) {
-    return PLAIN_CACHES.contains(cache.getClass().getName())
-        && PACKAGES_OF_PLAIN_STORES.contains(cache.getNativeCache().getClass().getPackageName());
-  }
-
-  /** Takes off the decorator that waits for a commit, as tailblame does anyway. */
-  static Cache undecorated(Cache cache) {
-    return cache.getClass().getName().equals(SPRINGS + "transaction.TransactionAwareCacheDecorator")
-        ? (Cache) requireNonNull(new BeanWrapperImpl(cache).getPropertyValue("targetCache"))
-        : cache;
-  }
-
-  /**
-   * Puts the caches that annotations or properties name inside the managers that used to serve
-   * them.
-   */
-  void moveInto(List<CacheManager> managers, Set<String> names) {
-    managers.forEach(standIns::enter);
+  /** Puts the caches that annotations or properties name inside the managers that served them. */
+  void moveInto(List<CacheManager> managers, Set<String> names, RenewalSurvey survey) {
+    served = names;
+    List<TailblameCache> movable =
+        names.stream().filter(name -> !survey.holdsFutures(name)).map(backends).toList();
+    managers.forEach(manager -> standIns.enter(manager, movable, survey::isHeld));
     for (String name : names) {
-      for (Cache apps : standIns.cachesNamed(name)) {
-        var unused = isPlain(apps) && standIn(backends.apply(name), apps);
+      if (inPlaceOf(fallback, name) instanceof CachePart part) {
+        part.whole().parts().hear(part.store());
       }
     }
-    served = names;
   }
 
-  private boolean standIn(TailblameCache whole, Cache apps) {
-    CachePart part = whole.partFor(apps.getNativeCache(), null);
-    boolean replaced = standIns.replace(apps, part);
-    if (replaced) {
-      whole.parts().hear(part.number());
-    }
-    return replaced;
+  boolean isServed(String name) {
+    return served.contains(name);
   }
 
   /** Returns tailblame's cache, if that is what the app has been given. */
   @Nullable CachePart recognise(Cache cache) {
-    return standIns.behind(undecorated(cache));
+    return imitations.behind(SpringsCaches.undecorated(cache));
   }
 
   /** Returns what replaces the cache that the app's manager, if any, gives this thread. */
   @Nullable Cache inPlaceOf(@Nullable CacheManager manager, String name) {
-    if (manager != null && !asking.get()) {
-      asking.set(true);
-      try {
-        Cache apps = manager.getCache(name);
-        // A fixed list of names need not have this one. The app's own class may be refusing it.
-        if (apps != null || !isSprings(manager.getClass())) {
-          return apps == null ? null : inPlaceOf(name, apps);
-        }
-      } finally {
-        asking.set(false);
-      }
+    Cache apps = manager == null ? null : manager.getCache(name);
+    // A fixed list of names need not have this one. The app's own class may be refusing it.
+    if (apps == null && (manager == null || SpringsCaches.isSprings(manager.getClass()))) {
+      apps = fallback.getCache(name);
     }
-    TailblameCache whole = backends.apply(name);
-    CachePart own = whole.partFor(this, null);
-    whole.parts().hear(own.number());
-    return own;
+    return apps == null ? null : replace(apps, name);
   }
 
-  Cache inPlaceOf(String name, Cache given) {
-    Cache apps = undecorated(given);
-    CachePart ours = standIns.behind(apps);
+  /**
+   * Returns what replaces a resolver's cache. Its name may hold a tenant, so its backend is that of
+   * the longest annotated name within it.
+   */
+  Cache inPlaceOf(Cache given, Collection<String> annotated) {
+    String name =
+        Stream.concat(served.stream(), annotated.stream())
+            .filter(given.getName()::contains)
+            .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+            .orElse(OTHERS);
+    return replace(given, name);
+  }
+
+  private Cache replace(Cache given, String name) {
+    Cache apps = SpringsCaches.undecorated(given);
+    CachePart ours = imitations.behind(apps);
     if (ours != null || apps.getClass() == NoOpCache.class) {
       return ours != null ? ours : apps;
     }
-    if (isPlain(apps)) {
-      TailblameCache whole = backends.apply(name);
-      if (served.contains(name) && standIn(whole, apps)) {
-        whole.announce(CacheKey.EVERY_KEY); // The app has had its manager drop the last stand-in.
-      }
-      return whole.partFor(apps.getNativeCache(), given);
+    if (SpringsCaches.isPlain(apps)) {
+      return new CachePart(backends.apply(name), apps.getNativeCache(), given);
     }
     CachePart inside = partInside(apps);
     if (inside != null) {
@@ -136,14 +109,35 @@ final class AppCaches {
         "stores nothing",
         apps.getClass().getName()
             + " may keep callers apart by more than their keys. Put any tenant in the key, as with a KeyGenerator, and remove the CacheManager or CacheResolver that gives that class");
-    return new CachePart(whole, Parts.NONE, given);
+    return new CachePart(whole, Parts.NO_STORE, given);
   }
 
   private @Nullable CachePart partInside(Cache decorator) {
     try {
-      return standIns.behind(decorator.getNativeCache());
+      return imitations.behind(decorator.getNativeCache());
     } catch (RuntimeException hasNone) {
       return null;
     }
+  }
+
+  /** Returns a cache in the class that the app's own code expects, if that can be done. */
+  Cache imitating(Cache cache) {
+    if (cache instanceof CachePart part && part.replaced() != null) {
+      Cache apps = SpringsCaches.undecorated(part.replaced());
+      if (SpringsCaches.isPlain(apps) && Imitations.canImitate(apps)) {
+        Cache last = handedOut.get(apps);
+        if (last == null || !part.equals(imitations.behind(last))) {
+          last = imitations.of(apps, part, part);
+          handedOut.put(apps, last);
+        }
+        return last;
+      }
+    }
+    return cache;
+  }
+
+  @Override
+  public void close() {
+    standIns.close();
   }
 }

@@ -9,9 +9,10 @@ import org.springframework.cache.Cache;
 /**
  * The cache that Spring and the app are given: one of the {@link Parts} of a backend. Thread-safe.
  *
+ * @param store what the app would have kept these entries in. Only its identity matters.
  * @param replaced the app's own cache, if its code may still read that. It gets the evictions too.
  */
-record CachePart(TailblameCache whole, long number, @Nullable Cache replaced) implements Cache {
+record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) implements Cache {
   @Override
   public String getName() {
     return whole.name();
@@ -24,7 +25,7 @@ record CachePart(TailblameCache whole, long number, @Nullable Cache replaced) im
 
   @Override
   public @Nullable ValueWrapper get(Object key) {
-    return whole.get(number, key);
+    return whole.get(whole.numberOf(store), key);
   }
 
   @Override
@@ -40,7 +41,7 @@ record CachePart(TailblameCache whole, long number, @Nullable Cache replaced) im
 
   @Override
   public <T> @Nullable T get(Object key, Callable<T> loader) {
-    return whole.get(number, key, loader);
+    return whole.get(whole.numberOf(store), key, loader);
   }
 
   /** A value that comes on another thread has no known age, so none is kept. */
@@ -56,7 +57,7 @@ record CachePart(TailblameCache whole, long number, @Nullable Cache replaced) im
 
   @Override
   public void put(Object key, @Nullable Object value) {
-    if (!whole.completeLoad(number, key, value)) {
+    if (!whole.completeLoad(whole.numberOf(store), key, value)) {
       evict(key);
     }
   }

@@ -9,17 +9,20 @@ import io.tailblame.spring.SpringTransactions;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import io.tailblame.spring.TailblameProperties;
 import java.sql.SQLException;
+import java.util.Map;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.support.AbstractBeanFactoryPointcutAdvisor;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.beans.BeanWrapperImpl;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.AutoConfigureOrder;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
@@ -46,6 +49,8 @@ import org.springframework.util.ClassUtils;
       "org.springframework.boot.autoconfigure.cache.CacheAutoConfiguration",
       "org.springframework.boot.cache.autoconfigure.CacheAutoConfiguration"
     })
+// A library's manager may keep tenants apart, and must not back off for ours.
+@AutoConfigureOrder(Ordered.LOWEST_PRECEDENCE)
 @ConditionalOnProperty(PREFIX + ".enabled")
 @ConditionalOnBean(BeanFactoryCacheOperationSourceAdvisor.class)
 public class CacheableAutoConfiguration {
@@ -85,20 +90,15 @@ public class CacheableAutoConfiguration {
       ObjectProvider<AppChangeTables> table,
       ReplacedManager replaced) {
     return new TailblameCacheManager(
-        cache,
-        properties.cacheable(),
-        environment.getProperty("spring.cache.caffeine.spec", ""),
-        table.getIfAvailable(),
-        replaced);
+        cache, properties.cacheable(), environment, table.getIfAvailable(), replaced);
   }
 
   @Bean
   @Lazy(false)
-  Takeover tailblameTakeover(
-      CacheInterceptor springs,
-      TailblameCacheManager manager,
-      ConfigurableListableBeanFactory beans) {
-    Takeover takeover = new Takeover(manager, springs.getCacheResolver());
+  Takeover tailblameTakeover(CacheInterceptor springs, ConfigurableListableBeanFactory beans) {
+    Takeover takeover =
+        new Takeover(
+            beans.getBean(MANAGER, TailblameCacheManager.class), springs.getCacheResolver());
     springs.setCacheResolver(takeover::resolve);
     tellJCache(beans, "cacheManager", takeover.asManager());
     return takeover;
@@ -125,6 +125,29 @@ public class CacheableAutoConfiguration {
         caches.start(takeover, survey);
       } catch (SQLException e) {
         throw new IllegalStateException("the watched tables could not be read", e);
+      }
+    };
+  }
+
+  /**
+   * The actuator refuses a name that two managers have, so it gets ours under the old one's name.
+   */
+  @Bean
+  static BeanPostProcessor tailblameCachesEndpoint() {
+    return new BeanPostProcessor() {
+      @Override
+      @SuppressWarnings("unchecked")
+      public Object postProcessBeforeInitialization(Object bean, String name) {
+        if (bean.getClass().getName().matches("org\\.springframework\\.boot\\..*\\.CachesEndpoint")
+            && new DirectFieldAccessor(bean).getPropertyValue("cacheManagers")
+                instanceof Map<?, ?> managers
+            && managers.get(MANAGER) instanceof TailblameCacheManager ours
+            && managers.containsValue(ours.replaced())) {
+          managers.remove(MANAGER);
+          ((Map<String, Object>) managers)
+              .replaceAll((key, it) -> it.equals(ours.replaced()) ? ours : it);
+        }
+        return bean;
       }
     };
   }

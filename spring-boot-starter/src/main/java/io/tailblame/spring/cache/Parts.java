@@ -1,6 +1,7 @@
 package io.tailblame.spring.cache;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Parts {
   /** The part that stores nothing. */
   static final long NONE = -1;
+
+  /** The store of that part. */
+  static final Object NO_STORE = new Object();
 
   /** The part whose keys are spelt with no number. */
   static final long FIRST = 0;
@@ -25,6 +29,12 @@ final class Parts {
 
   // Guarded by this object's lock.
   private long next = FIRST;
+  private final Set<Object> heardStores =
+      Collections.newSetFromMap(Caffeine.newBuilder().weakKeys().<Object, Boolean>build().asMap());
+
+  Parts() {
+    numbers.put(NO_STORE, NONE);
+  }
 
   /**
    * Returns the number of the part that replaces a store of the app's.
@@ -41,12 +51,20 @@ final class Parts {
       several = true;
       dropAll.run();
     }
-    return numbers.computeIfAbsent(store, first -> next++);
+    long number = numbers.computeIfAbsent(store, first -> next++);
+    if (heardStores.contains(store)) {
+      heard.add(number);
+    }
+    return number;
   }
 
-  /** Says that each eviction that the app makes from a part reaches tailblame. */
-  void hear(long number) {
-    heard.add(number);
+  /** Says that each eviction that the app makes from a store reaches tailblame. */
+  synchronized void hear(Object store) {
+    heardStores.add(store);
+    Long number = numbers.get(store);
+    if (number != null) {
+      heard.add(number);
+    }
   }
 
   boolean isHeard(long number) {

@@ -42,6 +42,8 @@ final class RenewalSurvey {
 
   private final @Nullable TransactionAttributeSource transactions;
   private final Set<String> named = new TreeSet<>();
+  private final ConfigurableListableBeanFactory beans;
+  private final Set<String> ofFutures = new HashSet<>();
   private final Set<String> evicted = new HashSet<>();
 
   private final Set<String> annotatedBeans = new HashSet<>();
@@ -62,6 +64,7 @@ final class RenewalSurvey {
         namesOfReplaced.addAll(List.of(beans.getAliases(manager)));
       }
     }
+    this.beans = beans;
     transactions = beans.getBeanProvider(TransactionAttributeSource.class).getIfUnique();
     for (String bean : beans.getBeanDefinitionNames()) {
       Class<?> target = AutoProxyUtils.determineTargetClass(beans, bean);
@@ -80,7 +83,6 @@ final class RenewalSurvey {
     rivalManager = findRival(beans, namedManagers);
   }
 
-  /** Spring's own beans, as for metrics, hold every manager and evict through none. */
   private static @Nullable String findRival(
       ConfigurableListableBeanFactory beans, Set<String> inUse) {
     for (String manager : beans.getBeanNamesForType(CacheManager.class)) {
@@ -89,17 +91,46 @@ final class RenewalSurvey {
           || Stream.of(beans.getAliases(manager)).anyMatch(inUse::contains)) {
         continue;
       }
-      for (String holder : beans.getDependentBeans(manager)) {
-        Class<?> type = beans.containsBean(holder) ? beans.getType(holder) : null;
-        if (type != null
-            && !type.getName().startsWith("org.springframework.")
-            && !CacheResolver.class.isAssignableFrom(type)) {
-          return "the bean %s holds the CacheManager %s, whose evictions may reach no annotated cache. Keep one manager, and inject it there as a plain CacheManager"
-              .formatted(holder, manager);
-        }
+      String holder = holderOf(beans, manager, CacheResolver.class);
+      if (holder != null) {
+        return "the bean %s holds the CacheManager %s, whose evictions may reach no annotated cache. Keep one manager, and inject it there as a plain CacheManager"
+            .formatted(holder, manager);
       }
     }
     return null;
+  }
+
+  /**
+   * Returns a bean that has been given another, and is not of the type that only passes it on.
+   * Spring's own beans, as for metrics, hold every manager and evict through none.
+   */
+  private static @Nullable String holderOf(
+      ConfigurableListableBeanFactory beans, String held, Class<?> passing) {
+    for (String holder : beans.getDependentBeans(held)) {
+      Class<?> type = beans.containsBean(holder) ? beans.getType(holder) : null;
+      if (type != null
+          && !type.getName().startsWith("org.springframework.")
+          && !passing.isAssignableFrom(type)) {
+        return holder;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a cache or native cache is itself a bean, which one of the app's holds. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isHeld(Object cache) {
+    return Stream.of(beans.getSingletonNames())
+        .anyMatch(
+            name ->
+                !beans.isCurrentlyInCreation(name)
+                    && beans.getSingleton(name) == cache
+                    && holderOf(beans, name, CacheManager.class) != null);
+  }
+
+  /** Returns whether a method that names its own manager keeps futures in a cache of this name. */
+  boolean holdsFutures(String cache) {
+    return ofFutures.contains(cache);
   }
 
   private void note(Class<?> type, Method method, CacheOperation operation) {
@@ -110,6 +141,9 @@ final class RenewalSurvey {
       named.addAll(operation.getCacheNames());
     }
     if (!EarlyEvictions.evicts(operation)) {
+      if (isAsync(method)) {
+        ofFutures.addAll(operation.getCacheNames());
+      }
       if (isServed && isAsync(method)) {
         throw new IllegalStateException(
             "tailblame cannot tell how old the result of %s is, since that comes on another thread; cache a method that returns the value, or name another cacheManager in its annotation"

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.beans.factory.support.AbstractBeanDefinition;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.support.SimpleCacheManager;
@@ -30,30 +32,44 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
     List<String> apps =
         Stream.of(beans.getBeanNamesForType(CacheManager.class, true, false))
             .filter(name -> !name.equals(ours) && beans.containsBeanDefinition(name))
-            .filter(name -> beans.getBeanDefinition(name).isAutowireCandidate())
+            .filter(
+                name ->
+                    beans.getMergedBeanDefinition(name) instanceof AbstractBeanDefinition it
+                        && it.isAutowireCandidate()
+                        && it.isDefaultCandidate())
             .toList();
-    if (apps.size() <= 1) {
-      apps.forEach(name -> beans.getBeanDefinition(name).setPrimary(false));
+    if (apps.size() > 1
+        || !apps.stream().allMatch(it -> beans.getBeanDefinition(it).isSingleton())) {
+      beans.getBeanDefinition(ours).setAutowireCandidate(false);
+      finder = () -> isAnyBeingMade(beans, apps) ? null : springsChoice(beans);
+      return;
     }
-    beans.getBeanDefinition(ours).setPrimary(apps.size() <= 1);
+    beans.getBeanDefinition(ours).setPrimary(true);
     if (apps.isEmpty()) {
       List<String> caches = List.of(beans.getBeanNamesForType(Cache.class, true, false));
+      BeanFactory parent = beans.getParentBeanFactory();
+      found = parent == null ? null : springsChoice(parent);
       finder = () -> ofCacheBeans(beans, caches);
+    } else {
+      beans.getBeanDefinition(apps.get(0)).setPrimary(false);
+      finder =
+          () -> isAnyBeingMade(beans, apps) ? null : beans.getBean(apps.get(0), CacheManager.class);
     }
-    for (String name : apps) {
-      if (apps.size() == 1 || beans.getBeanDefinition(name).isPrimary()) {
-        // While it is being made, it can be asking for tailblame's caches only to wrap them.
-        finder =
-            () ->
-                beans.isCurrentlyInCreation(name) ? null : beans.getBean(name, CacheManager.class);
-      }
-    }
+  }
+
+  private static @Nullable CacheManager springsChoice(BeanFactory beans) {
+    return beans.getBeanProvider(CacheManager.class).getIfUnique();
+  }
+
+  /** Such a bean can be asking for tailblame's caches only to wrap them. */
+  private static boolean isAnyBeingMade(ConfigurableListableBeanFactory beans, List<String> names) {
+    return names.stream().anyMatch(beans::isCurrentlyInCreation);
   }
 
   /** Returns the manager that Spring Boot would have made. */
   private static @Nullable CacheManager ofCacheBeans(
       ConfigurableListableBeanFactory beans, List<String> names) {
-    if (names.isEmpty() || names.stream().anyMatch(beans::isCurrentlyInCreation)) {
+    if (names.isEmpty() || isAnyBeingMade(beans, names)) {
       return null;
     }
     SimpleCacheManager manager = new SimpleCacheManager();

@@ -1,156 +1,113 @@
 package io.tailblame.spring.cache;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
-import java.util.ArrayList;
+import io.tailblame.time.Tasks;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.regex.Pattern;
-import org.aopalliance.intercept.MethodInterceptor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.springframework.aop.framework.ProxyFactory;
-import org.springframework.aop.support.AopUtils;
-import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
-import org.springframework.cache.concurrent.ConcurrentMapCache;
-import org.springframework.cglib.proxy.Callback;
-import org.springframework.cglib.proxy.Enhancer;
-import org.springframework.cglib.proxy.InvocationHandler;
-import org.springframework.cglib.proxy.NoOp;
-import org.springframework.util.ClassUtils;
-import org.springframework.util.ReflectionUtils;
 
 /**
- * Puts tailblame's caches inside the manager that they replace, so that code which still names or
- * looks up that manager reaches them. Spring has no way to do that but through its managers'
- * fields. A manager that lacks those is left alone. Thread-safe.
+ * Keeps tailblame's caches inside the managers that they replace, so that code which still names or
+ * looks up a manager reaches them. Spring has no way to do that but through its managers' fields. A
+ * manager that lacks those is left alone. Thread-safe.
  */
-final class StandIns {
-  /** The methods by which Caffeine's own cache, or its map, may be changed. */
-  private static final Pattern CHANGING =
-      Pattern.compile(
-          "(invalidate|clear|remove|put|replace|compute|merge).*|keySet|entrySet|values");
+final class StandIns implements AutoCloseable {
+  private static final long PAUSE_MILLIS = 500;
 
-  private record Owner(CacheManager manager, Map<String, Cache> caches) {}
+  private final Imitations imitations;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Tasks.daemons("tailblame-stand-ins"));
 
-  private final List<Owner> owners = new CopyOnWriteArrayList<>();
+  StandIns(Imitations imitations) {
+    this.imitations = imitations;
+  }
 
-  /** By the identity of each stand-in, and of its native cache. */
-  private final Map<Object, CachePart> parts =
-      Caffeine.newBuilder().weakKeys().<Object, CachePart>build().asMap();
-
-  /** Takes a manager, or those that it wraps. */
+  /**
+   * Moves into a manager, or those that it wraps.
+   *
+   * @param isHeld whether a bean has been given this cache or native cache, past the manager
+   */
   @SuppressWarnings("unchecked")
-  void enter(CacheManager manager) {
-    if (springsField(manager, "cacheMap") instanceof Map<?, ?> caches) {
-      owners.add(new Owner(manager, (Map<String, Cache>) caches));
-    } else if (springsField(manager, "targetCacheManager") instanceof CacheManager inner) {
-      enter(inner);
-    } else if (springsField(manager, "cacheManagers") instanceof List<?> inners) {
-      inners.forEach(inner -> enter((CacheManager) inner));
+  void enter(CacheManager manager, List<TailblameCache> backends, Predicate<Object> isHeld) {
+    if (SpringsCaches.field(manager, "cacheMap") instanceof Map<?, ?> caches) {
+      for (TailblameCache whole : backends) {
+        Place place = new Place(manager, (Map<String, Cache>) caches, whole, isHeld);
+        if (place.take()) {
+          var unused = Tasks.repeat(timer, PAUSE_MILLIS, PAUSE_MILLIS, MILLISECONDS, place::keep);
+        }
+      }
+    } else if (SpringsCaches.field(manager, "targetCacheManager") instanceof CacheManager inner) {
+      enter(inner, backends, isHeld);
+    } else if (SpringsCaches.field(manager, "cacheManagers") instanceof List<?> inners) {
+      inners.forEach(inner -> enter((CacheManager) inner, backends, isHeld));
     }
   }
 
-  static @Nullable Object springsField(Object owner, String name) {
-    Field field = ReflectionUtils.findField(owner.getClass(), name);
-    return field != null && AppCaches.isSprings(field.getDeclaringClass())
-        ? new DirectFieldAccessor(owner).getPropertyValue(name)
-        : null;
+  @Override
+  public void close() {
+    timer.shutdown();
   }
 
-  /** Returns the managers' caches of a name, which they may make only now. */
-  List<Cache> cachesNamed(String name) {
-    List<Cache> found = new ArrayList<>();
-    for (Owner owner : owners) {
+  /** One name in one manager. Once it is taken, it belongs to the timer's thread. */
+  private final class Place {
+    private final CacheManager manager;
+    private final Map<String, Cache> caches;
+    private final TailblameCache whole;
+    private final Predicate<Object> isHeld;
+    private @Nullable Cache displaced;
+
+    Place(
+        CacheManager manager,
+        Map<String, Cache> caches,
+        TailblameCache whole,
+        Predicate<Object> isHeld) {
+      this.manager = manager;
+      this.caches = caches;
+      this.whole = whole;
+      this.isHeld = isHeld;
+    }
+
+    /** Returns whether it has put a stand-in there. */
+    boolean take() {
+      Cache apps = occupant();
+      if (apps == null || !SpringsCaches.isPlain(apps) || !Imitations.canImitate(apps)) {
+        return false;
+      }
+      Object store = apps.getNativeCache();
+      // The app may have named this manager to get a cache apart, so only evictions are shared.
+      CachePart named = new CachePart(whole, this, apps);
+      caches.put(whole.name(), imitations.of(apps, named, new CachePart(whole, store, apps)));
+      if (!isHeld.test(apps) && !isHeld.test(store)) {
+        whole.parts().hear(store);
+        whole.parts().hear(this);
+      }
+      displaced = apps;
+      return true;
+    }
+
+    private @Nullable Cache occupant() {
       try {
-        var unused = owner.manager().getCache(name);
+        var unused = caches.containsKey(whole.name()) ? null : manager.getCache(whole.name());
       } catch (RuntimeException needsATenant) {
-        continue;
+        return null;
       }
-      Cache held = owner.caches().get(name);
-      if (held != null) {
-        found.add(AppCaches.undecorated(held));
-      }
+      Cache held = caches.get(whole.name());
+      return held == null ? null : SpringsCaches.undecorated(held);
     }
-    return found;
-  }
 
-  /** Puts a part in the place of a cache of Spring's own class, and returns whether it could. */
-  boolean replace(Cache apps, CachePart part) {
-    for (Owner owner : owners) {
-      Cache held = owner.caches().get(part.getName());
-      Cache standIn =
-          held != null && AppCaches.undecorated(held).equals(apps) ? imitate(apps, part) : null;
-      if (standIn != null) {
-        parts.put(standIn, part);
-        parts.put(standIn.getNativeCache(), part);
-        owner.caches().put(part.getName(), standIn);
-        return true;
+    void keep() {
+      if (displaced != null) {
+        displaced.invalidate(); // A bean may have taken it before the start, and still read it.
+      }
+      if (take()) {
+        whole.announce(CacheKey.EVERY_KEY); // The manager was reset, and evictions went unheard.
       }
     }
-    return false;
-  }
-
-  /** Returns the part behind a stand-in, or behind its native cache. */
-  @Nullable CachePart behind(Object standIn) {
-    return standIn instanceof CachePart part ? part : parts.get(standIn);
-  }
-
-  private static @Nullable Cache imitate(Cache apps, CachePart part) {
-    Class<?> caffeines = com.github.benmanes.caffeine.cache.Cache.class;
-    Object store = apps.getNativeCache();
-    if (apps instanceof ConcurrentMapCache) {
-      return subclass(apps, part, ConcurrentMap.class, new ConcurrentHashMap<>());
-    }
-    return caffeines.isInstance(store) && !(store instanceof LoadingCache)
-        ? subclass(apps, part, caffeines, clearing(part, caffeines, store))
-        : null;
-  }
-
-  /** The app may cast its cache, whose final methods rule out a plain proxy. */
-  private static Cache subclass(Cache apps, CachePart part, Class<?> storeType, Object store) {
-    Enhancer subclass = new Enhancer();
-    subclass.setSuperclass(apps.getClass());
-    InvocationHandler toPart =
-        (self, method, arguments) ->
-            AopUtils.invokeJoinpointUsingReflection(
-                part, requireNonNull(ofCache(method)), arguments);
-    subclass.setCallbacks(new Callback[] {toPart, NoOp.INSTANCE});
-    subclass.setCallbackFilter(method -> ofCache(method) != null ? 0 : 1);
-    return (Cache)
-        subclass.create(
-            new Class<?>[] {String.class, storeType, boolean.class},
-            new Object[] {apps.getName(), store, true});
-  }
-
-  private static @Nullable Method ofCache(Method method) {
-    return ClassUtils.getMethodIfAvailable(
-        Cache.class, method.getName(), method.getParameterTypes());
-  }
-
-  /** Caffeine's cache holds none of the part's keys, so any change to it stands for them all. */
-  private static Object clearing(CachePart part, Class<?> type, Object store) {
-    MethodInterceptor advice =
-        call -> {
-          String name = call.getMethod().getName();
-          if (CHANGING.matcher(name).matches()) {
-            part.clear();
-          }
-          Object result = call.proceed();
-          return result != null && name.equals("asMap")
-              ? clearing(part, ConcurrentMap.class, result)
-              : result;
-        };
-    ProxyFactory proxies = new ProxyFactory(type, advice);
-    proxies.setTarget(store);
-    return proxies.getProxy();
   }
 }

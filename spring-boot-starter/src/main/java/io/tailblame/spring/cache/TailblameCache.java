@@ -23,7 +23,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.springframework.cache.Cache;
 import org.springframework.cache.Cache.ValueRetrievalException;
 import org.springframework.cache.Cache.ValueWrapper;
 
@@ -117,8 +116,8 @@ final class TailblameCache {
   }
 
   /** Returns the part that holds what a store of the app's would. */
-  CachePart partFor(Object store, @Nullable Cache replaced) {
-    return new CachePart(this, parts.numberOf(store, () -> drop(CacheKey.EVERY_KEY)), replaced);
+  long numberOf(Object store) {
+    return parts.numberOf(store, () -> drop(CacheKey.EVERY_KEY));
   }
 
   void drop(String change) {

@@ -15,22 +15,31 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
+import org.springframework.core.env.Environment;
 
 /** Makes each of Spring's caches a backend, and decides which the change table may renew. */
-final class TailblameCacheManager implements CacheManager {
+final class TailblameCacheManager implements CacheManager, AutoCloseable {
   private static final Duration USUAL_BOUND = Duration.ofSeconds(2);
   private static final Duration DEFAULT_TIME_TO_LIVE = Duration.ofMinutes(10);
   private static final long DEFAULT_MAX_ON_HEAP = 10_000;
+
+  /** Past this many, names that the app makes up share a backend, since a server has a limit. */
+  private static final int MAX_BACKENDS = 128;
 
   private final Tailblame tailblame;
   private final CacheableProperties properties;
   private final @Nullable AppChangeTables table;
   private final ReplacedManager replaced;
-  private final AppCaches appCaches = new AppCaches(this::backendOf);
+  private final AppCaches appCaches;
+
+  /** The app's manager may wrap this one. */
+  private final ThreadLocal<Boolean> asking = ThreadLocal.withInitial(() -> false);
+
   private final Duration timeToLive;
   private final long maxOnHeap;
   private final PlainData plain = new PlainData();
@@ -42,14 +51,21 @@ final class TailblameCacheManager implements CacheManager {
   TailblameCacheManager(
       Tailblame tailblame,
       CacheableProperties properties,
-      String caffeineSpec,
+      Environment environment,
       @Nullable AppChangeTables table,
       ReplacedManager replaced) {
-    Policy<Object, Object> before = Caffeine.from(caffeineSpec).build(key -> key).policy();
+    Policy<Object, Object> before =
+        Caffeine.from(environment.getProperty("spring.cache.caffeine.spec", ""))
+            .build(key -> key)
+            .policy();
     this.tailblame = tailblame;
     this.properties = properties;
     this.table = table;
     this.replaced = replaced;
+    this.appCaches =
+        new AppCaches(
+            this::backendOf,
+            SpringsCaches.localManager(environment.getProperty("spring.cache.type", "")));
     this.maxOnHeap = before.eviction().map(Policy.Eviction::getMaximum).orElse(DEFAULT_MAX_ON_HEAP);
     this.timeToLive =
         requireNonNullElse(
@@ -63,7 +79,7 @@ final class TailblameCacheManager implements CacheManager {
   synchronized void start(RenewalSurvey found, List<CacheManager> oldManagers) throws SQLException {
     Set<String> served = new HashSet<>(found.cacheNames());
     served.addAll(properties.caches().keySet());
-    appCaches.moveInto(oldManagers, served);
+    appCaches.moveInto(oldManagers, served, found);
     if (table != null) {
       table.watch();
       table.whileEvictionsAreUnsent(() -> caches.keySet().forEach(this::dropAll));
@@ -82,7 +98,18 @@ final class TailblameCacheManager implements CacheManager {
 
   @Override
   public @Nullable Cache getCache(String name) {
-    return appCaches.inPlaceOf(replaced(), name);
+    Cache cache = inPlaceOf(replaced(), name);
+    return cache == null ? null : appCaches.imitating(cache);
+  }
+
+  @Nullable Cache inPlaceOf(@Nullable CacheManager apps, String name) {
+    boolean isNested = asking.get();
+    asking.set(true);
+    try {
+      return appCaches.inPlaceOf(isNested ? null : apps, name);
+    } finally {
+      asking.set(isNested);
+    }
   }
 
   @Nullable CacheManager replaced() {
@@ -95,7 +122,10 @@ final class TailblameCacheManager implements CacheManager {
 
   TailblameCache backendOf(String name) {
     TailblameCache cache = caches.get(name);
-    return cache != null ? cache : open(name);
+    if (cache != null) {
+      return cache;
+    }
+    return open(caches.size() < MAX_BACKENDS || appCaches.isServed(name) ? name : AppCaches.OTHERS);
   }
 
   private synchronized TailblameCache open(String name) {
@@ -168,6 +198,16 @@ final class TailblameCacheManager implements CacheManager {
 
   @Override
   public Collection<String> getCacheNames() {
-    return List.copyOf(caches.keySet());
+    Set<String> names = new TreeSet<>(caches.keySet());
+    CacheManager apps = replaced();
+    if (apps != null && SpringsCaches.field(apps, "cacheMap") != null) {
+      names.addAll(apps.getCacheNames());
+    }
+    return names;
+  }
+
+  @Override
+  public void close() {
+    appCaches.close();
   }
 }

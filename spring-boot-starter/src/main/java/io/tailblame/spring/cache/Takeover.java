@@ -24,7 +24,7 @@ final class Takeover {
     // The app's resolver may override this field's getter, and need a tenant there.
     configured =
         apps != null
-                && StandIns.springsField(apps, "cacheManager") instanceof CacheManager known
+                && SpringsCaches.field(apps, "cacheManager") instanceof CacheManager known
                 && !manager.equals(known)
             ? known
             : null;
@@ -48,7 +48,7 @@ final class Takeover {
       return call.getOperation().getCacheNames().stream().map(this::cacheNamed).toList();
     }
     return apps.resolveCaches(call).stream()
-        .map(cache -> caches().inPlaceOf(cache.getName(), cache))
+        .map(cache -> caches().inPlaceOf(cache, call.getOperation().getCacheNames()))
         .toList();
   }
 
@@ -68,7 +68,7 @@ final class Takeover {
   }
 
   private Cache cacheNamed(String name) {
-    Cache cache = caches().inPlaceOf(configured != null ? configured : manager.replaced(), name);
+    Cache cache = manager.inPlaceOf(configured != null ? configured : manager.replaced(), name);
     if (cache == null) {
       throw new IllegalArgumentException("the app's CacheManager has no cache named " + name);
     }

@@ -231,13 +231,24 @@ class AppManagersTest {
     }
   }
 
+  static class HeldCache {
+    @Autowired Cache cache;
+
+    @Bean
+    static Cache salesCache() {
+      return new ConcurrentMapCache("sales");
+    }
+  }
+
   @Test
   void aCacheWhoseOwnEvictionsCannotBeHeardDoesNotLast() {
     try (Shop hidden = start(ResolverPerTenant.class);
         Shop decorated = start(DecoratingResolver.class);
+        Shop held = start(HeldCache.class);
         Shop plain = start()) {
       plain.awaitRenewals();
-      Supplier<List<UUID>> lookups = () -> List.of(hidden.find(1L), decorated.find(1L));
+      Supplier<List<UUID>> lookups =
+          () -> List.of(hidden.find(1L), decorated.find(1L), held.find(1L));
       List<UUID> before = as("north", lookups);
 
       letTheBoundPass();
@@ -279,7 +290,7 @@ class AppManagersTest {
 
   @ParameterizedTest
   @ValueSource(classes = {OldCaffeine.class, OldWrappers.class})
-  void annotationsThatNameTheOldManagerShareTheCacheOfThoseThatDoNot(Class<?> setup) {
+  void annotationsThatNameTheOldManagerShareEvictionsWithThoseThatDoNot(Class<?> setup) {
     postgres.sql("TRUNCATE sales");
     try (Shop reader = start(setup, Naming.class);
         Shop writer = start(setup, Naming.class)) {
