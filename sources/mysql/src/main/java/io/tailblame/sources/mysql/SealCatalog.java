@@ -88,7 +88,7 @@ final class SealCatalog {
       """;
 
   private static final String COUNTS =
-      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_create_view', 'Com_rename_table'%s)";
+      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_binlog', 'Com_create_view', 'Com_rename_table'%s)";
 
   /** Every session prints these alike. */
   private static final Pattern KEY_TYPES =
@@ -167,7 +167,8 @@ final class SealCatalog {
     catalog.requireAllLogged(connection);
     // MySQL keeps no trace of a table that is renamed and renamed back, and neither server does
     // of a partition that is exchanged twice. Only their counts of all such statements show those,
-    // and a view that is replaced. A count rises as its statement starts, so the procedure also
+    // a view that is replaced, and rows that are replayed. A count rises as its statement starts,
+    // so the procedure also
     // lists such statements while they wait for a lock.
     boolean partitioned =
         catalog.rows.stream().anyMatch(row -> row.get(0).equals("id") && row.get(2).contains("#"));

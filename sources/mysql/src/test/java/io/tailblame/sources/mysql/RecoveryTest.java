@@ -133,6 +133,17 @@ class RecoveryTest extends EachFlavour {
   }
 
   @Test
+  void replayedRowsThatBringNoChangeRowsEndTheEpoch() throws Exception {
+    db.sql("FLUSH LOGS; INSERT INTO p VALUES (10, 'logged'); DELETE FROM p WHERE id = 10");
+    String undoing = newestLog().get(0);
+    try (Sealer reader = new Sealer(setUp())) {
+      db.sql(undoing);
+
+      assertThat(reader.dropped()).containsExactly(Sealer.EVERY_KEY);
+    }
+  }
+
+  @Test
   void aBacklogFromBeforeARestartIsClearedAfterTheFirstWrite() throws Exception {
     MysqlChangeTable changes = setUp();
     db.sql(MANY_ROWS + "DO SLEEP(1)");
