@@ -4,4 +4,8 @@
 
 **Cause.** `Rebalancer` hands over only backends with a feed, and a pull is answered only with an entry that a feed renews.
 
-**Open.** No fix has been tried. The test is `DeployTest.aBackendWithALongerBoundAndNoFeedIsHandedOver`.
+**Fix.** A backend with a longer bound is moved too. Its pulls take any entry that is within the bound and has not been dropped, and the entry keeps its age.
+
+**Cost.** Those entries add to a handover's traffic. A new server still refuses values from before drops whose keys the log has lost, so a backend with very many drops is refetched.
+
+**Test.** `DeployTest.aBackendWithALongerBoundAndNoFeedIsHandedOver`.

@@ -6,6 +6,8 @@
 
 **Fix.** An unpooled backend sends its drops too. Its keys may not leave the server, so a drop goes as a wildcard that holds only the key's hash. A peer cannot look an entry up by that, so it notes the hash as it does a changed group.
 
+A server that was in no cell at all has no log. It keeps a mark with its cache, and drops every key of that backend when it joins one.
+
 **Also considered.** Giving up the entries when pooling starts would have cost hits, and left unpooled peers serving dropped values.
 
 **Test.** `PoolEditTest.turningPoolingOnBringsBackNoDroppedValue` and `anUnpooledBackendsDropReachesPeersWithoutItsKey`.

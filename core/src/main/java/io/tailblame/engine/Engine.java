@@ -350,6 +350,16 @@ public final class Engine implements AutoCloseable {
         && backends.values().stream().anyMatch(each -> each.kept.wereFound());
   }
 
+  /** See {@link Pool#afterDropsLeave}. The task runs inside this call, or on another thread. */
+  public void afterDropsLeave(Runnable task) {
+    Pool current = pool;
+    if (current == null) {
+      task.run();
+    } else {
+      current.afterDropsLeave(task);
+    }
+  }
+
   public Store store() {
     return store;
   }

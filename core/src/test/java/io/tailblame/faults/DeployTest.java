@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which entries outlast a server's clean stop and start. */
 class DeployTest {
@@ -87,7 +86,6 @@ class DeployTest {
   }
 
   @Test
-  @ExpectedToFail("only a backend with a feed is handed over")
   void aBackendWithALongerBoundAndNoFeedIsHandedOver() {
     NAMES.forEach(
         name ->

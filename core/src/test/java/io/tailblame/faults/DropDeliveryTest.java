@@ -189,6 +189,44 @@ class DropDeliveryTest {
     assertEndedInTimeAt("a2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a2", "b2"})
+  void dropsOutliveACrashOnceTheyAreSaidToHaveLeft(String other) {
+    start("a1", other, "b1");
+
+    writeAndDrop();
+    server("a1").engine.afterDropsLeave(server("a1").host::kill);
+
+    assertEndedInTimeAt(other, "b1");
+  }
+
+  @Test
+  void aServerThatDroppedKeysInNoCellTakesNoneBackWhenItJoins() {
+    start("a1", "a2");
+    Server alone = server("a1");
+    alone.engine.leaveCell();
+    alone.engine.removeBackend(origin.name);
+    alone.add(origin, UnaryOperator.identity());
+    time.pass(SECOND);
+    writeAndDrop();
+
+    fleet.start("a1", 1, alone.stop(), UnaryOperator.identity()).placeAmong(names);
+
+    assertEndedInTimeAt("a2");
+  }
+
+  @Test
+  void aGatewayThatHasLeftItsCellIsToldAfterItsRestart() {
+    start("a1", "b1");
+    server("b1").engine.leaveCell();
+    writeAndDrop();
+    time.pass(100 * MS);
+
+    fleet.start("b1", 1, server("b1").stop(), UnaryOperator.identity()).placeAmong(names);
+
+    assertEndedInTimeAt("b1");
+  }
+
   private Server server(String name) {
     return fleet.servers.get(name);
   }

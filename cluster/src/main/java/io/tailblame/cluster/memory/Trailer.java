@@ -26,7 +26,7 @@ record Trailer(String release, String boot, String server) {
   private static final int END_BYTES = 2 * Integer.BYTES;
 
   /** Change this with the arena's layout or the meaning of a stamp. */
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
 
   /** Returns the trailer of a server of this release, on this machine as it is now booted. */
   static Trailer of(String server) throws IOException {

@@ -142,6 +142,11 @@ final class Router implements PeerNetwork {
     }
   }
 
+  @Override
+  public void afterSending(Runnable task) {
+    ticker.atEndOfTurn(task);
+  }
+
   private void write(Frame frame, @Nullable ByteBuf out) {
     if (out != null) {
       out.writeBytes(frame.array(), 0, frame.length());

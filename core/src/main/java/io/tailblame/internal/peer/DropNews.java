@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.peer.DropLog.Stream;
+import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,6 +79,9 @@ final class DropNews {
   /** For each of its own streams that has drops yet to be sent, the number before them. */
   private final Map<Stream, Long> unsent = new LinkedHashMap<>();
 
+  /** The same for the drops that no other server has been sent at all. */
+  private final Map<Stream, Long> onlyHere = new LinkedHashMap<>();
+
   private BackendTable backends = new BackendTable(List.of());
   private long flushedPosition;
   private boolean flushDue;
@@ -119,7 +123,14 @@ final class DropNews {
   /** Brings a backend's entries up to date with the log, and the log with the drops they kept. */
   void open(PooledBackend backend, long nowNanos) {
     backend.dropDates = log.section(backend.nameId).dates;
+    boolean untold = backend.takeUntoldDrops();
     kept.load(backend, nowNanos);
+    if (untold) {
+      announce(
+          backend.nameId,
+          new Drop(Wildcards.EVERYTHING, nowNanos, Drop.MAX_HOPS, Drop.Cause.CALLED),
+          nowNanos);
+    }
     offerSoon();
   }
 
@@ -127,6 +138,7 @@ final class DropNews {
   void announce(long backendId, Drop drop, long nowNanos) {
     Stream stream = log.addOwn(backendId, drop);
     unsent.putIfAbsent(stream, stream.newest - 1);
+    onlyHere.putIfAbsent(stream, stream.newest - 1);
     if (hasFullFrame() || nowNanos >= nextFlushNanos) {
       sendNew(nowNanos);
     } else {
@@ -170,8 +182,28 @@ final class DropNews {
           members.listeners().forEach(peer -> listeners.send(peer.name, frame));
         });
     unsent.clear();
+    onlyHere.clear();
     flushedPosition = log.position();
     older.flush(backends, nowNanos);
+  }
+
+  boolean hasDropsOnlyHere() {
+    return !onlyHere.isEmpty();
+  }
+
+  /** Sends one server the drops that await the next frames, so that they outlive a crash. */
+  void sendAhead(long nowNanos) {
+    Peer first = members.listeners().stream().filter(Peer::holdsKeys).findFirst().orElse(null);
+    if (first == null) {
+      sendNew(nowNanos);
+      return;
+    }
+    onlyHere.forEach(
+        (stream, after) -> {
+          write(NEW, stream.after(after), nowNanos);
+          listeners.send(first.name, frame);
+        });
+    onlyHere.clear();
   }
 
   /** Sends what is unsent, and leaves the log with the backends' entries. */

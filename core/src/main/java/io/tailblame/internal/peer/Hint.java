@@ -56,7 +56,7 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
               ? backend.freshness.read(key, ValueSink.DISCARD)
               : backend.freshness.peek(key, ValueSink.DISCARD);
       // A mere copy is pulled again, or it would be valued as one, and never handed on.
-      boolean lacked = !held.renewed() || backend.freshness.holdsCopy(key);
+      boolean lacked = !backend.isWorthMoving(held, nowNanos) || backend.freshness.holdsCopy(key);
       // One that is held still learns of its uses, if it is about to be asked for in earnest.
       boolean wanted = (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses);
       if (wanted && lacked) {
@@ -70,7 +70,11 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
     private final boolean handedOver;
 
     Pull(PooledBackend backend, Key key, MessageKind hinted, long nowNanos) {
-      super(backend, key, nowNanos - Lease.NANOS, nowNanos + Lease.NANOS);
+      super(
+          backend,
+          key,
+          nowNanos - (backend.hasFeed ? Lease.NANOS : backend.freshness.leaseNanos()),
+          nowNanos + Lease.NANOS);
       handedOver = hinted == MessageKind.TRANSFER;
     }
 

@@ -75,7 +75,8 @@ final class Lifecycle {
    * run for a server that is back with its memory, and offer it its keys again while it serves.
    */
   private void fillLateBackends(List<PooledBackend> backends, long nowNanos) {
-    boolean anyNew = backends.stream().anyMatch(each -> each.hasFeed && !offered.contains(each));
+    boolean anyNew =
+        backends.stream().anyMatch(each -> each.isWorthMoving() && !offered.contains(each));
     if (anyNew && gathered(backends, nowNanos)) {
       offered = backends;
       members.self.run++;

@@ -10,6 +10,11 @@ public interface PeerNetwork {
   /** Sends a copy of a frame, or drops it. */
   void send(String peer, Frame frame);
 
+  /** Runs a task once it no longer holds back any frame that it has been given so far. */
+  default void afterSending(Runnable task) {
+    task.run();
+  }
+
   /** Returns how much has been sent to a peer that the network has yet to take. */
   default long backlogBytes(String peer) {
     return 0;

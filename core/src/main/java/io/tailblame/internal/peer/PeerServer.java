@@ -198,7 +198,8 @@ final class PeerServer {
    */
   private void answerPull(Request request, PooledBackend backend, Key key, long oldestNanos) {
     Reading entry = backend.freshness.peek(key, out);
-    if (entry.renewed() && entry.satisfies(oldestNanos, request.arrivedNanos())) {
+    if (backend.isWorthMoving(entry, request.arrivedNanos())
+        && entry.satisfies(oldestNanos, request.arrivedNanos())) {
       found(request, backend, key, entry.evidenceNanos(), entry.goodAt());
     } else {
       out.declined();

@@ -38,6 +38,7 @@ public final class Pool implements Pooling {
 
   private final Object lock = new Object();
   private final Scheduler scheduler;
+  private final PeerNetwork network;
   private final Members members;
   private final MissPath path;
   private final PeerClient client;
@@ -74,6 +75,7 @@ public final class Pool implements Pooling {
       LongSupplier lateNanos) {
     boolean warm = store.usage().values().stream().anyMatch(usage -> usage.entries() > 0);
     this.scheduler = scheduler;
+    this.network = network;
     this.lateNanos = lateNanos;
     members =
         new Members(self, run, store.capacityBytes(), network, frame, new RoundTrips(lateNanos));
@@ -415,9 +417,23 @@ public final class Pool implements Pooling {
         boolean shared = backends.forDrops(backend.nameId) != null;
         Key told = shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
         long nowNanos = scheduler.nanos();
+        boolean due = drops.hasDropsOnlyHere();
         drops.announce(backend.nameId, new Drop(told, nowNanos, 0, Drop.Cause.CALLED), nowNanos);
+        if (!due && drops.hasDropsOnlyHere()) {
+          afterDropsLeave(() -> {});
+        }
       }
     }
+  }
+
+  /** Runs a task once the drops so far have been given to the network. It waits for no peer. */
+  public void afterDropsLeave(Runnable task) {
+    scheduler.schedule(
+        0,
+        () -> {
+          owned((nowNanos, dispatch) -> drops.sendAhead(nowNanos));
+          network.afterSending(task);
+        });
   }
 
   @Override

@@ -8,10 +8,12 @@ import io.tailblame.internal.fetch.KeyHomes;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.policy.Reach;
 import io.tailblame.time.Scheduler;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ public final class PooledBackend implements KeyHomes {
 
   /** A copy up to this size costs far less time to store than the hop that it may save. */
   private static final int SMALL_COPY_BYTES = 512;
+
+  /** Is kept in place of a log, if keys were dropped while the server was in no cell. */
+  private static final byte[] UNTOLD_DROPS = {1};
 
   public final Freshness freshness;
   public final BackendRecorder recorder;
@@ -176,7 +181,9 @@ public final class PooledBackend implements KeyHomes {
   public void drop(Key key) {
     freshness.drop(key);
     Pooling current = cell;
-    if (current != null && key.length() <= Key.MAX_BYTES) {
+    if (current == null) {
+      keptDrops = UNTOLD_DROPS;
+    } else if (key.length() <= Key.MAX_BYTES) {
       current.dropped(this, key);
     }
   }
@@ -208,6 +215,15 @@ public final class PooledBackend implements KeyHomes {
     return hasDropsToTell;
   }
 
+  /** Returns, once, whether it has had drops that no log holds. */
+  boolean takeUntoldDrops() {
+    boolean untold = Arrays.equals(keptDrops, UNTOLD_DROPS);
+    if (untold) {
+      keptDrops = new byte[0];
+    }
+    return untold;
+  }
+
   public void keepDrops(byte[] saved) {
     keptDrops = saved;
   }
@@ -230,6 +246,18 @@ public final class PooledBackend implements KeyHomes {
    */
   boolean isTooLateFor(Waiter lookup, long nowNanos) {
     return !(hasFeed && feedIsCurrent(nowNanos)) && fetcher.needsSecondServer(lookup);
+  }
+
+  /** Returns whether its entries last long enough to be worth moving between servers. */
+  boolean isWorthMoving() {
+    return hasFeed || freshness.leaseNanos() > Lease.NANOS;
+  }
+
+  /** Does the same for one of those entries. */
+  boolean isWorthMoving(Reading entry, long nowNanos) {
+    return hasFeed
+        ? entry.renewed()
+        : entry.unchallenged() && entry.satisfies(nowNanos - freshness.leaseNanos(), nowNanos);
   }
 
   /** Returns whether it can vouch for entries, or never will. */

@@ -71,7 +71,9 @@ final class Rebalancer {
 
   void setBackends(List<PooledBackend> all) {
     backends.clear();
-    all.stream().filter(backend -> backend.hasFeed).forEach(it -> backends.put(it.name, it));
+    all.stream()
+        .filter(backend -> backend.isWorthMoving())
+        .forEach(it -> backends.put(it.name, it));
   }
 
   boolean busy() {

@@ -60,7 +60,7 @@ final class Commands {
       }
       case "TB.DROP" -> {
         if (session.takes(1, Limits.KEYS_PER_COMMAND)) {
-          pages.drop();
+          pages.drop(reply);
         }
       }
       case "TB.BEGIN" -> {

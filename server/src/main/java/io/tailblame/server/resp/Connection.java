@@ -394,7 +394,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     Reply reply = new Reply(out.protocol(), charge);
     try {
       commands.run(reply);
-      queue.started(reply.waiting());
+      queue.started(reply.waiting() && reply.lookups != null);
     } finally {
       outbox.add(reply);
     }

@@ -140,8 +140,8 @@ final class Pages {
     return open == null ? sidecar.engine().openPage(arrivedNanos) : open;
   }
 
-  /** Drops the request's keys, or none if any is wrong. */
-  void drop() {
+  /** Drops the request's keys, or none if any is wrong. A crash after the reply loses none. */
+  void drop(Reply reply) {
     BackendTable backends = sidecar.backends();
     @Nullable Target[] targets = targets(backends);
     int wrong = Arrays.asList(targets).indexOf(null);
@@ -155,6 +155,8 @@ final class Pages {
       }
     }
     out.ok();
+    reply.hold();
+    sidecar.engine().afterDropsLeave(() -> answered.accept(reply));
   }
 
   boolean inPage() {

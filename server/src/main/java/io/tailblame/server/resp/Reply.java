@@ -48,13 +48,18 @@ final class Reply {
     heldBytes += out.takeAllocatedBytes() + (long) PART_BYTES * (parts.size() - before);
   }
 
-  /** Leaves a gap for a miss, after what has been written to {@code out}. */
-  void await(Miss miss, int keyBytes, Encoder out) {
+  /** Keeps it back until {@link #fill} is called. */
+  void hold() {
     if (gaps == null) {
       gaps = new PendingValues(charge);
     }
+  }
+
+  /** Leaves a gap for a miss, after what has been written to {@code out}. */
+  void await(Miss miss, int keyBytes, Encoder out) {
+    hold();
     take(out);
-    parts.add(gaps.add(miss));
+    parts.add(Objects.requireNonNull(gaps).add(miss));
     missBytes += MISS_BYTES + keyBytes;
   }
 
@@ -79,7 +84,6 @@ final class Reply {
   /** Fills the gaps, once every miss has ended. A later command may have changed the protocol. */
   void fill(Encoder out, long nowNanos) {
     PendingValues ended = Objects.requireNonNull(gaps);
-    Lookups answered = Objects.requireNonNull(lookups);
     int errorCount = out.errorCount();
     int current = out.protocol();
     out.setProtocol(protocol);
@@ -99,10 +103,13 @@ final class Reply {
     ended.release();
     gaps = null;
     missBytes = 0;
-    if (out.errorCount() != errorCount) {
-      answered.fail();
+    if (lookups == null) {
+      return;
     }
-    answered.answered(nowNanos);
+    if (out.errorCount() != errorCount) {
+      lookups.fail();
+    }
+    lookups.answered(nowNanos);
   }
 
   /** Ends the page of a reply that will never be sent. */
