@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.time.Clock;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,12 @@ import org.slf4j.LoggerFactory;
 final class EntityTags {
   private static final Logger LOG = LoggerFactory.getLogger(EntityTags.class);
 
-  /** Each key has one slot, which it shares with others. In all they take up to 3 MB. */
-  private static final int SLOTS = 1 << 14;
+  /**
+   * Each key has one slot, which it shares with others. All backends' tags take up to 7 MB
+   * together.
+   */
+  private static final AtomicReferenceArray<@Nullable Tagged> OF_PROCESS =
+      new AtomicReferenceArray<>(1 << 15);
 
   private static final Pattern FORM = Pattern.compile("(W/)?\"[\\x21\\x23-\\x7e]{1,100}\"");
   private static final long SETTLED_MILLIS = 2000;
@@ -43,13 +48,19 @@ final class EntityTags {
   private final String service;
   private final Clock clock;
   private final AtomicReferenceArray<@Nullable Tagged> slots;
+  private final long salt = ThreadLocalRandom.current().nextLong();
   private volatile boolean inUse;
 
   EntityTags(String service, boolean inUse, Clock clock) {
+    this(service, inUse, clock, OF_PROCESS);
+  }
+
+  EntityTags(
+      String service, boolean inUse, Clock clock, AtomicReferenceArray<@Nullable Tagged> slots) {
     this.service = service;
     this.inUse = inUse;
     this.clock = clock;
-    this.slots = new AtomicReferenceArray<>(inUse ? SLOTS : 0);
+    this.slots = slots;
   }
 
   /** Returns the tag to send for a key, or null to fetch it whole. */
@@ -76,7 +87,7 @@ final class EntityTags {
   /** Notes a value that came whole. */
   void remember(Key key, String tag, byte[] value) {
     Tagged known = last(key);
-    Tagged fresh = new Tagged(key.hash(), tag, hash(value), clock.nanos());
+    Tagged fresh = new Tagged(ownHash(key), tag, hash(value), clock.nanos());
     if (known != null && known.tag().equals(tag) && known.valueHash() != fresh.valueHash()) {
       inUse = false;
       LOG.warn(
@@ -89,11 +100,15 @@ final class EntityTags {
 
   private @Nullable Tagged last(Key key) {
     Tagged known = slots.get(slot(key));
-    return known != null && known.keyHash() == key.hash() ? known : null;
+    return known != null && known.keyHash() == ownHash(key) ? known : null;
   }
 
-  private static int slot(Key key) {
-    return (int) key.hash() & (SLOTS - 1);
+  private long ownHash(Key key) {
+    return key.hash() ^ salt;
+  }
+
+  private int slot(Key key) {
+    return Math.floorMod(ownHash(key), slots.length());
   }
 
   private static long hash(byte[] bytes) {

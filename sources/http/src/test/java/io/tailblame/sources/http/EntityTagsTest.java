@@ -21,11 +21,17 @@ import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -145,5 +151,27 @@ class EntityTagsTest {
     tags.remember(kettle, tag, new byte[] {2});
 
     assertThat(tags.find(kettle)).isNull();
+  }
+
+  @Test
+  void manyBackendsShareOneBoundAndNoTags() {
+    AtomicReferenceArray<EntityTags.Tagged> slots = new AtomicReferenceArray<>(1024);
+    List<Key> keys = IntStream.range(0, 1000).mapToObj(i -> Key.of("k" + i)).toList();
+    Map<String, EntityTags> backends = new HashMap<>();
+    for (int i = 0; i < 20; i++) {
+      String name = "shop" + i;
+      backends.put(name, new EntityTags(name, true, () -> 0, slots));
+      keys.forEach(key -> backends.get(name).remember(key, name, new byte[0]));
+    }
+
+    List<Boolean> areOwn = new ArrayList<>();
+    backends.forEach(
+        (name, tags) ->
+            keys.stream()
+                .map(tags::find)
+                .filter(Objects::nonNull)
+                .forEach(it -> areOwn.add(it.tag().equals(name))));
+
+    assertThat(areOwn).hasSizeBetween(1000, 1024).containsOnly(true);
   }
 }
