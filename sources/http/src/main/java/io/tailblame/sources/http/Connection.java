@@ -266,12 +266,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext unused, Object event) {
-    if (event instanceof SslCloseCompletionEvent closure
-        && closure.isSuccess()
-        && proxyEndedAtOnce()) {
-      sendAgain(); // A proxy that ends TLS in order is alive, and answers what it has taken.
+    if (event instanceof SslCloseCompletionEvent closure && closure.isSuccess()) {
+      onEndOfTls();
     } else if (event instanceof ChannelInputShutdownEvent) {
       onEndOfInput();
+    }
+  }
+
+  /** The end of TCP may come much later, and no request must be sent meanwhile. */
+  private void onEndOfTls() {
+    reusable = false;
+    if (exchange == null) {
+      end(new ClosedChannelException());
+    } else if (proxyEndedAtOnce()) {
+      sendAgain(); // A proxy that ends TLS in order is alive, and answers what it has taken.
     }
   }
 

@@ -172,14 +172,8 @@ class CrossedCloseTest {
   void overTlsARequestIsSentAgainOnlyIfTheProxyClosedInOrder(boolean inOrder, @TempDir Path folder)
       throws Exception {
     SelfSigned certificate = new SelfSigned("IP:127.0.0.1");
-    certificate.writePem(folder.resolve("proxy.pem"), folder.resolve("proxy.key"));
     SSLSocketFactory tls = certificate.context().getSocketFactory();
-    try (OpenSource secure =
-        HttpBackend.at("https://127.0.0.1:" + server.getLocalPort() + "/{key}")
-            .connections(1)
-            .cacheBuster(CacheBuster.NEVER)
-            .tls(ClientTls.of(folder.resolve("proxy.pem"), null, null))
-            .openSource()) {
+    try (OpenSource secure = trusting(certificate, folder)) {
       secure.fetch(Outcomes.of("first"));
       try (Socket plain = server.accept()) {
         // "At once" allows for twice the time that opening took, so this leaves slack.
@@ -195,5 +189,36 @@ class CrossedCloseTest {
         }
       }
     }
+  }
+
+  @Test
+  void anIdleConnectionWhoseTlsHasEndedGetsNoRequest(@TempDir Path folder) throws Exception {
+    SelfSigned certificate = new SelfSigned("IP:127.0.0.1");
+    SSLSocketFactory tls = certificate.context().getSocketFactory();
+    try (OpenSource secure = trusting(certificate, folder)) {
+      Outcomes first = Outcomes.of("first");
+      secure.fetch(first);
+      try (Socket plain = server.accept()) {
+        Socket kept = answerOn(tls.createSocket(plain, null, /* autoClose= */ false), "nginx");
+        first.await();
+        kept.shutdownOutput(); // The end of TCP is still on its way.
+        LockSupport.parkNanos(MILLISECONDS.toNanos(300));
+
+        secure.fetch(second);
+
+        try (Socket fresh = answerOn(tls.createSocket(server.accept(), null, true), "nginx")) {
+          assertThat(second.await()).containsExactly("v");
+        }
+      }
+    }
+  }
+
+  private OpenSource trusting(SelfSigned certificate, Path folder) throws Exception {
+    certificate.writePem(folder.resolve("proxy.pem"), folder.resolve("proxy.key"));
+    return HttpBackend.at("https://127.0.0.1:" + server.getLocalPort() + "/{key}")
+        .connections(1)
+        .cacheBuster(CacheBuster.NEVER)
+        .tls(ClientTls.of(folder.resolve("proxy.pem"), null, null))
+        .openSource();
   }
 }
