@@ -6,8 +6,8 @@
 
 **Cause.** A key waited for its cancelled fetch to be seen to stop, and a dead machine is never seen to.
 
-**Fix.** The wait is gone, for loaders too.
+**Fix.** The wait is gone for services. It was gone for loaders too, but promise 5 [brought it back](running-loader-loses-its-key.md): a loader with no timeout has this fault.
 
 **Cost.** [A second fetch](known-R19-second-fetch.md) can again run beside one that ignores its cancellation.
 
-**Test.** `DeafLoaderTest.aLoaderOnADeadSocketDoesNotBarItsKey`, for loaders.
+**Test.** `DeafLoaderTest.aLoaderOnADeadSocketBarsNoOtherKey` shows how far the fault reaches for loaders.

@@ -6,8 +6,8 @@
 
 **Cause.** A fetch is cancelled when its lifetime ends, in the only ways that HTTP has: the request says when, and the connection is closed. Then the key may be fetched again.
 
-**Open.** Such a service sends the same nothing as a balancer that has lost the request, and both acknowledge TCP's probes. One needs no second request, and the other needs one, or the key fails for ever. Any bound on the wait only moves the line, which `fetch_lifetime` already sets. The same goes for a loader that ignores its interrupt, which may be slow or may be on a dead socket. Redis runs one command at a time, and after a timeout no connection is used until Redis has answered on it.
+**Open.** Such a service sends the same nothing as a balancer that has lost the request, and both acknowledge TCP's probes. One needs no second request, and the other needs one, or the key fails for ever. Any bound on the wait only moves the line, which `fetch_lifetime` already sets. A loader, whose return can be seen, now [keeps its key](running-loader-loses-its-key.md). Redis runs one command at a time, and after a timeout no connection is used until Redis has answered on it.
 
 **Tried and failed.** Closing only our half of the connection, and holding the key until the service closed or answered, or a loader returned, for up to five more lifetimes. The 7 s service then had one fetch at a time. But it [failed the hot keys of a service that had failed over](dead-machine-bars-keys-after-failover.md), and was taken out.
 
-**Test.** `UndetectableTest.aServiceThatIgnoresItsTimeoutGetsNoSecondFetchOfTheKey` and `DeafLoaderTest.aLoaderThatIsOnlySlowGetsNoSecondLoadOfItsKey`, expected to fail. The second has a twin that passes, which runs the same steps and needs the opposite.
+**Test.** `UndetectableTest.aServiceThatIgnoresItsTimeoutGetsNoSecondFetchOfTheKey`, expected to fail.

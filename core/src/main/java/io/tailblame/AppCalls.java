@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
  * on the thread that starts or cancels a call, so the engine may do both. Any thread may call it.
  */
 final class AppCalls {
+  /** A call that has been started. */
+  interface Started {
+    /** Interrupts it, or cancels its future. Its answer is then dropped. */
+    void cancel();
+
+    /** Completes once no thread is in it, and its future, if it gave one, is done or cancelled. */
+    CompletableFuture<?> stopped();
+  }
+
   private final Lane lane;
   private final Set<Call<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
@@ -24,11 +33,11 @@ final class AppCalls {
   }
 
   /**
-   * Starts a call, and returns what cancels it.
+   * Starts a call.
    *
    * @param onAnswer takes the future's value. If it throws, the call has failed.
    */
-  <T> Runnable start(
+  <T> Started start(
       Callable<? extends CompletableFuture<? extends T>> body,
       Consumer<T> onAnswer,
       Consumer<Throwable> onFailure) {
@@ -39,7 +48,7 @@ final class AppCalls {
     } else {
       lane.execute(call);
     }
-    return call::cancel;
+    return call;
   }
 
   /** Runs a task that has no answer, and is not cancelled. */
@@ -54,10 +63,11 @@ final class AppCalls {
   }
 
   /** Runs once if the body's future is already complete, and otherwise again when it completes. */
-  private final class Call<T> implements Runnable {
+  private final class Call<T> implements Runnable, Started {
     private final Callable<? extends CompletableFuture<? extends T>> body;
     private final Consumer<T> onAnswer;
     private final Consumer<Throwable> onFailure;
+    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
     // Guarded by this.
     private @Nullable Thread runner;
@@ -92,8 +102,9 @@ final class AppCalls {
       }
       if (incomplete == null) {
         open.remove(this);
+        stopped.complete(true);
       } else if (abandoned) {
-        incomplete.cancel(true);
+        abandon(incomplete);
       } else {
         var unused = incomplete.whenComplete((value, failure) -> lane.execute(this));
       }
@@ -127,7 +138,13 @@ final class AppCalls {
       return cancelled;
     }
 
-    void cancel() {
+    @Override
+    public CompletableFuture<?> stopped() {
+      return stopped;
+    }
+
+    @Override
+    public void cancel() {
       if (!open.remove(this)) {
         return;
       }
@@ -137,11 +154,23 @@ final class AppCalls {
         future = pending;
         if (runner != null) {
           runner.interrupt();
+          return; // That thread does the rest, when the app's code returns.
         }
       }
       lane.remove(this);
-      if (future != null) {
-        lane.execute(() -> future.cancel(true)); // That runs the app's callbacks.
+      if (future == null) {
+        stopped.complete(true);
+      } else {
+        lane.execute(() -> abandon(future));
+      }
+    }
+
+    /** Runs the app's callbacks, so it is for the lane's threads. */
+    private void abandon(CompletableFuture<?> future) {
+      try {
+        future.cancel(true);
+      } finally {
+        stopped.complete(true);
       }
     }
   }

@@ -18,7 +18,7 @@ record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed, NonBlock
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     CompletableFuture<Changes> answer = new CompletableFuture<>();
-    Runnable cancel =
+    AppCalls.Started call =
         calls.<Changes>start(
             () -> inner.changesSince(since),
             changes -> answer.complete(Objects.requireNonNull(changes, "the feed answered null")),
@@ -27,7 +27,7 @@ record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed, NonBlock
         answer.whenComplete(
             (changes, failure) -> {
               if (answer.isCancelled()) {
-                cancel.run();
+                call.cancel();
               }
             });
     return answer;

@@ -31,7 +31,7 @@ final class AppSource extends ForwardingSource {
             sourcesCancel.obtrudeValue(task);
           }
         };
-    Runnable cancel =
+    AppCalls.Started call =
         calls.<Batch>start(
             batch.inTrace(
                 () -> {
@@ -44,9 +44,10 @@ final class AppSource extends ForwardingSource {
                 LoaderSource.fail(batch, index, "the source failed", cause);
               }
             });
+    batch.keepKeysUntil(call.stopped());
     batch.onExpiry(
         () -> {
-          cancel.run();
+          call.cancel();
           var unused = sourcesCancel.thenAccept(calls::run);
         });
   }

@@ -76,8 +76,8 @@ public final class BackendBuilder<V> {
   }
 
   /**
-   * Sets how long a fetch may go on, waited for or not, before it is cancelled and its key may be
-   * fetched again. The default is 2 s.
+   * Sets how long a fetch may go on, waited for or not, before it is cancelled. Its key may then be
+   * fetched again, once the loader has returned. The default is 2 s.
    */
   public BackendBuilder<V> fetchLifetime(Duration lifetime) {
     settings = settings.withFetchLifetimeNanos(lifetime.toNanos());

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 @FunctionalInterface
 public interface Loader<V> {
-  /** Returns the key's value, or null if there is none. It may block, until it is interrupted. */
+  /**
+   * Returns the key's value, or null if there is none. It may block, until it is interrupted. The
+   * key is not loaded again until this returns, so a call that ignores interrupts needs a timeout.
+   */
   @Nullable V load(String key) throws Exception;
 }

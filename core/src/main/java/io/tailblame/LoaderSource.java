@@ -72,11 +72,13 @@ final class LoaderSource<V> implements Source {
       }
     }
     if (!items.isEmpty()) {
-      batch.onExpiry(start(batch, items));
+      AppCalls.Started call = start(batch, items);
+      batch.keepKeysUntil(call.stopped());
+      batch.onExpiry(call::cancel);
     }
   }
 
-  private Runnable start(Batch batch, List<Item> items) {
+  private AppCalls.Started start(Batch batch, List<Item> items) {
     Set<String> texts = new LinkedHashSet<>();
     items.forEach(item -> texts.add(item.text()));
     return calls.<Map<String, ? extends V>>start(

@@ -18,11 +18,11 @@ class AppCallsTest {
 
   @Test
   void whatALoadReturnsOnceItIsInterruptedIsDropped() throws InterruptedException {
-    AtomicReference<Runnable> cancel = new AtomicReference<>();
-    cancel.set(
+    AtomicReference<AppCalls.Started> call = new AtomicReference<>();
+    call.set(
         calls.<String>start(
             () -> {
-              cancel.get().run();
+              call.get().cancel();
               return completedFuture(Thread.interrupted() ? "not found" : "found");
             },
             outcomes::add,

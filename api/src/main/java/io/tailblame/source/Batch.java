@@ -5,6 +5,7 @@ import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,4 +144,10 @@ public interface Batch {
    * just before it runs, answers are ignored.
    */
   void onExpiry(Runnable cancel);
+
+  /**
+   * Keeps the unanswered keys outstanding past the lifetime, until {@code stopped} completes. It is
+   * for work that may ignore its cancel. A batch that wraps another must pass this call on.
+   */
+  default void keepKeysUntil(CompletableFuture<?> stopped) {}
 }

@@ -5,6 +5,7 @@ import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,5 +102,10 @@ public abstract class ForwardingBatch implements Batch {
   @Override
   public void onExpiry(Runnable cancel) {
     batch.onExpiry(cancel);
+  }
+
+  @Override
+  public void keepKeysUntil(CompletableFuture<?> stopped) {
+    batch.keepKeysUntil(stopped);
   }
 }

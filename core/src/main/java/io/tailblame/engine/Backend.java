@@ -1,6 +1,7 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Bar;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.FetchLimits;
 import io.tailblame.internal.fetch.Fetcher;
@@ -249,7 +250,7 @@ public final class Backend {
 
   /** Leaves to the dispatch whatever may run a caller's code. */
   Remains close(Dispatch dispatch) {
-    Map<Key, Long> outstanding = fetcher.close(dispatch);
+    Map<Key, Bar> outstanding = fetcher.close(dispatch);
     vacate(dispatch);
     return new Remains(outstanding, freshness.checks().distrustedUntilNanos());
   }

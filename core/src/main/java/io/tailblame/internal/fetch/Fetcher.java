@@ -37,6 +37,11 @@ public final class Fetcher {
   private static final Failure REMOVED = new Failure(Kind.REFUSED, "it has been removed");
   private static final Failure CUT_OFF =
       new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off");
+  private static final Failure STILL_RUNNING =
+      new Failure(
+          Kind.UNREACHED,
+          "an earlier load of this key has ignored its interrupt and is still running;"
+              + " give the loader's client a timeout");
   private static final Failure PUT_OFF =
       new Failure(Kind.BACKEND_BUSY, "the service has asked for a pause, with Retry-After");
   private static final Failure TOO_OLD =
@@ -132,6 +137,13 @@ public final class Fetcher {
     if (flight.stage == Stage.LOST || flight.stage == Stage.PUT_OFF) {
       dispatch.fail(waiter, flight.stage == Stage.LOST ? CUT_OFF : PUT_OFF);
       return;
+    }
+    if (flight.stage == Stage.OVERRUN) {
+      if (!flight.bar.stopped().isDone()) {
+        dispatch.fail(waiter, STILL_RUNNING);
+        return;
+      }
+      flight.unbar();
     }
     boolean keepsItsPlace =
         flight.stage == Stage.QUEUED
@@ -280,7 +292,7 @@ public final class Fetcher {
       for (Flight flight : List.copyOf(flights.values())) {
         if (!flight.stillWanted(nowNanos) && flight.stage == Stage.QUEUED) {
           abandon(flight, dispatch);
-        } else if (nowNanos >= flight.barEndsNanos) {
+        } else if (flight.bar.isOver(nowNanos)) {
           forget(flight, dispatch);
         }
       }
@@ -304,17 +316,17 @@ public final class Fetcher {
   /**
    * Fails every waiter, and cancels every fetch.
    *
-   * @return the keys that the backend may still be at work on, each with when its lifetime ends
+   * @return the keys that the backend may still be at work on, each with what bars it
    */
-  public synchronized Map<Key, Long> close(Dispatch dispatch) {
+  public synchronized Map<Key, Bar> close(Dispatch dispatch) {
     closed = true;
-    Map<Key, Long> outstanding = new HashMap<>();
+    Map<Key, Bar> outstanding = new HashMap<>();
     flights.forEach(
         (key, flight) -> {
           if (flight.batch != null) {
-            outstanding.put(key, flight.batch.endsNanos(clock.nanos()));
-          } else if (flight.stage == Stage.LOST) {
-            outstanding.put(key, flight.barEndsNanos);
+            outstanding.put(key, flight.batch.bar(clock.nanos()));
+          } else if (flight.stage == Stage.LOST || flight.stage == Stage.OVERRUN) {
+            outstanding.put(key, flight.bar);
           }
         });
     flights.values().forEach(flight -> failWaiters(flight, REMOVED, dispatch));
@@ -349,9 +361,9 @@ public final class Fetcher {
   }
 
   /** Takes over what {@link #close} returned. It must have fetched none of those keys. */
-  public synchronized void inherit(Map<Key, Long> outstanding) {
+  public synchronized void inherit(Map<Key, Bar> outstanding) {
     outstanding.forEach(
-        (key, endsNanos) -> flights.computeIfAbsent(key, Flight::new).bar(Stage.LOST, endsNanos));
+        (key, bar) -> flights.computeIfAbsent(key, Flight::new).bar(Stage.LOST, bar));
   }
 
   /** Sends what the limit has room for, given the flights that have just been queued together. */
@@ -428,7 +440,7 @@ public final class Fetcher {
   synchronized void fetchFailedAtGateway(
       SourceBatch batch, Flight flight, Failure failure, Dispatch dispatch) {
     failWaiters(flight, failure, dispatch);
-    flight.bar(Stage.LOST, batch.endsNanos(clock.nanos()));
+    flight.bar(Stage.LOST, batch.bar(clock.nanos()));
     freePlace(flight, dispatch);
   }
 
@@ -439,10 +451,21 @@ public final class Fetcher {
     limit.putOff(batch.keys().get(0), untilNanos);
     failWaiters(flight, failure, dispatch);
     if (flights.size() < MAX_QUEUED) {
-      flight.bar(Stage.PUT_OFF, untilNanos);
+      flight.bar(Stage.PUT_OFF, Bar.until(untilNanos));
       freePlace(flight, dispatch);
     } else {
       endFetch(flight, dispatch);
+    }
+  }
+
+  /** Ends a fetch that has been cancelled. One that is still running keeps its key. */
+  synchronized void fetchExpired(Flight flight, Bar bar, Dispatch dispatch) {
+    if (bar.stopped().isDone()) {
+      endFetch(flight, dispatch);
+    } else {
+      failWaiters(flight, STILL_RUNNING, dispatch);
+      flight.bar(Stage.OVERRUN, bar);
+      freePlace(flight, dispatch);
     }
   }
 

@@ -21,6 +21,9 @@ final class Flight {
     /** No answer will come, but the backend may be at work on it until its lifetime ends. */
     LOST,
 
+    /** Its fetch was cancelled, and is known to be running still. */
+    OVERRUN,
+
     /** The backend has asked not to get this key again yet. */
     PUT_OFF
   }
@@ -54,7 +57,7 @@ final class Flight {
   long wantedUntilNanos = Long.MIN_VALUE;
 
   /** When its key may be fetched again, if it is barred and in no batch. */
-  long barEndsNanos = Long.MAX_VALUE;
+  Bar bar = Bar.ENDLESS;
 
   /** Its neighbours in a {@link FlightQueue}. */
   @Nullable Flight older;
@@ -73,9 +76,13 @@ final class Flight {
     wantedUntilNanos = Long.MIN_VALUE;
   }
 
-  void bar(Stage why, long endsNanos) {
+  void bar(Stage why, Bar until) {
     stage = why;
-    barEndsNanos = endsNanos;
+    bar = until;
+  }
+
+  void unbar() {
+    bar(Stage.NEW, Bar.ENDLESS);
   }
 
   /** Lets go of the waiters that have ended, each of which holds on to its whole page. */

@@ -18,10 +18,12 @@ import io.tailblame.source.Dating;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Flights that went to their backend together. It lets each end once, whatever the source does. */
@@ -70,6 +72,7 @@ final class SourceBatch implements Batch {
   private boolean lost;
   private boolean expired;
   private @Nullable Runnable cancel;
+  private volatile CompletableFuture<?> stopped = Bar.UNSEEN;
 
   SourceBatch(Fetcher fetcher, List<Flight> flights) {
     this.fetcher = fetcher;
@@ -318,6 +321,12 @@ final class SourceBatch implements Batch {
     cancel.run();
   }
 
+  @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the lock.
+  public synchronized void keepKeysUntil(CompletableFuture<?> alsoStopped) {
+    stopped = stopped.isDone() ? alsoStopped : CompletableFuture.allOf(stopped, alsoStopped);
+  }
+
   boolean ended() {
     return unanswered == 0;
   }
@@ -327,36 +336,54 @@ final class SourceBatch implements Batch {
   }
 
   /** Returns when the backend will have given it up, if it has been sent by now. */
-  long endsNanos(long nowNanos) {
+  private long endsNanos(long nowNanos) {
     long endsNanos = Math.min(sentNanos, nowNanos) + GRACE_NANOS + lifetimeNanos;
     return endsNanos < 0 ? Long.MAX_VALUE : endsNanos;
   }
 
-  /** Cancels what is unanswered, and only then lets those keys be fetched again. */
+  /** Returns what bars its unanswered keys for as long as the backend may be at work on them. */
+  Bar bar(long nowNanos) {
+    return new Bar(endsNanos(nowNanos), stopped);
+  }
+
+  /**
+   * Cancels what is unanswered, and gives those keys up once the fetch has stopped. If it has not
+   * by the next call, their waiters and their places in the limit wait no longer.
+   */
   void expire() {
+    boolean cancelledBefore;
     Runnable toCancel;
     synchronized (this) {
-      if (ended() || expired) {
+      if (ended()) {
         return;
       }
+      cancelledBefore = expired;
       expired = true;
       toCancel = cancel;
+    }
+    if (cancelledBefore) {
+      giveUp();
+      return;
     }
     try {
       if (toCancel != null) {
         toCancel.run();
       }
     } finally {
-      Dispatch dispatch = new Dispatch();
-      for (int index = 0; index < flights.length; index++) {
-        Flight flight = take(index);
-        if (flight != null) {
-          recordEnd(true);
-          fetcher.endFetch(flight, dispatch);
-        }
-      }
-      finish(dispatch);
+      var unused = stopped.whenComplete((value, failure) -> Tasks.runLogged(this::giveUp));
     }
+  }
+
+  private void giveUp() {
+    Dispatch dispatch = new Dispatch();
+    for (int index = 0; index < flights.length; index++) {
+      Flight flight = take(index);
+      if (flight != null) {
+        recordEnd(true);
+        fetcher.fetchExpired(flight, bar(clock.nanos()), dispatch);
+      }
+    }
+    finish(dispatch);
   }
 
   /** What a source gives once it has been cancelled may be whatever it had got so far. */

@@ -1,0 +1,21 @@
+package io.tailblame.internal.fetch;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** Keeps a key from being fetched until an instant has come and its last fetch has stopped. */
+public record Bar(long endsNanos, Future<?> stopped) {
+  /** Stands for a fetch whose end cannot be seen, and which is taken to stop when it is told to. */
+  static final CompletableFuture<?> UNSEEN = CompletableFuture.completedFuture(true);
+
+  /** That of a flight which time alone does not end. */
+  static final Bar ENDLESS = until(Long.MAX_VALUE);
+
+  static Bar until(long endsNanos) {
+    return new Bar(endsNanos, UNSEEN);
+  }
+
+  public boolean isOver(long nowNanos) {
+    return nowNanos >= endsNanos && stopped.isDone();
+  }
+}
