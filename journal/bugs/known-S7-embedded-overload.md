@@ -10,7 +10,7 @@
 
 A shed miss now fails on the spot, and `join` makes no stack trace for it. With every miss shed, that took the late pages at 8,000 a second from about 2,700 to 261. A caller that is blocked on a page also fails its overdue misses itself, so it does not wait for the timer's thread.
 
-**Open.** The overload still has late pages. On one core of a busy machine, a prototype of those two steps had 1,419 to 2,561 of about 42,000 at 2,800 a second (four runs; 2,105 without them), and 5,861 of 62,424 at 8,000 (5,630 of 63,179 without). The finished code had 5,900 of 62,733 there, the longest 14.5 s. In three of those runs 300 to 600 were late between the page's opening and its end. The rest waited before the cache saw them, it seems for the app's one thread that accepts connections and starts threads. The same app with no cache, answering at once, had none late at 8,000. With no cache and an ordinary failed future for each key, it had 3,169. A miss that has only callbacks still waits for the timer.
+**Open.** The overload still has late pages. On one core of a busy machine, a prototype of those two steps had 1,419 to 2,561 of about 42,000 at 2,800 a second (four runs; 2,105 without them), and 5,861 of 62,424 at 8,000 (5,630 of 63,179 without). The finished code had 5,900 of 62,733 there, the longest 14.5 s. In three of those runs 300 to 600 were late between the page's opening and its end. The rest waited before the cache saw them, it seems for the app's one thread that accepts connections and starts threads. The same app with no cache, answering at once, had none late at 8,000. With no cache and an ordinary failed future for each key, it had 3,169.
 
 **Tried and failed.** Lifting the limit as soon as the timer was on time let the whole crowd in again: at 2,800 a second, 6,441 pages were late and 2,577 were served.
 
@@ -26,7 +26,7 @@ With limits of 30 and 10 ms the second had 695 to 1,498, but one pause of the co
 
 **Cost.** Two atomic updates for a page that misses, a timed wait for a caller that blocks, and a timer every 10 ms while over 256 pages wait.
 
-**Test.** `SheddingTest`. `aCallbackThatWasAddedBeforeSheddingRunsByItsDeadline` is expected to fail.
+**Test.** `SheddingTest`.
 
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 5,306 of 89,993 pages were late at 8,000 a second, beside 5,510 of 77,623 for 0.6.0, in one run each.
 
@@ -37,3 +37,6 @@ But the crowd moved to the statistics' locks and the run queue: 5,455 and 6,693 
 and a timer in the app was 170 to 442 ms late at worst.
 
 **In 0.7.0**: 6,544 of 87,138 pages were late in one run, the longest taking 15 s, and 7,440 of 95,740 in another. Other work also used the core. A timer in another process there was never 50 ms late.
+
+**Since 0.7.0**, deadlines have [a thread of their own](busy-timer-makes-callbacks-late.md). That alone cannot help a caller that is queued for the pool's lock. So only two more of the app's threads than there are cores may send at once.
+The rest leave their misses to the timer's thread, and wait where their deadline can end the wait. `SheddingTest.aCallerDoesNotJoinACrowdThatIsHeldUpInSending` shows it. A page that is left pays for one more thread's waking.

@@ -198,9 +198,9 @@ public final class Page implements AutoCloseable {
   }
 
   /** Runs with no lock held, since it may end lookups of other pages. */
-  private static void send(@Nullable Round gathered) {
+  private void send(@Nullable Round gathered) {
     if (gathered != null) {
-      gathered.send(() -> {});
+      cache.sender.send(gathered);
     }
   }
 
@@ -260,6 +260,15 @@ public final class Page implements AutoCloseable {
       send();
     } else {
       sendIfAged();
+    }
+  }
+
+  /** Starts the deadlines of a round that should have been swept long ago. */
+  void rescueRound() {
+    boolean stranded = scheduler.nanos() - PageSweeper.RESCUE_NANOS / 2 > roundDueNanos;
+    Round gathered = stranded ? takeRound() : null;
+    if (gathered != null) {
+      cache.sender.sendElsewhere(gathered);
     }
   }
 

@@ -48,11 +48,13 @@ public final class Tailblame implements AutoCloseable {
   final @Nullable Executor executor;
   final PageSweeper<Page> unsent;
   final PageSweeper<PageWaiters> leftForCallers;
+  final RoundSender sender;
   final BackendOpener opener;
   volatile boolean closed;
   volatile @Nullable Runnable lookupWatcher;
 
   private final SystemScheduler scheduler;
+  private final SystemScheduler deadlines = new SystemScheduler("tailblame-deadlines");
   private final Engine engine;
 
   private final AppThreads callbackThreads = new AppThreads(Tasks.daemons("tailblame-callback"));
@@ -65,12 +67,18 @@ public final class Tailblame implements AutoCloseable {
     this.executor = executor;
     this.scheduler = new SystemScheduler();
     this.opener = new BackendOpener(scheduler);
-    this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
+    this.engine = new Engine(store, scheduler, deadlines, new SecureRandom().nextLong());
+    this.sender = new RoundSender(scheduler);
     this.unsent =
-        new PageSweeper<>(engine, Page.GATHER_NANOS, Page.GATHER_NANOS / 4, Page::sweepRound);
+        new PageSweeper<>(
+            engine, Page.GATHER_NANOS, Page.GATHER_NANOS / 4, Page::sweepRound, Page::rescueRound);
     this.leftForCallers =
         new PageSweeper<>(
-            engine, PageWaiters.SWEEP_NANOS, PageWaiters.SWEEP_NANOS, PageWaiters::sweep);
+            engine,
+            PageWaiters.SWEEP_NANOS,
+            PageWaiters.SWEEP_NANOS,
+            PageWaiters::sweep,
+            PageWaiters::sweep);
   }
 
   public static Builder builder() {
@@ -147,10 +155,12 @@ public final class Tailblame implements AutoCloseable {
   public void close() {
     engine.close();
     closed = true;
+    sender.close();
     unsent.visitAll();
     leftForCallers.visitAll();
     opened.keySet().forEach(this::removeBackend);
     scheduler.close();
+    deadlines.close();
     long untilNanos = System.nanoTime() + CLOSE_WAIT_NANOS;
     opener.close();
     callbackThreads.retire(untilNanos);

@@ -17,7 +17,6 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change to millions of keys, from a feed in the app's own process. */
 @Timeout(60)
@@ -79,7 +78,6 @@ class BulkChangeTest {
   }
 
   @Test
-  @ExpectedToFail("the thread that keeps deadlines also applies such a feed's changes")
   void anotherBackendsLookupEndsWhileABulkChangeIsBeingApplied() throws Exception {
     assertThat(anotherBackendsLookupEnds()).isTrue();
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tailblame.engine.LookupException;
+import io.tailblame.source.NonBlocking;
+import io.tailblame.source.Source;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,17 +18,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class SheddingTest {
+  /** For what would otherwise be held up until the test ends. */
+  private static final Duration AMPLE = Duration.ofSeconds(10);
+
   private final Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
   private final Semaphore testEnded = new Semaphore(0);
 
   @AfterEach
   void close() {
-    testEnded.release();
+    testEnded.release(Integer.MAX_VALUE);
     cache.close();
+  }
+
+  private BackendCache<String> hungWithEveryTimerHeldUp() {
+    cache.engine().deadlines().schedule(0, testEnded::acquireUninterruptibly);
+    return hungWithTheTimerHeldUp();
   }
 
   private BackendCache<String> hungWithTheTimerHeldUp() {
@@ -53,7 +62,7 @@ class SheddingTest {
         cache.backend("quick", Codec.utf8()).build(key -> "value of " + key);
     try (Page admitted = cache.openPage()) {
       admitted.get(quick, "first").join();
-      fallBehind(hungWithTheTimerHeldUp(), 150);
+      fallBehind(hungWithEveryTimerHeldUp(), 150);
 
       try (Page refused = cache.openPage()) {
         assertThat(refused.get(quick, "first").join()).contains("value of first");
@@ -80,7 +89,7 @@ class SheddingTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 150})
   void aCacheThatHasFallenBehindFailsNewMissesAtOnce(int lateMisses) throws InterruptedException {
-    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    BackendCache<String> hung = hungWithEveryTimerHeldUp();
     fallBehind(hung, lateMisses);
 
     CompletableFuture<?> future = hung.getAsync("shed");
@@ -96,7 +105,7 @@ class SheddingTest {
 
   @Test
   void aMissThatBeganBeforeThatEndsByItsDeadline() {
-    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    BackendCache<String> hung = hungWithEveryTimerHeldUp();
 
     assertThat(CompletableFuture.supplyAsync(() -> hung.get("early")))
         .failsWithin(Duration.ofSeconds(1))
@@ -106,7 +115,7 @@ class SheddingTest {
 
   @Test
   void aPageThatBeganBeforeSheddingEndsByItsDeadline() throws Exception {
-    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    BackendCache<String> hung = hungWithEveryTimerHeldUp();
     try (Page page = cache.openPage()) {
       CompletableFuture<?> first = page.get(hung, "first");
       page.send();
@@ -119,13 +128,78 @@ class SheddingTest {
   }
 
   @Test
-  @ExpectedToFail("a miss that no thread waits for ends only when the cache's timer gets a core")
   void aCallbackThatWasAddedBeforeSheddingRunsByItsDeadline() {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
+
+    assertThat(callbackOf(hung.getAsync("early"))).succeedsWithin(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aCallbackRunsThoughNoTimerSendsItsPage() {
+    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    try (Page page = cache.openPage()) {
+      assertThat(callbackOf(page.get(hung, "unsent"))).succeedsWithin(AMPLE);
+    }
+  }
+
+  @Test
+  void aLookupIsServedWhileACrowdIsHeldUpInSending() throws InterruptedException {
+    var unused = holdUpACrowdInSending();
+
+    BackendCache<String> quick =
+        cache.backend("quick", Codec.utf8()).deadline(Duration.ofMillis(1500)).build(key -> key);
+
+    assertThat(quick.get("k")).contains("k");
+  }
+
+  @Test
+  void aCallerDoesNotJoinACrowdThatIsHeldUpInSending() throws InterruptedException {
+    BackendCache<String> held = holdUpACrowdInSending();
+
+    assertThat(CompletableFuture.supplyAsync(() -> held.get("one more")))
+        .failsWithin(AMPLE)
+        .withThrowableThat()
+        .withCauseInstanceOf(LookupException.class);
+  }
+
+  @Test
+  void closingEndsTheMissesThatWereLeftForTheTimerToSend() throws InterruptedException {
+    var unused = holdUpACrowdInSending();
+    CompletableFuture<Boolean> called = callbackOf(hungWithEveryTimerHeldUp().getAsync("left"));
+
+    cache.close();
+
+    assertThat(called).succeedsWithin(AMPLE);
+  }
+
+  /**
+   * Returns a backend that holds up whoever sends to it, as a lock does whose owner has no core.
+   */
+  private BackendCache<String> holdUpACrowdInSending() throws InterruptedException {
+    Semaphore sending = new Semaphore(0);
+    Source holdsUp =
+        (Source & NonBlocking)
+            batch -> {
+              sending.release();
+              testEnded.acquireUninterruptibly();
+            };
+    BackendCache<String> held = cache.backend("held", Codec.utf8()).buildOn(holdsUp);
+    for (int i = 0; i < RoundSender.MOST_SENDERS; i++) {
+      BackendCache<String> own = cache.backend("crowd" + i, Codec.utf8()).buildOn(holdsUp);
+      new Thread(
+              () -> {
+                var unused = own.getAsync("k");
+              })
+          .start();
+      sending.acquire();
+    }
+    return held;
+  }
+
+  /** Waiting for the result does not help the lookup along, as waiting for a stage would. */
+  private static CompletableFuture<Boolean> callbackOf(CompletableFuture<?> lookup) {
     CompletableFuture<Boolean> called = new CompletableFuture<>();
-
-    var unused = hung.getAsync("early").whenComplete((value, failure) -> called.complete(true));
-
-    assertThat(called).succeedsWithin(Duration.ofSeconds(1));
+    var unused = lookup.whenComplete((value, failure) -> called.complete(true));
+    return called;
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.time;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Real time: {@link Clock#SYSTEM}, with timers on one daemon thread.
@@ -24,11 +25,20 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   /** Also the lock. */
   private final NavigableSet<Task> pending = new TreeSet<>();
 
-  private final Thread thread = Tasks.daemons("tailblame-timer").newThread(this::runTasks);
+  private final Thread thread;
   private long scheduled;
+
+  /** The thread will be awake by this task's time, even if the task has been cancelled. */
+  private @Nullable Task awaited;
+
   private volatile boolean closed;
 
   public SystemScheduler() {
+    this("tailblame-timer");
+  }
+
+  public SystemScheduler(String threadName) {
+    thread = Tasks.daemons(threadName).newThread(this::runTasks);
     thread.start();
   }
 
@@ -49,7 +59,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     boolean isNext;
     synchronized (pending) {
       task = new Task(dueNanos, scheduled++, body);
-      isNext = !closed && pending.add(task) && pending.first().number() == task.number();
+      isNext = !closed && pending.add(task) && (awaited == null || task.compareTo(awaited) < 0);
+      awaited = isNext ? task : awaited;
     }
     if (isNext) {
       LockSupport.unpark(thread);
@@ -72,6 +83,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     long waitNanos;
     synchronized (pending) {
       next = pending.isEmpty() ? null : pending.first();
+      awaited = next;
       waitNanos = next == null ? Long.MAX_VALUE : next.dueNanos() - System.nanoTime();
       if (waitNanos <= 0) {
         pending.pollFirst();

@@ -57,6 +57,7 @@ public final class Engine implements AutoCloseable {
   private final Store store;
   private final Repacker repacker;
   private final Scheduler scheduler;
+  private final Scheduler deadlines;
   private final Recorder recorder;
   private final long seed;
   private final SplittableRandom random;
@@ -89,7 +90,18 @@ public final class Engine implements AutoCloseable {
 
   /** Does the same with another compressor, such as one for a simulation's stand-ins. */
   public Engine(Store store, Compressor compressor, Scheduler scheduler, long seed) {
+    this(store, compressor, scheduler, scheduler, seed);
+  }
+
+  /** Does the same with other timers, on the same clock, for its {@link #deadlines}. */
+  public Engine(Store store, Scheduler scheduler, Scheduler deadlines, long seed) {
+    this(store, ZstdCompressor.INSTANCE, scheduler, deadlines, seed);
+  }
+
+  private Engine(
+      Store store, Compressor compressor, Scheduler scheduler, Scheduler deadlines, long seed) {
     this.store = store;
+    this.deadlines = deadlines;
     this.repacker = new Repacker(compressor, scheduler);
     this.scheduler = scheduler;
     this.sendTimers = scheduler;
@@ -366,6 +378,11 @@ public final class Engine implements AutoCloseable {
 
   public Scheduler scheduler() {
     return scheduler;
+  }
+
+  /** Returns the timers that end overdue lookups. Their tasks must not send, fetch or store. */
+  public Scheduler deadlines() {
+    return deadlines;
   }
 
   /** Returns what decides whether there is processor time for another page. */

@@ -48,7 +48,7 @@ public final class Page implements AutoCloseable {
     noteRound();
     Round round =
         new Round(
-            engine.scheduler(),
+            engine.deadlines(),
             engine.gate(),
             trace,
             engine.scheduler().nanos(),

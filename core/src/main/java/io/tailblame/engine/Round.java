@@ -85,6 +85,10 @@ public final class Round {
     shed = true;
   }
 
+  public boolean isShed() {
+    return shed;
+  }
+
   /**
    * Looks up a key.
    *
@@ -158,17 +162,44 @@ public final class Round {
       allAnswered.run();
       return;
     }
-    MissRouter router = new MissRouter();
+    countMisses(allAnswered);
+    try {
+      seek();
+    } finally {
+      scheduleDeadline();
+    }
+  }
+
+  /**
+   * Is the first half of {@link #send}: its misses will now end by their deadlines, however late
+   * {@link #seek} is called. Returns whether it has any.
+   */
+  public boolean startDeadlines() {
+    if (misses.isEmpty()) {
+      return false;
+    }
+    countMisses(() -> {});
+    scheduleDeadline();
+    return true;
+  }
+
+  private void countMisses(Runnable allAnswered) {
     this.allAnswered = allAnswered;
     atGate = shed ? null : gate.enter();
     unanswered.set(misses.size());
+  }
+
+  /** Is the second half of {@link #send}, which may wait for the locks of the pool and backends. */
+  public void seek() {
+    MissRouter router = new MissRouter();
     try {
       for (int i = 0; i < misses.size(); i++) {
-        route(misses.get(i), router);
+        if (!misses.get(i).ended()) {
+          route(misses.get(i), router);
+        }
       }
     } finally {
       router.run();
-      scheduleDeadline();
     }
   }
 
