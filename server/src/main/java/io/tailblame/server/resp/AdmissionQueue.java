@@ -17,9 +17,10 @@ import java.util.function.ObjLongConsumer;
  * queue. Each turn of the loop starts pages for one short slice, while the {@link ProcessorGate} is
  * open. Answers for pages in progress and peers' asks then come before new pages.
  *
- * <p>What a slice leaves behind is refused once it is old, with no key looked up. A burst may wait
- * far longer than a standing queue. A pause alone refuses nothing, since those who sat through it
- * get a slice first. If a backlog has sat through a stall, its wait includes one more such stall.
+ * <p>What a slice leaves behind is refused once it is old. It still gets its hits, if the {@link
+ * HitAllowance} covers them. A burst may wait far longer than a standing queue. A pause alone
+ * refuses nothing, since those who sat through it get a slice first. If a backlog has sat through a
+ * stall, its wait includes one more such stall.
  */
 final class AdmissionQueue {
   static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
@@ -36,6 +37,17 @@ final class AdmissionQueue {
   /** A queue this short is old only because its loop is kept from its core. */
   static final int FEW = 16;
 
+  /** What a page is given. */
+  enum Service {
+    FULL,
+
+    /** Its misses are refused. */
+    HITS,
+
+    /** It is refused with no key looked up. */
+    NONE
+  }
+
   /** A connection. It has at most one place in the queue, which bounds the queue. */
   @FunctionalInterface
   interface Member {
@@ -50,9 +62,10 @@ final class AdmissionQueue {
   private final Executor thisTurn;
   private final ObjLongConsumer<Runnable> laterTurn;
   private final ArrayDeque<Place> places = new ArrayDeque<>();
+  private final HitAllowance allowance = new HitAllowance();
   private final Runnable turn = this::turn;
   private boolean scheduled;
-  private boolean refusing;
+  private Service service = Service.FULL;
   private long joinedNanos;
   private long memberEndNanos;
   private long lastTurnNanos;
@@ -85,9 +98,9 @@ final class AdmissionQueue {
     }
   }
 
-  /** Returns whether the member whose turn it is must refuse its pages. */
-  boolean isRefusing() {
-    return refusing;
+  /** Returns what the member whose turn it is may give its pages. */
+  Service service() {
+    return service;
   }
 
   /** Returns when the member whose turn it is joined. */
@@ -102,7 +115,7 @@ final class AdmissionQueue {
 
   /** Notes a command that the member has started, and whether its reply waits for a miss. */
   void started(boolean missed) {
-    if (!refusing) {
+    if (service == Service.FULL) {
       missing += ((missed ? 1 : 0) - missing) / FEW;
     }
   }
@@ -121,7 +134,7 @@ final class AdmissionQueue {
       refuseOld(nowNanos);
     } finally {
       scheduled = !places.isEmpty();
-      behindNanos = scheduled || refusing ? clock.nanos() : Long.MAX_VALUE;
+      behindNanos = scheduled || service != Service.FULL ? clock.nanos() : Long.MAX_VALUE;
       if (scheduled) {
         gate.fellBehind(behindNanos);
         laterTurn.accept(turn, gate.isOpen(clock.nanos()) ? 0 : SLICE_NANOS / 2);
@@ -130,7 +143,7 @@ final class AdmissionQueue {
   }
 
   private void admit(long beganNanos) {
-    refusing = false;
+    service = Service.FULL;
     boolean few = places.size() <= FEW && !gate.isStrict(beganNanos);
     long endNanos = beganNanos + Math.max(SLICE_NANOS, few ? overtimeNanos(beganNanos) : 0);
     for (long nowNanos = beganNanos;
@@ -150,9 +163,12 @@ final class AdmissionQueue {
 
   private void refuseOld(long nowNanos) {
     long nextTurnNanos = nowNanos + stallNanos(nowNanos);
+    long sliceEndNanos = clock.nanos() + SLICE_NANOS;
     while (!places.isEmpty()
         && nextTurnNanos - places.element().joinedNanos() > longestWaitNanos(nowNanos)) {
-      refusing = true;
+      // Pages that are close to their deadlines must not wait for many others' hits.
+      boolean urgent = nextTurnNanos - places.element().joinedNanos() > HOPELESS_NANOS;
+      service = urgent && clock.nanos() > sliceEndNanos ? Service.NONE : allowance.forExcess();
       gate.refused(nowNanos);
       callFirst(clock.nanos() + overtimeNanos(nowNanos));
     }
@@ -178,6 +194,8 @@ final class AdmissionQueue {
     Place first = places.remove();
     joinedNanos = first.joinedNanos();
     memberEndNanos = endNanos;
+    long beganNanos = clock.nanos();
     first.member().takeTurn();
+    allowance.spent(service, clock.nanos() - beganNanos);
   }
 }

@@ -367,7 +367,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
         first = false) {
       long joinedNanos = first ? queue.joinedNanos() : Long.MAX_VALUE;
       pages.admit(
-          queue.isRefusing(),
+          queue.service(),
           Math.min(joinedNanos, readyNanos),
           Math.min(joinedNanos, deadlinesFromNanos));
       try {

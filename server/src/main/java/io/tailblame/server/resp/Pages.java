@@ -6,6 +6,7 @@ import io.tailblame.engine.Backend;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import io.tailblame.server.resp.AdmissionQueue.Service;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class Pages {
   private long openedNanos;
   private long arrivedNanos;
   private long deadlinesFromNanos;
-  private boolean overloaded;
+  private Service service = Service.FULL;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
   Pages(Sidecar sidecar, RequestReader request, Encoder out, Consumer<Reply> answered) {
@@ -45,20 +46,17 @@ final class Pages {
   /** A key as a client wrote it, split. */
   private record Target(Backend backend, Key key) {}
 
-  /** Sets whether to refuse the next request, and when its latency and its deadlines began. */
-  void admit(boolean overloaded, long arrivedNanos, long deadlinesFromNanos) {
-    this.overloaded = overloaded;
+  /** Sets what the next request may be given, and when its latency and its deadlines began. */
+  void admit(Service granted, long arrivedNanos, long deadlinesFromNanos) {
+    this.service = granted;
     this.arrivedNanos = arrivedNanos;
     this.deadlinesFromNanos = deadlinesFromNanos;
   }
 
   /** Runs the request's keys as one round. */
   void lookUp(Reply reply, boolean array, boolean skipCache) {
-    boolean shedding = sidecar.tooLateToFetch();
-    if (overloaded || shedding) {
+    if (service == Service.NONE) {
       sidecar.clients().shedPages.increment();
-    }
-    if (overloaded) {
       out.errors(NOT_LOOKED_UP, request.count() - 1, array);
       refused();
       return;
@@ -76,6 +74,7 @@ final class Pages {
       round.shortenDeadlines(waitedNanos);
       page.addOutsideWait(waitedNanos);
     }
+    boolean shedding = service == Service.HITS || sidecar.tooLateToFetch();
     if (shedding) {
       round.shed();
     }
@@ -113,6 +112,9 @@ final class Pages {
     }
     if (out.errorCount() != errorCount) {
       page.fail();
+      if (shedding) {
+        sidecar.clients().shedPages.increment();
+      }
     }
     if (reply.waiting()) {
       reply.setRoom(out.room());

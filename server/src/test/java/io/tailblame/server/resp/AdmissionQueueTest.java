@@ -7,24 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.engine.ProcessorGate;
+import io.tailblame.server.resp.AdmissionQueue.Service;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a queue on a model of an event loop, in which serving a page moves the clock. */
 class AdmissionQueueTest {
-  private static final Map<Service, Long> COST_MICROS =
-      Map.of(Service.FULL, 1000L, Service.NONE, 5L);
   private static final long STALL_NANOS = MILLISECONDS.toNanos(140);
-
-  private enum Service {
-    FULL,
-    NONE
-  }
 
   private record Served(Service service, long arrivedNanos, long waitedNanos) {}
 
@@ -39,6 +34,7 @@ class AdmissionQueueTest {
           tasks::add,
           (turn, nanos) -> tasks.add(turn));
   private boolean pagesMiss = true;
+  private long hitsMicros = 50;
 
   @Test
   void nothingIsShedJustBelowCapacity() {
@@ -70,7 +66,7 @@ class AdmissionQueueTest {
     }
     nowNanos += MILLISECONDS.toNanos(400);
     drain();
-    assertThat(count(Service.NONE)).isPositive();
+    assertThat(refused()).isPositive();
 
     for (int burst = 0; burst < 10; burst++) {
       trickle(100);
@@ -163,7 +159,6 @@ class AdmissionQueueTest {
   }
 
   @Test
-  @ExpectedToFail("a sidecar refuses a page whole, with its hits")
   void shortStallsCostNoPageItsHits() {
     offer(3000, 1);
     served.clear();
@@ -176,15 +171,16 @@ class AdmissionQueueTest {
 
     assertThat(served).hasSize(200);
     assertThat(count(Service.FULL)).isPositive();
+    assertThat(count(Service.HITS)).isPositive();
     assertThat(count(Service.NONE)).isZero();
   }
 
   @Test
-  @ExpectedToFail("a sidecar refuses a page whole, with its hits")
   void atThreeTimesCapacityTheExcessGetsItsHits() {
     offer(3000, 5);
     assertThat(count(Service.FULL)).isGreaterThan(4400);
     assertThat(count(Service.NONE)).isZero();
+    assertThatWaitsAreSoonShort();
   }
 
   @Test
@@ -196,6 +192,23 @@ class AdmissionQueueTest {
     offerBetweenStalls();
 
     assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
+  }
+
+  /** Until its first turn has ended, this loop sees just what the one in the last test does. */
+  @Test
+  void aLoopThatIsRefusingAndDoesNotStallServesABurstForItsWholeWait() {
+    offer(3000, 1);
+    served.clear();
+    for (int i = 0; i < 100; i++) {
+      arrive(nowNanos);
+    }
+    nowNanos += MILLISECONDS.toNanos(1);
+
+    tasks.remove().run();
+    assertThat(count(Service.FULL)).as("pages started in one slice").isEqualTo(2);
+    drain();
+
     assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
   }
 
@@ -239,13 +252,39 @@ class AdmissionQueueTest {
       }
     }
 
-    assertThat(count(Service.NONE)).isBetween(1L, 100L);
+    assertThat(refused()).isBetween(1L, 100L);
   }
 
   @Test
   void atThreeTimesCapacityTheExcessIsSoonRefusedAndTheRestAreServedAsBefore() {
+    hitsMicros = 250;
     offer(3000, 5);
     assertThat(count(Service.FULL)).isGreaterThan(4900);
+    assertThatWaitsAreSoonShort();
+  }
+
+  @Test
+  void theExcessGetsItsHitsAgainOnceAnOverloadHasEased() {
+    hitsMicros = 250;
+    offer(3000, 2);
+    offer(1200, 1);
+    served.clear();
+
+    offer(1200, 2);
+
+    assertThat(count(Service.HITS)).isPositive();
+    assertThat(count(Service.NONE)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1100, 1300, 1400, 1500, 2000, 10_000})
+  void hitsNeverTakeAnEighthFromWholePages(int pagesPerSecond) {
+    hitsMicros = 250;
+    offer(pagesPerSecond, 5);
+    assertThat(count(Service.FULL)).isGreaterThan(5000 * 7 / 8);
+  }
+
+  private void assertThatWaitsAreSoonShort() {
     assertThat(served.stream().filter(page -> page.arrivedNanos() > SECONDS.toNanos(2)))
         .allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(40));
   }
@@ -302,10 +341,16 @@ class AdmissionQueueTest {
   private void arrive(long arrivedNanos) {
     queue.join(
         () -> {
-          Service service = queue.isRefusing() ? Service.NONE : Service.FULL;
+          Service service = queue.service();
           queue.started(pagesMiss);
           served.add(new Served(service, arrivedNanos, nowNanos - arrivedNanos));
-          nowNanos += MICROSECONDS.toNanos(COST_MICROS.get(service));
+          nowNanos +=
+              MICROSECONDS.toNanos(
+                  switch (service) {
+                    case FULL -> 1000;
+                    case HITS -> hitsMicros;
+                    case NONE -> 5;
+                  });
         });
   }
 
@@ -313,6 +358,10 @@ class AdmissionQueueTest {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
+  }
+
+  private long refused() {
+    return served.size() - count(Service.FULL);
   }
 
   private long count(Service service) {

@@ -13,7 +13,6 @@ import io.tailblame.server.RawClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
@@ -24,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What a client gets from a server that is short of time. */
 class DeadlineTest {
   @Test
-  void anOverloadedServerCountsTheWaitAndThenRefusesPages() throws IOException {
+  void anOverloadedServerCountsTheWaitAndThenServesOnlyHits() throws IOException {
     try (Rig rig = new Rig()) {
       Phaser gate = rig.addGate("gate");
       rig.engine.addBackend(
@@ -52,8 +51,7 @@ class DeadlineTest {
       }
       Object late =
           List.of("one", "-TIMEOUT backend costly: no answer within the deadline of 500 ms");
-      Object shed =
-          Collections.nCopies(2, "-OVERLOADED this server is too far behind to look it up");
+      Object shed = List.of("one", "-OVERLOADED this server is too far behind to fetch it in time");
       assertThat(replies).containsExactlyInAnyOrder(late, late, late, late, shed, shed);
     }
   }
