@@ -6,7 +6,7 @@
 
 **Cause.** Of several managers, only a `@Primary` one was taken for the default.
 
-**Fix.** tailblame's manager is then no candidate for injection, and Spring itself is asked which is the default.
+**Fix.** tailblame's manager is then only a fallback itself, and Spring itself is asked which is the default.
 
 **Cost.** None.
 

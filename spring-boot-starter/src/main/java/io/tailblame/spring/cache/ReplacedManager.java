@@ -25,7 +25,8 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
 
   /**
    * Makes tailblame's manager the primary, unless the app has several. It may tell those apart by
-   * the names of fields alone, which a primary bean would outrank.
+   * the names of fields alone, which a primary bean would outrank. tailblame's then wins only by
+   * its priority, where nothing else decides.
    */
   @Override
   public void postProcessBeanFactory(ConfigurableListableBeanFactory beans) {
@@ -40,7 +41,7 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
             .toList();
     if (apps.size() > 1
         || !apps.stream().allMatch(it -> beans.getBeanDefinition(it).isSingleton())) {
-      beans.getBeanDefinition(ours).setAutowireCandidate(false);
+      beans.getBeanDefinition(ours).setFallback(true);
       finder = () -> isAnyBeingMade(beans, apps) ? null : springsChoice(beans);
       return;
     }
@@ -58,7 +59,8 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
   }
 
   private static @Nullable CacheManager springsChoice(BeanFactory beans) {
-    return beans.getBeanProvider(CacheManager.class).getIfUnique();
+    CacheManager chosen = beans.getBeanProvider(CacheManager.class).getIfUnique();
+    return chosen instanceof TailblameCacheManager ? null : chosen;
   }
 
   /** Such a bean can be asking for tailblame's caches only to wrap them. */

@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Policy;
 import io.tailblame.AsideCache;
 import io.tailblame.Tailblame;
 import io.tailblame.time.Clock;
+import jakarta.annotation.Priority;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -23,6 +24,7 @@ import org.springframework.cache.CacheManager;
 import org.springframework.core.env.Environment;
 
 /** Makes each of Spring's caches a backend, and decides which the change table may renew. */
+@Priority(Integer.MAX_VALUE)
 final class TailblameCacheManager implements CacheManager, AutoCloseable {
   private static final Duration USUAL_BOUND = Duration.ofSeconds(2);
   private static final Duration DEFAULT_TIME_TO_LIVE = Duration.ofMinutes(10);

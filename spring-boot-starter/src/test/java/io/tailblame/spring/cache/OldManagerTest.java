@@ -225,6 +225,13 @@ class OldManagerTest {
     run(List.of(), shop -> assertThat(List.of(shop.find(1), shop.find(1))).doesNotHaveDuplicates());
   }
 
+  @Test
+  void ofSeveralManagersTailblamesIsInjectedIfSpringWouldChooseNone() {
+    run(
+        List.of(CaffeineCacheManager.class, ConcurrentMapCacheManager.class),
+        shop -> assertThat(evicts(shop, () -> shop.cache().evict(1))).isTrue());
+  }
+
   static class NamesOfTenants implements CachingConfigurer {
     @Override
     public CacheResolver cacheResolver() {
