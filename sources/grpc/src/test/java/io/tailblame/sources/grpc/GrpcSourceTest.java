@@ -277,6 +277,17 @@ class GrpcSourceTest {
   }
 
   @Test
+  void aZeroThatIsNamedForFailureIsNotLearnedByASourceThatStartsInAnOutage() {
+    server.handler =
+        (ask, replies) -> {
+          boolean hasA = ((List<?>) PriceServer.field(ask, "skus")).contains("a");
+          PriceServer.send(replies, message("Graded", hasA ? "{'prices': [{'sku': 'a'}]}" : "{}"));
+        };
+
+    assertThat(fetch(batched().method("shop.Prices/Grade"), "a", "b").get(1)).startsWith("failed");
+  }
+
+  @Test
   void notFoundForAWholeBatchIsBelievedOnceAKeyThatExistsHasGoneWithIt() {
     server.handler =
         (ask, replies) -> {

@@ -44,6 +44,10 @@ public final class ReplySigns {
           "(?!404)[45]\\d\\d|[2-46-9]|1[0-6]|-\\d+"
               + "|.*((?<!no)error|fail|partial|unavailable|degraded).*");
 
+  /** An enum's first value, such as {@code ERROR_NONE}, may hold a word for an error too. */
+  private static final Pattern NO_ERROR =
+      Pattern.compile("no.*|.*(none|ok|success|unspecified|unset|unknown)");
+
   private static final int MAX_FIELDS = 128;
   private static final String OPAQUE = "[]";
 
@@ -113,8 +117,8 @@ public final class ReplySigns {
     boolean isUnset = value.equals(choices.get(0));
     boolean hasBetter = choices.stream().anyMatch(choice -> isGood(plain(choice)));
     boolean mayBeHarmless = isUnset || !STATUS.matcher(plain(name)).matches();
-    // A first value such as ERROR_NONE holds a word for an error too.
-    hasBadStatus |= !isUnset && BAD_STATUS.matcher(word).matches();
+    boolean deniesError = isUnset && NO_ERROR.matcher(word).matches();
+    hasBadStatus |= !deniesError && BAD_STATUS.matcher(word).matches();
     keep(name, new Field(word, true, isGood(word) || (mayBeHarmless && !hasBetter)));
     if (!isUnset && !isGood(word)) {
       noteFilled(name);
