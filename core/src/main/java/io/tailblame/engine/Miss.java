@@ -27,6 +27,9 @@ public sealed interface Miss permits OpenMiss {
    */
   void unpackOnlyIf(IntPredicate hasRoomFor);
 
+  /** Ends it with no value, unless it has ended. Call it only once the round has been sent. */
+  void abandon();
+
   /** Sets what to run, on any thread, when this lookup ends. Call it before the round is sent. */
   void whenEnded(Runnable listener);
 }

@@ -106,6 +106,13 @@ final class OpenMiss extends Search implements Miss {
     this.hasRoomFor = hasRoomFor;
   }
 
+  @Override
+  public void abandon() {
+    if (STATE.compareAndSet(this, OPEN, ENDING)) {
+      end(backend.scheduler.nanos());
+    }
+  }
+
   boolean ended() {
     return state == ENDED;
   }

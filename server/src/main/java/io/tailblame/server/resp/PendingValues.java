@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * dropped. Otherwise one page of large values could fill the heap and end the server.
  */
 final class PendingValues {
+  /** A reply that has had to drop this much gives up its other misses, to spare their backends. */
+  private static final long MOST_DROPPED_BYTES = 2L * Value.MAX_BYTES;
+
   /** The place of one miss in the reply. */
   static final class Gap {
     private final Miss miss;
@@ -32,6 +35,8 @@ final class PendingValues {
   private long roomBytes;
   private long heldBytes;
   private long chargedBytes;
+  private long droppedBytes;
+  private boolean gaveUp;
 
   PendingValues(LongConsumer charge) {
     this.charge = charge;
@@ -40,7 +45,7 @@ final class PendingValues {
   Gap add(Miss miss) {
     Gap gap = new Gap(miss);
     gaps.add(gap);
-    miss.unpackOnlyIf(this::hasRoomFor);
+    miss.unpackOnlyIf(this::admits);
     miss.whenEnded(() -> settle(gap));
     return gap;
   }
@@ -79,11 +84,14 @@ final class PendingValues {
   /** It charges with the lock released, since a charge may close other connections. */
   private void settle(Gap gap) {
     charge.accept(keep(gap));
+    if (givesUpNow()) {
+      gaps.forEach(each -> each.miss.abandon());
+    }
   }
 
   private synchronized long keep(Gap gap) {
     Value value = gap.miss.takeValue();
-    if (value != null && hasRoomFor(value.bytes().length)) {
+    if (value != null && admits(value.bytes().length)) {
       gap.value = value;
       heldBytes += value.bytes().length;
       chargedBytes += heapBytes(value);
@@ -92,8 +100,17 @@ final class PendingValues {
     return 0;
   }
 
-  private synchronized boolean hasRoomFor(int lengthBytes) {
-    return heldBytes + lengthBytes <= roomBytes;
+  /** Returns whether a value fits, and counts it as dropped if it does not. */
+  private synchronized boolean admits(int lengthBytes) {
+    boolean fits = heldBytes + lengthBytes <= roomBytes;
+    droppedBytes += fits ? 0 : lengthBytes;
+    return fits;
+  }
+
+  private synchronized boolean givesUpNow() {
+    boolean now = !gaveUp && droppedBytes > MOST_DROPPED_BYTES;
+    gaveUp |= now;
+    return now;
   }
 
   private static long heapBytes(Value value) {

@@ -16,6 +16,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.data.Key;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.net.Port;
 import java.io.IOException;
@@ -81,6 +82,21 @@ class LargeValuesTest {
 
     assertThat(batchBytes).allMatch(bytes -> bytes < 2 << 20);
     assertThat(batchBytes.stream().mapToInt(bytes -> bytes).sum()).isEqualTo(replyBytes);
+  }
+
+  @Test
+  void aReplyThatIsFarPastItsLimitWaitsForNoMoreValues() throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.engine.addBackend(BackendSettings.of("hung", batch -> {}));
+      put(rig, "large", 15_000_000);
+
+      var reply =
+          (List<?>) rig.connect().call(("MGET hung:1" + " slow:large".repeat(8)).split(" "));
+
+      assertThat(reply.get(0)).asString().contains("TOOLARGE");
+      assertThat(reply.stream().filter(item -> item.toString().length() == 15_000_000).count())
+          .isEqualTo(4);
+    }
   }
 
   @Test
