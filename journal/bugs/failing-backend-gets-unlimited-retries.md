@@ -6,7 +6,7 @@
 
 **Cause.** [The fix for large pages](refused-home-fails-large-pages.md) let errors be retried with no ticket until 16 retries had failed, which takes a round trip.
 
-**Fix.** Errors that find no ticket wait for the retries in flight. One success sends them all, and 16 failures fail them.
+**Fix.** Errors that find no ticket wait for the retries in flight. [A run of successes](one-success-frees-all-retries.md) sends them all, and 16 failures fail them.
 
 **Test.** `SickHomeTest.aLargePageCostsABackendThatFailsForEveryoneFewRetries`.
 

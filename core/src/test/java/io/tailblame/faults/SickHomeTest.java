@@ -94,6 +94,23 @@ class SickHomeTest {
   }
 
   @Test
+  void aFewSuccessesAtAFailingBackendFreeOnlyTheirOwnRetries() {
+    start("b").refused = 1;
+    other.refused = 1;
+    asker.refused = 0.5;
+    cell.join();
+    asker.fetchReplies.delay(60 * MS, 0);
+
+    List<Read> reads =
+        asker.send(
+            origin, IntStream.range(0, 600).mapToObj(rank -> "k" + rank).toArray(String[]::new));
+    time.pass(SECOND);
+
+    assertThat(reads).anyMatch(this::served);
+    assertThat(fetches()).isLessThanOrEqualTo(600 + 2 * 64);
+  }
+
+  @Test
   void lookupsAreServedWhenTheHomeIsRefusedLongAfterManyKeysFailed() {
     Server home = start("b");
     cell.servers.values().forEach(server -> server.badKeys = key -> key.startsWith("bad"));

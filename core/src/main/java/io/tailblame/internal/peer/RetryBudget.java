@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * retries go on for as long as the trouble is one home's. Other tickets come back at one a second,
  * oldest first. So a backend that fails for everyone soon gets one retry a second from each server,
  * and a bad key holds one ticket however hot it is. A home can fail a whole page at once, so errors
- * that find no ticket are queued. They are retried once any retry has helped, and stand once many
- * have failed.
+ * that find no ticket are queued. They are retried as tickets come back, or all at once after a run
+ * of successes, and stand once many have failed.
  */
 final class RetryBudget {
   private static final int TICKETS = 64;
@@ -34,12 +34,16 @@ final class RetryBudget {
   /** Past this many failed retries, an error gets none. So bad keys leave tickets for timeouts. */
   private static final int MOST_FAILED = 16;
 
+  /** This many successes in a row show that the backend works for this server. */
+  private static final int ENOUGH_HELPED = 16;
+
   private static final long REFILL_NANOS = SECONDS.toNanos(1);
 
   /** The keys that hold tickets, oldest first, each with whether its retry has failed. */
   private final Map<Key, Boolean> taken = new LinkedHashMap<>();
 
   private long refilledNanos;
+  private int helpedInARow;
 
   /** When the last lookup that took a ticket ends. */
   private long trialEndsNanos = Long.MIN_VALUE;
@@ -86,12 +90,19 @@ final class RetryBudget {
 
   private synchronized void helped(Key key, Dispatch dispatch) {
     taken.remove(key);
-    queued.forEach(retry -> dispatch.later(() -> retry.start(dispatch)));
-    queued.clear();
+    helpedInARow = queued.isEmpty() ? 0 : helpedInARow + 1;
+    while (!queued.isEmpty() && (taken.size() < TICKETS || helpedInARow >= ENOUGH_HELPED)) {
+      Retry next = queued.removeFirst();
+      if (taken.size() < TICKETS) {
+        taken.putIfAbsent(next.key, false);
+      }
+      dispatch.later(() -> next.start(dispatch));
+    }
   }
 
   private synchronized void failed(Key key, Dispatch dispatch) {
     taken.replace(key, true);
+    helpedInARow = 0;
     if (!queued.isEmpty() && manyHaveFailed()) {
       queued.forEach(retry -> dispatch.fail(retry.waiter, requireNonNull(retry.homesError)));
       queued.clear();
