@@ -37,12 +37,13 @@ Kept drops stay. A kept cache must say what its entries have heard, and a fleet 
 - A frame that had stalled for over 4 s was not sent again as overdue, on the guess that its values had ended anyway. They had been renewed all that time.
 - Ending the evidence of a value that the peer had just fetched cost a hot key its hits at a slow backend. For a second after a drop, such a value now keeps its evidence, but is not renewed.
 - Other servers' bursts pushed a server's own unsent drops out of its log, and the whole cell gave up its entries. All drops now count toward the next frame.
+- An independent test of the first build found seven more bugs, four of them beside servers of 0.7.0.
 
 ## What it costs
 
 These are worked out, and not measured.
 
-- While drops flow, each server sends each peer and gateway an offer four times a second, and gets an answer. An offer takes 26 bytes, and 24 more for each stream that has grown. With no drops it sends nothing.
+- While drops flow, each server sends each peer, gateway and visitor an offer four times a second, and gets an answer. An offer takes 26 bytes, and 24 more for each stream that has grown. With no drops it sends nothing.
   At 40 servers and 1,000 drops a second in one backend, that is about 150 KB/s for each server. At 1,000 servers and 10,000 drops a second, it would be about 8 MB/s, and would need a digest.
 - The 4 MB now hold the fleet's drops, about 30,000, and not each server's own. So a server that is away gives up a backend's entries sooner, if many servers drop keys.
 - A log passes on 8,192 streams. A server that was away while that many others grew gives up its entries. If it returns with streams that the fleet has forgotten, the fleet gives up those backends' entries too.

@@ -6,6 +6,6 @@
 
 **Fix.** A backend with a longer bound is moved too. Its pulls take any entry that is within the bound and has not been dropped, and the entry keeps its age.
 
-**Cost.** Those entries add to a handover's traffic. A new server still refuses values from before drops whose keys the log has lost, so a backend with very many drops is refetched.
+**Cost.** Those entries add to a handover's traffic.
 
 **Test.** `DeployTest.aBackendWithALongerBoundAndNoFeedIsHandedOver`.

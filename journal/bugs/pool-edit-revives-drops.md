@@ -4,7 +4,7 @@
 
 **Cause.** An unpooled backend's drops reach no peer, and the server forgets its own after a few seconds.
 
-**Fix.** An unpooled backend sends its drops too. Its keys may not leave the server, so a drop goes as a wildcard that holds only the key's hash. A peer cannot look an entry up by that, so it notes the hash as it does a changed group.
+**Fix.** An unpooled backend sends its drops too. Its keys may not leave the server, so a drop goes as a wildcard that holds only the key's hash. A peer finds its entry by that hash.
 
 A server that was in no cell at all has no log. It keeps a mark with its cache, and drops every key of that backend when it joins one.
 
@@ -12,4 +12,4 @@ A server that was in no cell at all has no log. It keeps a mark with its cache, 
 
 **Test.** `PoolEditTest.turningPoolingOnBringsBackNoDroppedValue` and `anUnpooledBackendsDropReachesPeersWithoutItsKey`.
 
-**Cost.** Each such key takes a place in the table of groups. When that is full, older entries are fetched again. Hits on entries from before such a drop probe that table.
+**Cost.** These drops now cross the network, and take room in the log.

@@ -4,7 +4,7 @@
 
 **Cause.** A map comes from a controller or a peer, so no server of the zone had one.
 
-**Fix.** The other zones still dial that zone. A server with no map offers its drops and verdicts to those visitors.
+**Fix.** The other zones still dial that zone. A server offers its drops and verdicts to those visitors.
 
 **Also considered.** Saving the map would cover a restart of every zone too, but only where servers keep their disks and addresses. Until a controller returns, such zones are cut off from each other.
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops on a1 reach every server that has a backend of that name. A first letter names a cell. */
 class DropDeliveryTest {
@@ -225,6 +226,97 @@ class DropDeliveryTest {
     fleet.start("b1", 1, server("b1").stop(), UnaryOperator.identity()).placeAmong(names);
 
     assertEndedInTimeAt("b1");
+  }
+
+  @Test
+  void aVisitorThatIsNotOnTheMapIsTold() {
+    start("a1", "b1");
+    fleet.start("b2", UnaryOperator.identity()).placeAmong(List.of("a1", "b2"));
+    server("a1").pool.visitedBy("b2");
+    fill();
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("b2");
+  }
+
+  @Test
+  void aReturningServerOfFormatThreeIsToldByAServerThatIsYoungerThanTheDrops() {
+    start("a1", "a2");
+    ArenaStore kept = fleet.servers.remove("a2").stop();
+    writeAndDrop();
+    time.pass(5 * SECOND);
+    fleet.start("a3", UnaryOperator.identity());
+    fleet.join();
+    fleet.servers.remove("a1").stop();
+
+    fleet.start("a2", 1, kept, UnaryOperator.identity()).knowsOnlyFormatThree = true;
+    fleet.join();
+
+    assertEndedInTimeAt("a2");
+  }
+
+  @Test
+  void changingBetweenGatewaysOfTwoFormatsDoesNotRepeatAFlushEachTime() {
+    names = List.of("a1", "b1", "b2");
+    for (String name : names) {
+      fleet.start(name, UnaryOperator.identity()).knowsOnlyFormatThree = name.equals("b2");
+    }
+    names.forEach(name -> server(name).placeAmong(names));
+    fill();
+    server("a1").drop(origin, "{}*");
+    passOverTheNewerGateway();
+    fill();
+
+    passOverTheNewerGateway();
+
+    assertThat(server("b2").peek(origin, KEYS)).hasSameSizeAs(KEYS);
+  }
+
+  private void passOverTheNewerGateway() {
+    server("b1").host.pause();
+    server("a1").pool.gatewayUnreachable("b1");
+    time.pass(3 * SECOND);
+    server("b1").host.resume(fleet.random);
+    fleet.peerWire("a1", "b2").hold();
+    server("a1").pool.gatewayUnreachable("b2");
+    time.pass(SECOND);
+    fleet.peerWire("a1", "b2").heal();
+  }
+
+  @Test
+  void anOlderServersFlushOfAnUnknownDatasetSparesUnpooledBackends() {
+    names = List.of("a1", "a2");
+    fleet.start("a1", UnaryOperator.identity()).knowsOnlyFormatThree = true;
+    fleet.start("a2", DropDeliveryTest::withNewDataset).knowsOnlyFormatThree = true;
+    Origin sessions = fleet.addOrigin("sessions");
+    server("a2").add(sessions, settings -> settings.withPooled(false));
+    names.forEach(name -> server(name).placeAmong(names));
+    fill();
+    server("a2").read(sessions, "k");
+
+    server("a1").drop(origin, "{}*");
+    time.pass(3 * SECOND);
+
+    assertThat(server("a2").peek(sessions, "k")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server of format 3 cannot say what it has heard",
+      withExceptions = AssertionError.class)
+  void aRestartRepeatsNoFlushAtAServerOfFormatThree() {
+    names = List.of("a1", "a2");
+    fleet.start("a2", UnaryOperator.identity()).knowsOnlyFormatThree = true;
+    fleet.start("a1", UnaryOperator.identity());
+    fleet.join();
+    server("a1").drop(origin, "{}*");
+    fill();
+
+    fleet.start("a1", 1, server("a1").stop(), UnaryOperator.identity()).placeAmong(names);
+    time.pass(3 * SECOND);
+
+    assertThat(server("a2").peek(origin, KEYS)).hasSameSizeAs(KEYS);
   }
 
   private Server server(String name) {

@@ -4,8 +4,10 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.store.ArenaStore;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,29 @@ class DropLogLimitsTest {
     time.pass(3 * SECOND);
 
     assertThat(back.peek(origin, KEYS)).hasSameSizeAs(KEYS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void withNoFeedANewServerTakesItsPeersValuesFromAfterOldDrops(int thousandsOfOthers) {
+    UnaryOperator<BackendSettings> longer =
+        it -> it.withFeed(null).withMaxStalenessNanos(3600 * SECOND);
+    List.of("b", "c", "d").forEach(name -> cell.start(name, longer));
+    cell.join();
+    dropper.drop(origin, "{}*");
+    dropOthers(thousandsOfOthers, 10);
+    time.pass(5 * SECOND);
+    cell.servers.remove("a").stop();
+    cell.join();
+    read(cell.servers.get("b"));
+    Server newcomer = cell.start("e", longer);
+    cell.join();
+    time.pass(3 * SECOND);
+    cell.servers.values().forEach(server -> server.fetches = 0);
+
+    read(newcomer);
+
+    assertThat(cell.servers.values()).allMatch(server -> server.fetches == 0);
   }
 
   private void dropOthers(int thousands, int millisPerThousand) {

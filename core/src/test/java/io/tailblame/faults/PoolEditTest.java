@@ -65,6 +65,23 @@ class PoolEditTest {
   }
 
   @Test
+  void anUnpooledBackendsManyDropsCostItsPeersNoOtherEntry() {
+    Server dropper = cell.start("a", settings -> settings.withPooled(false));
+    Server peer = cell.start("b", settings -> settings.withPooled(false));
+    cell.join();
+    peer.read(origin, KEY);
+
+    for (int key = 1; key <= 420_000; key++) {
+      dropper.drop(origin, "other" + key);
+      if (key % 20_000 == 0) {
+        cell.time.pass(SECOND);
+      }
+    }
+
+    assertThat(peer.peek(origin, KEY)).hasSize(1);
+  }
+
+  @Test
   void turningPoolingOnBringsBackNoDroppedValue() {
     Server asker = cell.start("a", settings -> settings.withPooled(false));
     Server home = cell.start("b", settings -> settings.withPooled(false));

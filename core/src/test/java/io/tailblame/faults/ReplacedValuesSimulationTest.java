@@ -40,7 +40,7 @@ class ReplacedValuesSimulationTest {
   private long nextFaultNanos;
   private long splitUntilNanos;
 
-  /** The server that no other can reach, or else an empty name. */
+  /** The server that no drop can reach, or else an empty name. */
   private String isolated = "";
 
   /** What falls due once that server is back. */
@@ -119,7 +119,7 @@ class ReplacedValuesSimulationTest {
     long nanos = cell.random.nextLong(5 * SECOND);
     nextFaultNanos = cell.time.now() + nanos + SECOND;
     Wire one = cell.peerWire(name, any(FLEET));
-    switch (cell.random.nextInt(7)) {
+    switch (cell.random.nextInt(8)) {
       case 0 -> restart(name, server.stop());
       case 1 -> restart(name, new ArenaStore(Server.CAPACITY_BYTES));
       case 2 -> one.lose(1);
@@ -128,14 +128,18 @@ class ReplacedValuesSimulationTest {
       default -> {
         isolated = name;
         splitUntilNanos = cell.time.now() + nanos + 2 * SECOND;
-        boolean stalled = cell.random.nextBoolean();
-        withWiresOf(name, stalled ? Wire::hold : wire -> wire.lose(1));
+        switch (cell.random.nextInt(3)) {
+          case 0 -> withWiresOf(name, Wire::hold);
+          case 1 -> withWiresOf(name, wire -> wire.lose(1));
+          default -> server.hearsNoDrops = true;
+        }
       }
     }
     cell.time.after(
         nanos,
         () -> {
           withWiresOf(name, Wire::heal);
+          server.hearsNoDrops = false;
           isolated = "";
           onReturn.forEach(Runnable::run);
           onReturn.clear();

@@ -118,6 +118,9 @@ final class Server {
   /** Whether its offers of drops arrive, but not the drops that it sends. */
   boolean passesNoDropsOn;
 
+  /** Whether it gets no frame of drops, though it answers for values. */
+  boolean hearsNoDrops;
+
   int fetches;
 
   int asksSent;
@@ -422,7 +425,7 @@ final class Server {
   private boolean isPassedOver(Frame frame, String receiver) {
     Server to = cell.servers.get(receiver);
     return frame.kind() == MessageKind.DROP
-        && ((to != null && to.knowsOnlyFormatThree)
+        && ((to != null && (to.knowsOnlyFormatThree || to.hearsNoDrops))
             || (passesNoDropsOn && frame.array()[FORM_IN_DROP] != 0))
         && ByteBuffer.wrap(frame.array()).getLong(1) == 0;
   }

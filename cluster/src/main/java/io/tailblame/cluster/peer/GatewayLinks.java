@@ -124,6 +124,9 @@ final class GatewayLinks implements PeerNetwork {
   /** Notes that a link which this server accepted has closed. */
   void left(Link link) {
     forget(toVisitors, link);
+    if (!toVisitors.containsKey(link.remoteName())) {
+      pool.leftBy(link.remoteName());
+    }
   }
 
   private static void forget(Map<String, Line> lines, Link closed) {
@@ -135,7 +138,7 @@ final class GatewayLinks implements PeerNetwork {
   public void send(String server, Frame frame) {
     Line dialled = toGateways.get(server);
     Line accepted = toVisitors.get(server);
-    // A server with no map has dialled nobody, and tells its visitors of drops.
+    // Visitors are told of drops too, and answer on the link that they dialled.
     Line line =
         dialled == null || (frame.kind().isAnswer() && accepted != null) ? accepted : dialled;
     if (line != null) {

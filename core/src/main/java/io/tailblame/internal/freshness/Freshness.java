@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -61,6 +62,7 @@ public final class Freshness {
   private static final int COPIES_AN_OFFER = 8;
 
   private final Source source;
+  private final boolean hasFeed;
   private final Partition partition;
   private final Packer packer;
   private final Consumer<Key[]> warm;
@@ -124,6 +126,7 @@ public final class Freshness {
     this.groups = new GroupChanges(allowance);
     this.unheardNanos = hasFeed ? RecentDrops.HEARD_NANOS : 0;
     this.source = source;
+    this.hasFeed = hasFeed;
     this.listener = listener;
     this.checks = checks;
     this.warm = warm;
@@ -645,14 +648,13 @@ public final class Freshness {
   private synchronized void note(RecentChanges.KeySet keys, List<Key> wildcards, Position to) {
     changes.add(keys, to, clock.nanos());
     if (!wildcards.isEmpty()) {
-      changeGroups(wildcards, feed.evidenceNanos());
+      changeGroups(wildcards, clock.nanos(), feed.evidenceNanos());
     }
   }
 
-  private synchronized void changeGroups(List<Key> wildcards, long evidenceNanos) {
-    long nowNanos = clock.nanos();
-    wildcards.forEach(wildcard -> groups.add(wildcard, nowNanos, evidenceNanos));
-    if (wildcards.contains(Wildcards.EVERYTHING)) {
+  private synchronized void changeGroups(List<Key> wildcards, long notedNanos, long evidenceNanos) {
+    wildcards.forEach(wildcard -> groups.add(wildcard, notedNanos, evidenceNanos));
+    if (notedNanos >= openedNanos && wildcards.contains(Wildcards.EVERYTHING)) {
       wasReset("a change or a drop named every key");
     }
   }
@@ -746,39 +748,45 @@ public final class Freshness {
   public synchronized void drop(Key key) {
     drops.add(key, clock.nanos());
     if (Wildcards.isWildcard(key)) {
-      changeGroups(List.of(key), Lease.NO_EVIDENCE);
+      changeGroups(List.of(key), clock.nanos(), Lease.NO_EVIDENCE);
     }
     partition.remove(key);
     listener.settled(key);
   }
 
   /**
-   * Takes a peer's drop as it does a change in the feed: the key's entry serves out its lease from
-   * that instant, and neither it nor a value that is on its way is renewed.
+   * Takes a peer's drop as it does a change in the feed: the key's entry serves out its lease, and
+   * neither it nor an older value that arrives later is renewed.
+   *
+   * @param earliestNanos the drop was made no earlier than this, which is when that lease begins
+   * @param latestNanos nor later than this
    */
-  public synchronized void droppedByPeer(Key key, long droppedNanos) {
-    barValuesFrom(key, clock.nanos());
-    droppedLongAgo(key, droppedNanos);
-  }
-
-  /** Does the same for values from before an instant that arrive later, as a replica's may. */
-  public synchronized void barValuesFrom(Key key, long nanos) {
-    peersDrops.add(key, nanos);
-  }
-
-  /** Does the same for the key's entry alone, and bars no value that arrives later. */
-  public synchronized void droppedLongAgo(Key key, long droppedNanos) {
-    if (Wildcards.isWildcard(key)) {
-      changeGroups(List.of(key), droppedNanos);
+  public synchronized void droppedByPeer(Key key, long earliestNanos, long latestNanos) {
+    barValuesFrom(key, latestNanos);
+    if (!mayHoldValuesFrom(latestNanos)) {
+      return;
+    }
+    // With no feed, evidence is the time of a fetch, and so shows which values are newer.
+    long doubtedUpToNanos = hasFeed ? clock.nanos() : latestNanos;
+    OptionalLong hash = WildcardHashes.ofConcealedKey(key);
+    if (hash.isEmpty() && Wildcards.isWildcard(key)) {
+      changeGroups(List.of(key), doubtedUpToNanos, earliestNanos);
     }
     FeedState before = feed;
-    partition.restamp(
-        key,
-        stamp -> {
-          listener.changed(key);
-          return Lease.replacedAfter(
-              Math.min(before.evidenceFor(underGroups(key, before, stamp)), droppedNanos));
-        });
+    for (Key held : hash.isEmpty() ? List.of(key) : partition.keysWithHash(hash.getAsLong())) {
+      partition.restamp(
+          held,
+          stamp -> {
+            listener.changed(held);
+            return Lease.replacedAfter(
+                Math.min(before.evidenceFor(underGroups(held, before, stamp)), earliestNanos));
+          });
+    }
+  }
+
+  /** Does that only for the values from before an instant that arrive later, as a replica's may. */
+  public synchronized void barValuesFrom(Key key, long nanos) {
+    peersDrops.add(key, nanos);
   }
 
   /** Returns false only if no drop of the key has been made or heard here since an instant. */
@@ -786,10 +794,10 @@ public final class Freshness {
     return peersDrops.latest(key, drops.latest(key, nanos - 1)) >= nanos;
   }
 
-  /** Ends every entry from before now, and any that a peer that missed them too may hand over. */
-  public void missedDrops() {
-    if (feed.position() == null) {
-      droppedByPeer(Wildcards.EVERYTHING, Lease.NO_EVIDENCE);
+  /** Ends every value that may be from before the last of some drops whose keys are not known. */
+  public void missedDrops(long latestNanos) {
+    if (feed.position() == null || !mayHoldValuesFrom(latestNanos)) {
+      droppedByPeer(Wildcards.EVERYTHING, Lease.NO_EVIDENCE, latestNanos);
       return;
     }
     synchronized (applying) {

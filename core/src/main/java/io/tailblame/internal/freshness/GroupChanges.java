@@ -59,11 +59,11 @@ final class GroupChanges {
 
   /**
    * Returns the latest evidence that a feed may give an entry, or {@link Lease#FOREVER} if it has
-   * missed no change. A {@linkplain WildcardHashes#conceal concealed} drop names a key by its hash.
+   * missed no change.
    */
   long limitNanos(Key key, long ownNanos) {
     return Math.min(
-        Math.min(limitNanos(WildcardHashes.EVERYTHING, ownNanos), limitNanos(key.hash(), ownNanos)),
+        limitNanos(WildcardHashes.EVERYTHING, ownNanos),
         Math.min(
             limitNanos(WildcardHashes.ofSliceOf(key), ownNanos),
             limitNanos(WildcardHashes.of(key), ownNanos)));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.tailblame.data.Key;
 import io.tailblame.source.Wildcards;
 import java.util.HexFormat;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,11 +13,10 @@ import java.util.stream.IntStream;
 
 /** Hashes {@linkplain Wildcards wildcards} so that a key finds those that name it with no copy. */
 public final class WildcardHashes {
-  /** Begins the group that stands for a hash. The hash follows in 16 hexadecimal digits. */
-  private static final String HASHED = "\0#";
+  /** The group that stands for the hash of a plain key (k) or of a wildcard (w). */
+  private static final Pattern HASHED_TAG = Pattern.compile("\\{\0[kw]([0-9a-f]{16})}");
 
-  private static final int HASHED_TAG_BYTES = HASHED.length() + 2 * Long.BYTES + 2;
-  private static final Pattern HASHED_TAG = Pattern.compile("\\{" + HASHED + "([0-9a-f]{16})}");
+  private static final int HASHED_TAG_BYTES = 20;
 
   static final long EVERYTHING = Wildcards.EVERYTHING.hash();
 
@@ -28,22 +28,34 @@ public final class WildcardHashes {
   /** Returns the hash of a wildcard, or of a key's group. A key in no group is in everything. */
   static long of(Key key) {
     Key group = Wildcards.hashTagOf(key);
-    if (group != null
-        && group.length() == HASHED_TAG_BYTES
-        && group.array()[group.offset() + 1] == 0) {
-      Matcher hashed = HASHED_TAG.matcher(new String(group.toBytes(), ISO_8859_1));
-      if (hashed.matches()) {
-        return HexFormat.fromHexDigitsToLong(hashed.group(1));
-      }
+    return group == null ? EVERYTHING : hashIn(group).orElse(~group.hash());
+  }
+
+  private static OptionalLong hashIn(Key group) {
+    if (group.length() != HASHED_TAG_BYTES || group.array()[group.offset() + 1] != 0) {
+      return OptionalLong.empty();
     }
-    return group == null ? EVERYTHING : ~group.hash();
+    Matcher hashed = HASHED_TAG.matcher(new String(group.toBytes(), ISO_8859_1));
+    return hashed.matches()
+        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(hashed.group(1)))
+        : OptionalLong.empty();
+  }
+
+  /** Returns the hash of the plain key that a change {@linkplain #conceal conceals}, if it does. */
+  static OptionalLong ofConcealedKey(Key change) {
+    Key group = Wildcards.isWildcard(change) ? Wildcards.hashTagOf(change) : null;
+    return group != null && group.array()[group.offset() + 2] == 'k'
+        ? hashIn(group)
+        : OptionalLong.empty();
   }
 
   /** Returns a wildcard that names what a change names, and shows only the change's hash. */
   public static Key conceal(Key change) {
     return change.equals(Wildcards.EVERYTHING)
         ? Wildcards.EVERYTHING
-        : Wildcards.group(HASHED + HexFormat.of().toHexDigits(ofChange(change)));
+        : Wildcards.group(
+            (Wildcards.isWildcard(change) ? "\0w" : "\0k")
+                + HexFormat.of().toHexDigits(ofChange(change)));
   }
 
   static long ofSliceOf(Key key) {

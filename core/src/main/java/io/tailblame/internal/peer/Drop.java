@@ -42,9 +42,15 @@ record Drop(Key key, long madeNanos, int hops, Cause cause) {
   /** Reads a drop that has crossed so many more wires. */
   static Drop read(ByteBuffer in, int moreHops, long nowNanos) {
     Key key = Frame.readKey(in);
-    long madeNanos = nowNanos - in.getLong();
+    long madeNanos = readLatest(in, nowNanos);
     int hops = Math.min(Byte.toUnsignedInt(in.get()) + moreHops, MAX_HOPS);
     return new Drop(key, madeNanos, hops, Cause.read(in));
+  }
+
+  /** Reads an age, and returns the latest instant that it can mean, given that clocks drift. */
+  static long readLatest(ByteBuffer in, long nowNanos) {
+    long ageNanos = Math.max(0, in.getLong());
+    return nowNanos - ageNanos + ageNanos / 100;
   }
 
   void write(Frame frame, long nowNanos) {
@@ -57,12 +63,7 @@ record Drop(Key key, long madeNanos, int hops, Cause cause) {
     return madeNanos - hops * HOP_NANOS;
   }
 
-  /** A server that began empty after the drop does not lose the fill that it has yet to take. */
   void applyTo(Freshness freshness) {
-    if (freshness.mayHoldOwnValuesFrom(madeNanos)) {
-      freshness.droppedByPeer(key, earliestNanos());
-    } else if (freshness.mayHoldValuesFrom(madeNanos)) {
-      freshness.droppedLongAgo(key, earliestNanos());
-    }
+    freshness.droppedByPeer(key, earliestNanos(), madeNanos);
   }
 }

@@ -31,7 +31,7 @@ record DropRun(
     long streamId = in.getLong();
     long after = in.getLong();
     boolean followsLoss = in.get() != 0;
-    long lostNanos = nowNanos - in.getLong();
+    long lostNanos = Drop.readLatest(in, nowNanos);
     if (after < 0 || after > Long.MAX_VALUE / 2) {
       throw new IllegalArgumentException("a run of drops is damaged");
     }
@@ -71,18 +71,17 @@ record DropRun(
 
   /** Applies it to entries that have heard its stream up to a number. */
   void applyTo(Freshness freshness, long heard) {
-    if (followsLoss && after > heard && freshness.mayHoldValuesFrom(lostNanos)) {
-      freshness.missedDrops();
+    if (followsLoss && after > heard) {
+      freshness.missedDrops(lostNanos);
     }
     dropsAfter(heard).forEach(drop -> drop.applyTo(freshness));
-    barOldValues(freshness, heard);
   }
 
-  /** Keeps out the values that its drops after a number ended, which a replica may still have. */
-  void barOldValues(Freshness freshness, long number) {
-    if (followsLoss && after > number) {
+  /** Keeps out the values that its drops ended, which a replica may still have. */
+  void barOldValues(Freshness freshness) {
+    if (followsLoss) {
       freshness.barValuesFrom(Wildcards.EVERYTHING, lostNanos);
     }
-    dropsAfter(number).forEach(drop -> freshness.barValuesFrom(drop.key(), drop.madeNanos()));
+    drops.forEach(drop -> freshness.barValuesFrom(drop.key(), drop.madeNanos()));
   }
 }

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +82,7 @@ final class Gateways implements PeerNetwork {
   private Map<String, Way> byCell = Map.of();
   private final Map<String, Way> byServer = new HashMap<>();
   private final Map<String, Hearing> hearings = new TreeMap<>();
+  private Set<String> visitors = Set.of();
 
   /** Takes the network that reaches the servers of other cells by their names. */
   Gateways(PeerNetwork network) {
@@ -99,23 +102,23 @@ final class Gateways implements PeerNetwork {
           byCell.put(cell.name, way);
           byServer.putIfAbsent(way.inUse, way);
           servers.forEach(server -> byServer.put(server, way));
-          servers.forEach(server -> hearings.putIfAbsent(server, new Hearing()));
         });
-    hearings.keySet().retainAll(byServer.keySet());
+    setVisitors(visitors);
   }
 
-  /** Makes a server that has dialled this one the way to its cell, for want of a map. */
-  void addVisitor(String server) {
-    if (hearings.size() < Ranking.MAX_SERVERS || hearings.containsKey(server)) {
-      hearings.put(server, new Hearing());
-    }
+  /** Names the servers that have dialled this one. They hear drops and verdicts as gateways do. */
+  void setVisitors(Set<String> names) {
+    visitors = Set.copyOf(names);
+    hearings.keySet().removeIf(name -> !visitors.contains(name) && !byServer.containsKey(name));
+    Stream.concat(visitors.stream(), byCell.values().stream().flatMap(way -> way.servers.stream()))
+        .forEach(name -> hearings.putIfAbsent(name, new Hearing()));
   }
 
   void sendToEach(Frame frame) {
     hearings.keySet().forEach(server -> network.send(server, frame));
   }
 
-  /** Runs an action for each gateway. */
+  /** Runs an action for each gateway and visitor. */
   void forEach(BiConsumer<String, Hearing> action) {
     hearings.forEach(action);
   }

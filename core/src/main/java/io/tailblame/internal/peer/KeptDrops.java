@@ -73,7 +73,7 @@ final class KeptDrops {
       }
     }
     for (DropRun each : kept) {
-      each.barOldValues(backend.freshness, 0);
+      each.barOldValues(backend.freshness);
       if (each.through() > log.heard(each.streamId())) {
         log.add(each, nowNanos);
       }

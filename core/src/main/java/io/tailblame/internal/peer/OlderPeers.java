@@ -18,7 +18,7 @@ import java.util.List;
  *
  * <p>Such a server passes on only its own drops, and itself tells everyone of them. What it leaves
  * with a deputy or a gateway becomes that server's own drop. In turn, every newer server tells it
- * of the drops that were made in the newer server's time.
+ * of the drops in the log.
  */
 final class OlderPeers {
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(200);
@@ -40,6 +40,13 @@ final class OlderPeers {
 
     /** The listener's entries that have heard, or 0 before its first answer. */
     private long cacheId;
+
+    /** It is not told of other servers' drops from before this. */
+    private final long owedFromNanos;
+
+    private Cursor(long owedFromNanos) {
+      this.owedFromNanos = owedFromNanos;
+    }
   }
 
   private final Members members;
@@ -60,19 +67,19 @@ final class OlderPeers {
   /** Sends each older listener the drops that it has not been sent. */
   void flush(BackendTable backends, long nowNanos) {
     startedNanos = Math.min(startedNanos, nowNanos);
-    for (Peer peer : members.listeners()) {
-      if (peer.isBeforeFormatFour()) {
-        backends.all.forEach(backend -> sendRest(peer, backend, nowNanos));
-      } else {
-        peer.olderCursors.clear();
-      }
+    for (Peer peer : listeners()) {
+      backends.all.forEach(backend -> sendRest(peer, backend, nowNanos));
     }
+  }
+
+  private List<Peer> listeners() {
+    return members.listeners().stream().filter(Peer::isBeforeFormatFour).toList();
   }
 
   /** Does the same, and probes those that owe an answer. */
   void tick(BackendTable backends, long nowNanos) {
     flush(backends, nowNanos);
-    for (Peer peer : members.listeners()) {
+    for (Peer peer : listeners()) {
       peer.olderCursors.forEach(
           (backendId, cursor) -> {
             cursor.silent |=
@@ -91,17 +98,19 @@ final class OlderPeers {
   private void sendRest(Peer peer, PooledBackend backend, long nowNanos) {
     Section section = log.section(backend.nameId);
     long last = section.dates.lastPosition();
-    Cursor cursor = peer.olderCursors.computeIfAbsent(backend.id, id -> new Cursor());
+    Cursor cursor =
+        peer.olderCursors.computeIfAbsent(
+            backend.id, id -> new Cursor(owedFromNanos(peer, backend, nowNanos)));
     if (cursor.sent >= last) {
       return;
     }
     if (cursor.heard == cursor.sent) {
       cursor.waitingSinceNanos = nowNanos;
     }
-    List<Entry> owed = owedTo(peer, section, cursor.sent);
+    List<Entry> owed = owedTo(peer, cursor, section, cursor.sent);
     long lostNanos = Long.MIN_VALUE;
     for (Stream stream : section.streams) {
-      if (stream.lostPosition > cursor.sent && isOfThisProcess(stream.lostNanos)) {
+      if (stream.lostPosition > cursor.sent && stream.lostNanos >= cursor.owedFromNanos) {
         lostNanos = Math.max(lostNanos, stream.lostNanos);
       }
     }
@@ -123,19 +132,20 @@ final class OlderPeers {
   }
 
   /** What was imported goes to no older cell, or it would echo between the cells. */
-  private List<Entry> owedTo(Peer peer, Section section, long position) {
+  private List<Entry> owedTo(Peer peer, Cursor cursor, Section section, long position) {
     return log.entriesAfter(section, position).stream()
-        .filter(
-            it ->
-                it.stream() == section.own
-                    || isOfThisProcess(it.drop().madeNanos())
-                    || it.drop().hops() == Drop.MAX_HOPS)
+        .filter(it -> it.stream() == section.own || it.drop().madeNanos() >= cursor.owedFromNanos)
         .filter(it -> !peer.isCell() || it.drop().cause() != Cause.IMPORTED)
         .toList();
   }
 
-  private boolean isOfThisProcess(long madeNanos) {
-    return madeNanos > startedNanos - Lease.NANOS;
+  /**
+   * An older listener cannot say what it has heard. If it was serving as this server began empty,
+   * it has been told by those who told this server. Any other may have been away.
+   */
+  private long owedFromNanos(Peer peer, PooledBackend backend, long nowNanos) {
+    boolean wasThere = peer.phase == Phase.SERVING && nowNanos - startedNanos < Lease.NANOS;
+    return wasThere && !backend.cacheWasKept ? startedNanos - Lease.NANOS : Long.MIN_VALUE;
   }
 
   private void send(Peer peer, Cursor cursor, long through) {
@@ -185,7 +195,7 @@ final class OlderPeers {
       // What it heard while it ran elsewhere never reached the entries that it has come back to.
       peer.olderCursors.remove(backendId);
     } else if (after <= cursor.heard && cursor.heard < through && through <= cursor.sent) {
-      List<Entry> heard = owedTo(peer, log.section(backend.nameId), cursor.heard);
+      List<Entry> heard = owedTo(peer, cursor, log.section(backend.nameId), cursor.heard);
       cursor.heard = through;
       cursor.waitingSinceNanos = nowNanos;
       if (peer.isCell() || in.hasRemaining()) {
@@ -256,7 +266,7 @@ final class OlderPeers {
     return known != null
         ? List.of(known)
         : backends.all.stream()
-            .filter(it -> members.listeners().stream().anyMatch(peer -> seemsToLack(peer, it)))
+            .filter(it -> it.shared && listeners().stream().anyMatch(peer -> seemsToLack(peer, it)))
             .toList();
   }
 
@@ -273,12 +283,12 @@ final class OlderPeers {
     long droppedNanos = nowNanos - in.getLong() - Drop.HOP_NANOS;
     byte loss = in.get();
     if (loss == 1 || (loss != 0 && backend.freshness.mayHoldOwnValuesFrom(droppedNanos))) {
-      backend.freshness.missedDrops();
+      backend.freshness.missedDrops(nowNanos);
     }
     int count = 0;
     for (; in.hasRemaining(); count++) {
       Frame.checkCount(count);
-      backend.freshness.droppedByPeer(Frame.readKey(in), droppedNanos);
+      backend.freshness.droppedByPeer(Frame.readKey(in), droppedNanos, nowNanos);
     }
     return count;
   }

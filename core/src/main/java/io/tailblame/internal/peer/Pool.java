@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
@@ -10,6 +11,7 @@ import io.tailblame.time.Scheduler;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -52,6 +54,7 @@ public final class Pool implements Pooling {
   private final PeerServer gatewayServer;
   private final SplittableRandom runs;
   private final LongSupplier lateNanos;
+  private final Set<String> visitors = new HashSet<>();
   private volatile OtherCells otherCells;
   private PeerNetwork betweenCells = (server, unsent) -> {};
   private BackendTable backends = new BackendTable(List.of());
@@ -146,6 +149,7 @@ public final class Pool implements Pooling {
       allBackends = new BackendTable(all);
       drops.setBackends(allBackends);
       for (PooledBackend backend : all) {
+        backend.shared = backends.get(backend.id) == backend;
         if (backend.cell != this) {
           drops.open(backend, scheduler.nanos());
           backend.cell = this;
@@ -187,17 +191,29 @@ public final class Pool implements Pooling {
           if (!map.own().equals(otherCells.ownName)) {
             otherCells.client.bypassAll(nowNanos, dispatch);
             otherCells = newOtherCells(map.own());
+            otherCells.gateways.setVisitors(visitors);
           }
           otherCells.set(map, nowNanos);
         });
   }
 
-  /** Notes that a server of another cell has dialled this one. With no map, it is told of drops. */
+  /**
+   * Notes that a server of another cell has dialled this one. It may be on no map that this has.
+   */
   public void visitedBy(String name) {
     synchronized (lock) {
-      if (otherCells.ownName.isEmpty()) {
-        otherCells.gateways.addVisitor(name);
-      }
+      visitors.add(name);
+      otherCells.gateways.setVisitors(visitors);
+      requireNonNull(otherCells.gateways.hearingOf(name)).part(scheduler.nanos());
+      drops.offerSoon();
+    }
+  }
+
+  /** Notes that such a server's link has closed. */
+  public void leftBy(String name) {
+    synchronized (lock) {
+      visitors.remove(name);
+      otherCells.gateways.setVisitors(visitors);
     }
   }
 
@@ -414,8 +430,7 @@ public final class Pool implements Pooling {
   public void dropped(PooledBackend backend, Key key) {
     synchronized (lock) {
       if (allBackends.forDrops(backend.nameId) != null) {
-        boolean shared = backends.forDrops(backend.nameId) != null;
-        Key told = shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
+        Key told = backend.shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
         long nowNanos = scheduler.nanos();
         boolean due = drops.hasDropsOnlyHere();
         drops.announce(backend.nameId, new Drop(told, nowNanos, 0, Drop.Cause.CALLED), nowNanos);

@@ -60,6 +60,9 @@ public final class PooledBackend implements KeyHomes {
   /** Whether that came from an earlier process. Guarded likewise. */
   boolean cacheWasKept;
 
+  /** Whether its keys and values may go to peers. Guarded likewise. */
+  boolean shared;
+
   /** When the drops in the pool's log were made. Guarded likewise. */
   DropDates dropDates = new DropDates();
 

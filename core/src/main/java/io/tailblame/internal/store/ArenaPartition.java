@@ -5,6 +5,7 @@ import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.store.Table.Outcome;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -330,6 +331,11 @@ final class ArenaPartition implements Partition {
       table.remove(position);
       table.resize();
     }
+  }
+
+  @Override
+  public synchronized List<Key> keysWithHash(long hash) {
+    return closed() || index.buckets() == 0 ? List.of() : index.keysWithHash(hash);
   }
 
   private long find(Key key) {

@@ -4,7 +4,9 @@ import io.tailblame.data.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
@@ -97,6 +99,20 @@ final class Index extends Region {
       }
     }
     return NONE;
+  }
+
+  /** Returns copies of the live keys with this hash. There must be a bucket. */
+  List<Key> keysWithHash(long hash) {
+    List<Key> keys = new ArrayList<>();
+    for (long bucket : new long[] {firstBucket(hash), secondBucket(hash)}) {
+      for (int hits = withTag(bucket, hash); hits != 0; hits &= hits - 1) {
+        long slot = get(lowest(bucket, hits));
+        if (Slot.isLive(slot) && slabs.keyHash(slot) == hash) {
+          keys.add(slabs.of(slot).key(Slot.ordinal(slot)));
+        }
+      }
+    }
+    return keys;
   }
 
   /** Returns the position of the key's ghost, or {@link #NONE}. */

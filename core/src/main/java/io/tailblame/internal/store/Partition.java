@@ -3,6 +3,7 @@ package io.tailblame.internal.store;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -110,6 +111,11 @@ public interface Partition {
 
   /** Replaces the stamp of the key's entry, if it has one. This is not a use of the key. */
   void restamp(Key key, LongUnaryOperator change);
+
+  /** Returns the keys with this hash that have entries. A store in a real fleet must support it. */
+  default List<Key> keysWithHash(long hash) {
+    return List.of();
+  }
 
   /** Gives an entry its next stamp. */
   @FunctionalInterface
