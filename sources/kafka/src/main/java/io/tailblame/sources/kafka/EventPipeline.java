@@ -25,7 +25,8 @@ record EventPipeline(
     @Nullable String probeTopic,
     List<String> outboxes,
     @Nullable Duration timeToLive,
-    List<WatchedDatabase> databases)
+    List<WatchedDatabase> databases,
+    boolean consumersSkipProbes)
     implements Pipeline {
   @Override
   public Set<String> topics() {

@@ -37,6 +37,7 @@ public final class KafkaFeed {
   private final SortedMap<String, EventFormat> formats = new TreeMap<>();
   private final List<WatchedDatabase> databases = new ArrayList<>();
   private boolean restoresAnnounced;
+  private boolean consumersSkipProbes;
   private @Nullable Duration timeToLive;
 
   private KafkaFeed(KafkaCluster cluster, @Nullable String probeTopic, List<String> outboxes) {
@@ -126,6 +127,15 @@ public final class KafkaFeed {
     return this;
   }
 
+  /**
+   * Says that the topics' other consumers skip probes. Until then, a topic that a consumer group
+   * reads gets no first probe.
+   */
+  public KafkaFeed consumersSkipProbes() {
+    consumersSkipProbes = true;
+    return this;
+  }
+
   KafkaFeed add(String topic, EventFormat format) {
     if (checkTopic(topic).equals(probeTopic)) {
       throw new IllegalArgumentException(
@@ -164,6 +174,11 @@ public final class KafkaFeed {
       throw new IllegalStateException("add a topic");
     }
     return new EventPipeline(
-        new TreeMap<>(formats), probeTopic, outboxes, timeToLive, List.copyOf(databases));
+        new TreeMap<>(formats),
+        probeTopic,
+        outboxes,
+        timeToLive,
+        List.copyOf(databases),
+        consumersSkipProbes);
   }
 }

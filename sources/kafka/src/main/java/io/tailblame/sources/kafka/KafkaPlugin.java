@@ -140,6 +140,9 @@ public final class KafkaPlugin implements FeedPlugin {
               time.parse(text -> events.timeToLive(length));
             });
     addDatabases(events, feed, sqlSource);
+    if (feed.get("consumers_skip_probes").or("false").flag()) {
+      events.consumersSkipProbes();
+    }
     return configured(events.dataset(), events::openFeed);
   }
 

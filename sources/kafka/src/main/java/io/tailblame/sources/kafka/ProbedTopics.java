@@ -37,6 +37,7 @@ final class ProbedTopics implements TopicReader {
   private static final int TRIM_EVERY_RECORDS = 4096;
 
   private final EventPipeline pipeline;
+  private final List<TopicFacts> topics;
   private final DatabaseHistory history;
   private final String reason;
   private final Clock clock;
@@ -58,6 +59,7 @@ final class ProbedTopics implements TopicReader {
       Clock clock) {
     this.history = history;
     this.pipeline = pipeline;
+    this.topics = topics;
     this.reason = reason;
     this.clock = clock;
     probes = new Probes(Probes.newName(), clock);
@@ -103,6 +105,9 @@ final class ProbedTopics implements TopicReader {
 
   @Override
   public Prober newProber(KafkaClients clients) throws Exception {
+    if (!pipeline.consumersSkipProbes() && settle() == Probes.NEVER) {
+      OtherConsumers.requireNoneNewToProbes(clients, topics);
+    }
     String probeTopic = pipeline.probeTopic();
     if (probeTopic == null) {
       return prober(clients.newProducer(), logs.keySet());

@@ -23,6 +23,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -237,6 +240,35 @@ class ServiceEventsTest implements FeedContract {
                 kafka.send("prices", next, version.toString(), "version", version.toString());
                 return taken && version.get() > 2;
               });
+    }
+  }
+
+  @Test
+  void noFirstProbeGoesToATopicThatOthersReadUntilTheySkipProbes() throws Exception {
+    TopicPartition shared = new TopicPartition(kafka.newTopic(1), 0);
+    kafka
+        .admin()
+        .alterConsumerGroupOffsets("billing", Map.of(shared, new OffsetAndMetadata(0)))
+        .all()
+        .get();
+    KafkaFeed settings = FeedChecks.unsweptService(kafka.cluster()).topic(shared.topic(), "$key");
+    try (OpenFeed first = settings.openFeed()) {
+      FeedReader.awaitRefusal(first, "the consumer group billing");
+    }
+    assertThat(
+            kafka
+                .admin()
+                .listOffsets(Map.of(shared, OffsetSpec.latest()))
+                .partitionResult(shared)
+                .get()
+                .offset())
+        .isZero();
+
+    try (OpenFeed allowed = settings.consumersSkipProbes().openFeed()) {
+      FeedReader.caughtUp(allowed);
+    }
+    try (OpenFeed later = open(shared.topic())) {
+      assertThat(FeedReader.caughtUp(later).catchUp()).isEmpty();
     }
   }
 }

@@ -110,6 +110,12 @@ final class SlotSweeper implements AutoCloseable {
         idle.forEach(state -> idleSinceNanos.putIfAbsent(state, nowNanos));
         slots.drop(idle.stream().filter(state -> isAbandoned(state, run, nowNanos)).toList());
         clean = idle.isEmpty();
+        for (String name : slots.endOversized()) {
+          LOG.warn(
+              "Gave up the slot {} at {}, which kept over 8 times max_wal_size of log. Look for an open write transaction",
+              name,
+              database);
+        }
       } catch (SQLException e) {
         LOG.debug("Cannot look for abandoned slots at {}: {}", database, Refusal.reasonFor(e));
       }

@@ -18,6 +18,15 @@ final class Slots {
       FROM pg_replication_slots ORDER BY slot_name
       """;
 
+  /** The default is 8 GB. A healthy feed keeps a minute of log, or less. */
+  private static final String END_OVERSIZED =
+      """
+      SELECT slot_name, pg_terminate_backend(pid)
+      FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+      WHERE temporary AND slot_name ~ '^tailblame(_[0-9a-f]+){4}$' AND usename = session_user
+        AND pg_current_wal_lsn() - restart_lsn > 8 * pg_size_bytes(current_setting('max_wal_size'))
+      """;
+
   /**
    * A slot as the server has it.
    *
@@ -58,6 +67,12 @@ final class Slots {
 
   List<State> idle() throws SQLException {
     return list().stream().filter(state -> state.reader() == 0).toList();
+  }
+
+  /** Ends this user's temporary slots that keep too much log, and returns their names. */
+  List<String> endOversized() throws SQLException {
+    Jdbc.execute(control, "SET ROLE NONE");
+    return Jdbc.rows(control, END_OVERSIZED).stream().map(row -> row.get(0)).toList();
   }
 
   /** Returns where the new slot starts. A temporary one goes with the replication connection. */

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
@@ -191,5 +192,32 @@ class FeedTest {
     assertThat(snapshot.sees(4)).isTrue();
     assertThat(snapshot.sees(-2)).isFalse();
     assertThat(snapshot.sees(5)).isFalse();
+  }
+
+  @Test
+  void aSlotThatAnOpenTransactionMakesKeepTooMuchLogIsGivenUp() throws SQLException {
+    try (ScratchPostgres small = new ScratchPostgres();
+        OpenFeed feed = Shop.reset(small).openFeed();
+        Connection forgotten = small.connect()) {
+      Shop.set(small, "max_wal_size", "32MB");
+      FeedReader reader = FeedReader.caughtUp(feed);
+      var sweeper =
+          new SlotSweeper.Host(
+              new Database(small.url(), ScratchPostgres.USER, null), Long.MAX_VALUE);
+      Jdbc.execute(forgotten, "BEGIN; DELETE FROM p WHERE id = 1");
+      sweeper.sweep(0);
+      assertThat(reader.catchUp()).isEmpty();
+
+      small.sql(
+          "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal() FROM generate_series(1, 18)");
+      sweeper.sweep(0);
+
+      eventually()
+          .until(
+              () -> small.sql(Shop.SLOTS + " WHERE pg_current_wal_lsn() - restart_lsn > 1e8"),
+              "0"::equals);
+      Jdbc.execute(forgotten, "COMMIT");
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
   }
 }

@@ -1,0 +1,102 @@
+package io.tailblame.sources.kafka;
+
+import io.tailblame.sources.support.Refusal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+
+/** Keeps a topic's first probe from consumers that it could crash. */
+final class OtherConsumers {
+  /** How far back each sample starts. The older samples serve after an outage. */
+  private static final List<Duration> SAMPLES =
+      List.of(
+          Duration.ofSeconds(10), Duration.ofMinutes(10), Duration.ofHours(1), Duration.ofDays(1));
+
+  private static final int SAMPLE_RECORDS = 10_000;
+  private static final int WAIT_MILLIS = 2000;
+
+  private OtherConsumers() {}
+
+  /** Throws if a group that our user may describe reads a topic that shows no earlier probe. */
+  static void requireNoneNewToProbes(KafkaClients clients, List<TopicFacts> topics)
+      throws ExecutionException, InterruptedException, Refusal {
+    for (var read : groupsByTopic(clients.admin(), topics).entrySet()) {
+      if (!hasHadProbes(clients.newConsumer(), new TopicPartition(read.getKey(), 0))) {
+        throw new Refusal(
+            "the consumer group %s reads %s, and would meet this feed's probes. Have it skip them, and then set the feed's consumers_skip_probes"
+                .formatted(read.getValue(), read.getKey()));
+      }
+    }
+  }
+
+  @SuppressWarnings({"deprecation", "removal"}) // Spring Boot 3.5's client has no listGroups.
+  private static Map<String, String> groupsByTopic(Admin admin, List<TopicFacts> topics)
+      throws ExecutionException, InterruptedException {
+    var ours = new ListConsumerGroupOffsetsSpec().topicPartitions(TopicFacts.partitions(topics));
+    Map<String, ListConsumerGroupOffsetsSpec> groups = new HashMap<>();
+    admin
+        .listConsumerGroups(
+            new org.apache.kafka.clients.admin.ListConsumerGroupsOptions().timeoutMs(WAIT_MILLIS))
+        .valid()
+        .get()
+        .forEach(group -> groups.put(group.groupId(), ours));
+    var offsets =
+        admin.listConsumerGroupOffsets(
+            groups, new ListConsumerGroupOffsetsOptions().timeoutMs(WAIT_MILLIS));
+    Map<String, String> byTopic = new TreeMap<>();
+    for (String group : groups.keySet()) {
+      offsets
+          .partitionsToOffsetAndMetadata(group)
+          .toCompletionStage()
+          .exceptionally(hidden -> Map.of())
+          .toCompletableFuture()
+          .get()
+          .forEach(
+              (partition, offset) -> {
+                if (offset != null) {
+                  byTopic.put(partition.topic(), group);
+                }
+              });
+    }
+    return byTopic;
+  }
+
+  private static boolean hasHadProbes(
+      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition) {
+    consumer.assign(List.of(partition));
+    for (Duration age : SAMPLES) {
+      OffsetAndTimestamp start =
+          consumer
+              .offsetsForTimes(Map.of(partition, Instant.now().minus(age).toEpochMilli()))
+              .get(partition);
+      if (start != null && meetsProbe(consumer, partition, start.offset())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean meetsProbe(
+      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, long start) {
+    consumer.seek(partition, start);
+    while (consumer.position(partition) < start + SAMPLE_RECORDS) {
+      List<ConsumerRecord<byte[], byte[]>> records =
+          consumer.poll(Duration.ofMillis(WAIT_MILLIS)).records(partition);
+      if (records.isEmpty() || records.stream().anyMatch(Probes::isProbe)) {
+        return !records.isEmpty();
+      }
+    }
+    return false;
+  }
+}
