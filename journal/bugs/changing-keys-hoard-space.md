@@ -8,4 +8,4 @@
 
 **Test.** `DisturbanceTest.aSlowBackendWhoseKeysChangeBeforeTheyAreReadAgainLeavesTheSpaceToOthers`. It needs a real store: `ToyFleet` did not show the bug.
 
-**Cost.** The part is one for the whole backend. If only its hottest keys change, its cold keys are priced too low by that factor.
+**Cost.** The part is one for the whole backend. If only its hottest keys miss for their changes, its cold keys are priced too low by that factor.

@@ -67,6 +67,10 @@ public final class BackendModel implements Inheritable {
   private final SharedCacheEstimate shared = new SharedCacheEstimate();
   private final MoreSpaceEstimate moreSpace = new MoreSpaceEstimate();
   private final Average fetchRatio = new Average();
+
+  /** The part of {@link #fetchRatio} that refreshes entries while they still hit. */
+  final Average refreshRatio = new Average();
+
   private final Average curveRatio = new Average();
 
   /** Takes an observation, and whether servers were holding its fetches to a budget. */
@@ -239,6 +243,8 @@ public final class BackendModel implements Inheritable {
     fetches += paced ? backend.heldBackPerSecond() : 0;
     double recent = Average.kept(seconds, RECENT_SECONDS);
     fetchRatio.add(Math.max(0, fetches) / rate, rate * seconds, recent);
+    double refreshes = backend.perSecond(Counter.REFRESHES) - backend.perSecond(Counter.REFETCHES);
+    refreshRatio.add(Math.max(0, refreshes) / rate, rate * seconds, recent);
     shared.learn(backend, Math.max(0, fetches), seconds, memorySeconds);
     curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);
     double hops = backend.perSecond(Counter.HOPS);

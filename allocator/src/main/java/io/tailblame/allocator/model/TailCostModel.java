@@ -102,6 +102,9 @@ public final class TailCostModel {
 
   public double at(double fetchRatio) {
     double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
+    // No page waits for a refresh, until an overload holds refreshes back.
+    double awaitedRatio = Math.max(0, fetchRatio - model.refreshRatio.get());
+    double waitingPages = 1 - Math.exp(-awaitedRatio * lookupsPerPage);
     double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
     double ordinaryRatio = Math.min(fetchRatio, ORDINARY * sharedRatio);
     double harm = harmPerRatio * fetchRatio + ofRegret(fetchRatio);
@@ -111,7 +114,7 @@ public final class TailCostModel {
               - doubt * ceiling.chanceOfOverload(ordinaryRatio * state.load);
       double excess = 1 - Math.sqrt(Math.sqrt(1 - overload));
       double overloaded = overload + SLOW_PAGE_WEIGHT * missingPages * excess;
-      double otherwise = ofSlowPages(missingPages * state.partOverGoal);
+      double otherwise = ofSlowPages(waitingPages * state.partOverGoal);
       harm += state.chance * (overloaded + (1 - overload) * otherwise);
     }
     return harm;

@@ -262,7 +262,7 @@ final class ShareBounds {
             inWords(costOverMean));
     if (to <= from && isBeyondHelp()) {
       return standing
-          + "more space will not help, since its misses are of new or changed keys"
+          + "for now, more space will not help, since its misses are of new or changed keys"
           + (prefetched ? ", so servers fetch new ones as the feed names them" : "");
     }
     if (to > from && forecast().cutAtTwiceTheSpace() < LEAST_HELP) {

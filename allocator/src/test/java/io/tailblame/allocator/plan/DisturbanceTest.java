@@ -104,6 +104,17 @@ class DisturbanceTest {
     assertThat(reviews.held()).as("all its keys take 0.6").isGreaterThan(0.55);
   }
 
+  @Test
+  void hotKeysThatKeepChangingDoNotCostTheSlowestBackendItsSpace() {
+    var fleet = new StoreFleet();
+    Backend stock = fleet.add("stock", 85);
+    stock.hotKeys = 200;
+    Backend reviews = fleet.add("reviews", 65);
+    fleet.run(200);
+
+    assertThat(stock.held()).isGreaterThan(2 * reviews.held());
+  }
+
   /** Steps last up to an hour, so that sums decay as far as they would in weeks. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

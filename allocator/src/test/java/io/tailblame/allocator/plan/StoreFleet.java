@@ -43,6 +43,9 @@ final class StoreFleet {
     /** A crawler asks for so many absent keys, which are answered at once. */
     int absentPerSecond;
 
+    /** Each page also hits ten of so many tiny keys, which keep changing and being refreshed. */
+    int hotKeys;
+
     boolean idle;
     boolean down;
     boolean feedSilent;
@@ -80,7 +83,22 @@ final class StoreFleet {
       crawl.finishUntimed();
     }
 
+    private void readHotKeys(PageTrace page) {
+      for (int i = 0; i < 10 && hotKeys > 0; i++) {
+        long hash = key(-1L - random.nextInt(hotKeys)).hash();
+        counts.changed(hash);
+        page.lookup(counts, hash, Tier.HOME, 20);
+        if (i == 0) {
+          counts.fetchStarted(1);
+          counts.count(Counter.REFRESHES);
+          counts.fetchEnded(latencyNanos(millis), false);
+          counts.filled(hash, Tier.HOME, 20);
+        }
+      }
+    }
+
     private long read(PageTrace page) {
+      readHotKeys(page);
       Key key = key((long) (keys * Math.pow(random.nextDouble(), skew)));
       return idle ? 0 : read(page, key, valueBytes, millis * slowdown);
     }
@@ -92,7 +110,7 @@ final class StoreFleet {
       if (hit) {
         return 0;
       }
-      long nanos = (long) (medianMillis * MS * Math.exp(0.4 * random.nextGaussian()));
+      long nanos = latencyNanos(medianMillis);
       counts.fetchStarted(1);
       counts.fetchEnded(nanos, down);
       page.waited(counts, nanos, false);
@@ -154,5 +172,9 @@ final class StoreFleet {
 
   private static Key key(long rank) {
     return Key.wrap(ByteBuffer.allocate(Long.BYTES).putLong(rank).array());
+  }
+
+  private long latencyNanos(double medianMillis) {
+    return (long) (medianMillis * MS * Math.exp(0.4 * random.nextGaussian()));
   }
 }

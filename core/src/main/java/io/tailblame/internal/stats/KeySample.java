@@ -263,17 +263,20 @@ final class KeySample {
 
   private void count(int tag, int sizeBytes) {
     int slot = table.slot(tag);
+    // A changed value is still served for a moment, and may be refreshed before anyone misses it.
+    boolean servedOld = table.isChanged(slot) && sizeBytes >= 0 && table.bytes(slot) > 0;
+    boolean lost = table.isChanged(slot) && !servedOld;
     // The sample may have been thinned since the key was let in.
-    if (tag >>> 27 <= shift || (table.uses(slot) >= HOT_USES && !table.isChanged(slot))) {
+    if (tag >>> 27 <= shift || (table.uses(slot) >= HOT_USES && !lost)) {
       return;
     }
-    int heat = table.isChanged(slot) ? HeatScale.CHANGED : heat(slot);
+    int heat = lost ? HeatScale.CHANGED : heat(slot);
     usesByHeat[heat] += 1L << shift;
     if (sizeBytes < 0 && heat != HeatScale.UNSEEN && heat != HeatScale.CHANGED) {
       capacityMisses += 1L << shift;
     }
     boolean isNew = table.tag(slot) == 0;
-    set(slot, tag, Math.min(HOT_USES, table.uses(slot) + 1), sizeBytes, false);
+    set(slot, tag, Math.min(HOT_USES, table.uses(slot) + 1), sizeBytes, servedOld);
     if (isNew) {
       table.setFilledTick(slot, tick);
       keys++;

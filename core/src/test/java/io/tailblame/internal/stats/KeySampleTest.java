@@ -47,6 +47,18 @@ class KeySampleTest {
   }
 
   @Test
+  void aChangeCostsNoUseUntilTheKeyMisses() {
+    sample.use(1, 952);
+    sample.changed(1);
+    sample.use(1, 952);
+    assertThat(sample.usesByHeat().get(HeatScale.CHANGED)).isZero();
+
+    sample.use(1, -1);
+    assertThat(sample.usesByHeat().get(HeatScale.CHANGED)).isOne();
+    assertThat(sample.capacityMisses()).isZero();
+  }
+
+  @Test
   void anotherThreadsHitStaysBeforeTheChangeThatFollowedIt() {
     sample.use(1, -1);
     sample.filled(1, 952);
