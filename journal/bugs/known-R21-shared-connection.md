@@ -6,8 +6,11 @@
 
 **Cause.** The Redis protocol matches replies to commands by their order alone.
 
-**Open.** No server can keep both promises. Take a miss with a deadline of 500 ms, and behind it a hit with one of 100 ms. In one history the backend answers the miss at 300 ms, and in the other never. At 100 ms they look the same. The hit's reply cannot go before the miss's, so the server must either fail the miss, which the first history could have served, or make the hit late. It does the second, since the first would let any quick backend fail a slow one's lookups. RESP3's pushes could come out of order, but no client takes one for a reply. A connection for each page avoids it, and so does one deadline for all backends.
+**Fix.** When a command starts behind misses that are due later than it is, those misses are given its deadline. Their fetches go on, and fill the cache. The error names the cause and the cure.
 
-**Cost.** None.
+No server can both serve the miss and keep the hit's deadline. Take a miss with a deadline of 500 ms, and behind it a hit with one of 100 ms. In one history the backend answers the miss at 300 ms, and in the other never. At 100 ms they look the same.
+0.7.0 made the hit late. But promise 5 allows an early failure, and does not allow a late answer. RESP3's pushes could come out of order, but no client takes one for a reply.
 
-**Test.** `OpenBugsTest.aHitOnASharedConnectionIsAnsweredByItsOwnDeadline`, expected to fail.
+**Cost.** On a shared connection, a backend with a short deadline now fails the slow misses of a backend with a long one. A connection for each page avoids that, and so does one deadline for all backends, which is the default.
+
+**Test.** `SharedConnectionTest`.

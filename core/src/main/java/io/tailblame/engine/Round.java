@@ -44,6 +44,7 @@ public final class Round {
   private long hitsFreshUntilNanos = Long.MAX_VALUE;
   private long lostNanos;
   private boolean shed;
+  private volatile long cutOffNanos = Long.MAX_VALUE;
 
   /** The gate's count that it is in while it waits. */
   private @Nullable AtomicInteger atGate;
@@ -78,6 +79,16 @@ public final class Round {
    */
   public void shortenDeadlines(long lostNanos) {
     this.lostNanos = lostNanos;
+  }
+
+  /**
+   * Fails the misses that are still open at this instant, since a lookup that is due then cannot be
+   * answered before them. Whoever sent the round calls it.
+   */
+  public void cutOffAt(long instantNanos) {
+    cutOffNanos = instantNanos;
+    cancelDeadline();
+    scheduleDeadline();
   }
 
   /** Has {@link #send} fail all its misses as overloaded, and seek none. */
@@ -253,9 +264,13 @@ public final class Round {
     long firstNanos = Long.MAX_VALUE;
     for (int i = 0; i < misses.size(); i++) {
       OpenMiss miss = misses.get(i);
-      firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, miss.expiresNanos);
+      firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, failsNanos(miss));
     }
     return firstNanos;
+  }
+
+  private long failsNanos(OpenMiss miss) {
+    return Math.min(miss.expiresNanos, cutOffNanos);
   }
 
   /** One timer serves all its misses. */
@@ -293,14 +308,20 @@ public final class Round {
     }
     long nowNanos = scheduler.nanos();
     for (OpenMiss miss : misses) {
-      if (miss.expiresNanos <= nowNanos && !miss.ended()) {
+      if (failsNanos(miss) <= nowNanos && !miss.ended()) {
         miss.fail(overdue(miss));
       }
     }
     return firstExpiryNanos();
   }
 
-  private static LookupException overdue(OpenMiss miss) {
+  private LookupException overdue(OpenMiss miss) {
+    if (cutOffNanos < miss.expiresNanos) {
+      String reason =
+          "no answer within the shorter deadline of a later lookup on this connection; use one"
+              + " MGET for a page, and one connection for each page in flight";
+      return new LookupException(Kind.DEADLINE, miss.backend.name(), reason);
+    }
     if (!miss.stuck) {
       return tooLate(miss.backend);
     }
@@ -347,6 +368,8 @@ public final class Round {
     if (shed || failure.kind() == Kind.REFUSED) {
       return false;
     }
-    return failure.kind() == Kind.BACKEND || lostNanos < backend.settings.deadlineNanos() / 2;
+    long halfNanos = backend.settings.deadlineNanos() / 2;
+    return failure.kind() == Kind.BACKEND
+        || (lostNanos < halfNanos && cutOffNanos > beganNanos + halfNanos);
   }
 }

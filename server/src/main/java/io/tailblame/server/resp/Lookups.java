@@ -15,23 +15,42 @@ final class Lookups {
       Encoder.errorLine(
           "OVERLOADED this server has too many large replies to send this one in time");
 
+  /** Requests with equal deadlines may seem out of order by a tick of the kernel's clock. */
+  private static final long SLACK_NANOS = 5_000_000;
+
   private final Page page;
   private final boolean ownsPage;
   private final int keys;
   private final boolean array;
   private final long dueNanos;
   private @Nullable Round round;
+  private long neededNanos;
   private boolean overdue;
   private long freshUntilNanos;
   private long answeredNanos;
 
   Lookups(Page page, boolean ownsPage, Round round, int keys, boolean array, long dueNanos) {
     this.dueNanos = dueNanos;
+    this.neededNanos = dueNanos;
     this.page = page;
     this.ownsPage = ownsPage;
     this.round = round;
     this.keys = keys;
     this.array = array;
+  }
+
+  /**
+   * Ends its misses in time for a reply that must follow it. Returns false if they would anyway.
+   */
+  boolean makeWayFor(Lookups later) {
+    if (neededNanos <= later.dueNanos + SLACK_NANOS) {
+      return false;
+    }
+    neededNanos = later.dueNanos;
+    if (round != null) {
+      round.cutOffAt(neededNanos);
+    }
+    return true;
   }
 
   /** Lets go of the round, whose misses take far more memory than their errors do. */

@@ -44,11 +44,24 @@ final class Outbox {
   void add(Reply reply) {
     reply.take(out);
     reply.behindOthers = waiting > 0;
+    if (reply.behindOthers && reply.lookups != null) {
+      makeWayFor(reply.lookups);
+    }
     replies.add(reply);
     queuedBytes += reply.heldBytes();
     waiting += reply.waiting() ? 1 : 0;
     if (waiting > 0) {
       reply.setAside(out);
+    }
+  }
+
+  /** A reply cannot pass those before it, so they must end by its deadline. */
+  private void makeWayFor(Lookups later) {
+    for (var newestFirst = replies.descendingIterator(); newestFirst.hasNext(); ) {
+      Lookups earlier = newestFirst.next().lookups;
+      if (earlier != null && !earlier.makeWayFor(later)) {
+        return; // Those before it have made way for it.
+      }
     }
   }
 

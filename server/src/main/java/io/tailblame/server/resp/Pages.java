@@ -3,6 +3,7 @@ package io.tailblame.server.resp;
 import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
 import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
@@ -85,7 +86,9 @@ final class Pages {
             round,
             targets.length,
             array,
-            deadlinesFromNanos + Round.lessMargin(deadlineNanos));
+            deadlinesFromNanos
+                + Round.lessMargin(
+                    deadlineNanos > 0 ? deadlineNanos : BackendSettings.MAX_DEADLINE_NANOS));
     reply.lookups = lookups;
     int errorCount = out.errorCount();
     out.setRoom(sidecar.limits().replyBytes());

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
-import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.Programs;
 import io.tailblame.server.RawClient;
 import java.io.IOException;
@@ -24,27 +23,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises that a sidecar does not yet keep. Each has a file in journal/bugs. */
 class OpenBugsTest {
-  @Test
-  @ExpectedToFail("replies on one connection come in order, so a hit waits for a slow miss")
-  void aHitOnASharedConnectionIsAnsweredByItsOwnDeadline() throws IOException {
-    try (Rig rig = new Rig()) {
-      rig.engine.changeBackend(
-          BackendSettings.of("reviews", rig.reviews)
-              .withFeed(rig.reviews.log)
-              .withDeadlineNanos(Duration.ofMillis(100).toNanos()));
-      RawClient client = rig.connect();
-      client.call("GET", "reviews:1");
-      rig.slow.hold();
-      client.send(frame("GET", "slow:1") + frame("GET", "reviews:1"));
-      rig.awaitSlowFetches(1);
-
-      rig.time.advance(Duration.ofMillis(100));
-      rig.afterTimersOf(Duration.ZERO, () -> true);
-
-      assertThat(client.socket.getInputStream().available()).as("bytes of reply").isPositive();
-    }
-  }
-
   @Test
   @ExpectedToFail("a reply that is in the socket's buffer is not checked again")
   void aClientThatReadsLateGetsNoValueThatIsPastTheBound() throws IOException {
