@@ -40,3 +40,6 @@ and a timer in the app was 170 to 442 ms late at worst.
 
 **Since 0.7.0**, deadlines have [a thread of their own](busy-timer-makes-callbacks-late.md). That alone cannot help a caller that is queued for the pool's lock. So only two more of the app's threads than there are cores may send at once.
 The rest leave their misses to the timer's thread, and wait where their deadline can end the wait. `SheddingTest.aCallerDoesNotJoinACrowdThatIsHeldUpInSending` shows it. A page that is left pays for one more thread's waking.
+
+Stack samples of late pages then showed none at the pool's lock, but several at the gate's. Its owner woke the loop, lost its core, and every page waited for it. The gate now has no lock:
+`ProcessorGateTest.aThreadThatLosesItsCoreWhileItSendsAProbeHoldsUpNoOtherPage`.

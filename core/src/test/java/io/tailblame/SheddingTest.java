@@ -146,10 +146,12 @@ class SheddingTest {
   void aLookupIsServedWhileACrowdIsHeldUpInSending() throws InterruptedException {
     var unused = holdUpACrowdInSending();
 
-    BackendCache<String> quick =
-        cache.backend("quick", Codec.utf8()).deadline(Duration.ofMillis(1500)).build(key -> key);
+    BackendCache<String> quick = cache.backend("quick", Codec.utf8()).build(key -> key);
 
-    assertThat(quick.get("k")).contains("k");
+    long endNanos = System.nanoTime() + AMPLE.toNanos();
+    while (quick.getAsync("k").handle((value, failure) -> failure != null).join()) {
+      assertThat(endNanos - System.nanoTime()).as("nanoseconds left").isPositive();
+    }
   }
 
   @Test

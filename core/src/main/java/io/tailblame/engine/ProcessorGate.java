@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.time.Scheduler;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -64,13 +65,17 @@ public final class ProcessorGate {
   /** Each refusal of an app's page adds LENIENCY, and each admission takes one. */
   private final AtomicInteger excess = new AtomicInteger();
 
-  // Written under this gate's lock.
-  private volatile long probeDueNanos = NO_PROBE;
-  private volatile long lateNanos;
+  // No lock guards these: if its owner lost its core, every page of an app would wait for it.
+  /** Whoever changes this takes that probe's sample, and sends the next probe. */
+  private final AtomicLong probeDueNanos = new AtomicLong(NO_PROBE);
+
+  private final AtomicLong lateNanos = new AtomicLong();
+  private volatile long sampledNanos;
+
+  // Written by the loop.
   private volatile AtomicInteger newerCohort = new AtomicInteger();
   private volatile AtomicInteger olderCohort = new AtomicInteger();
-  private long cohortBeganNanos;
-  private long sampledNanos;
+  private volatile long cohortBeganNanos;
 
   /** Takes what gives the timers of the loop to watch. */
   public ProcessorGate(Supplier<Scheduler> loop) {
@@ -79,11 +84,11 @@ public final class ProcessorGate {
 
   /** Returns whether a new page may seek its misses now. */
   public boolean isOpen(long nowNanos) {
-    long dueNanos = probeDueNanos;
+    long dueNanos = probeDueNanos.get();
     if (dueNanos == NO_PROBE || nowNanos - dueNanos > LATEST_NANOS) {
       replaceProbe(dueNanos, nowNanos);
     }
-    double ease = (double) TARGET_NANOS / Math.max(1, lateNanos);
+    double ease = (double) TARGET_NANOS / Math.max(1, lateNanos.get());
     double limit = Math.max(FEWEST_PAGES, USUAL_PAGES * ease * ease);
     int waiting = newerCohort.get() + olderCohort.get();
     return isStrict(nowNanos) ? waiting < limit : ease >= 1 || waiting < LENIENCY * limit;
@@ -123,7 +128,7 @@ public final class ProcessorGate {
 
   /** Returns the mean lateness of the last few probes. */
   public long lateNanos() {
-    return lateNanos;
+    return lateNanos.get();
   }
 
   /** Counts a round that has sent its misses, and returns the count to lower when they end. */
@@ -134,49 +139,43 @@ public final class ProcessorGate {
   }
 
   /** An overdue probe is counted here, since a stuck or closed loop would never run it. */
-  private synchronized void replaceProbe(long lastDueNanos, long nowNanos) {
-    if (probeDueNanos != lastDueNanos) {
+  private void replaceProbe(long lastDueNanos, long nowNanos) {
+    Scheduler timers = loop.get();
+    long dueNanos = timers.nanos() + TARGET_NANOS;
+    if (!probeDueNanos.compareAndSet(lastDueNanos, dueNanos)) {
       return;
     }
     if (nowNanos - sampledNanos > MEMORY_NANOS) {
-      lateNanos = 0;
+      lateNanos.set(0);
     }
     if (lastDueNanos != NO_PROBE) {
       sample(lastDueNanos, nowNanos);
     }
-    sendProbe();
-  }
-
-  private void sendProbe() {
-    Scheduler timers = loop.get();
-    long dueNanos = timers.nanos() + TARGET_NANOS;
-    probeDueNanos = dueNanos;
     timers.schedule(TARGET_NANOS, () -> probeRan(dueNanos, timers.nanos()));
   }
 
-  private synchronized void probeRan(long dueNanos, long nowNanos) {
+  private void probeRan(long dueNanos, long nowNanos) {
     if (nowNanos - cohortBeganNanos > COHORT_NANOS) {
       cohortBeganNanos = nowNanos;
       olderCohort = newerCohort;
       newerCohort = new AtomicInteger();
     }
-    if (probeDueNanos != dueNanos) {
+    if (!probeDueNanos.compareAndSet(dueNanos, NO_PROBE)) {
       return;
     }
     sample(dueNanos, nowNanos);
-    probeDueNanos = NO_PROBE;
     if (isStrict(nowNanos)) {
       if (nowNanos - behindNanos < CALM_NANOS) {
-        sendProbe();
+        replaceProbe(NO_PROBE, nowNanos);
       } else {
         strictUntilNanos = Long.MIN_VALUE;
       }
     }
   }
 
-  private synchronized void sample(long dueNanos, long nowNanos) {
+  private void sample(long dueNanos, long nowNanos) {
     long sampleNanos = Math.min(nowNanos - dueNanos, LATEST_NANOS);
-    lateNanos += (sampleNanos - lateNanos) / SMOOTHING;
+    lateNanos.updateAndGet(was -> was + (sampleNanos - was) / SMOOTHING);
     sampledNanos = nowNanos;
     if (sampleNanos > TARGET_NANOS) {
       fellBehind(nowNanos);

@@ -6,11 +6,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.time.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +48,38 @@ class ProcessorGateTest {
     pageCostNanos = SECONDS.toNanos(1) / capacity;
     offer(times * capacity, 10);
     assertThat(good).isGreaterThan(9 * capacity);
+  }
+
+  @Test
+  void aThreadThatLosesItsCoreWhileItSendsAProbeHoldsUpNoOtherPage() {
+    Phaser core = new Phaser(2);
+    AtomicBoolean first = new AtomicBoolean(true);
+    Scheduler losesItsCore =
+        new Scheduler() {
+          @Override
+          public long nanos() {
+            return 0;
+          }
+
+          @Override
+          public Timer schedule(long delayNanos, Runnable task) {
+            if (first.getAndSet(false)) {
+              core.arriveAndAwaitAdvance();
+              core.arriveAndAwaitAdvance();
+            }
+            return () -> {};
+          }
+        };
+    ProcessorGate shared = new ProcessorGate(() -> losesItsCore);
+    new Thread(() -> shared.isOpen(0)).start();
+    core.arriveAndAwaitAdvance();
+
+    try {
+      assertThat(CompletableFuture.supplyAsync(() -> shared.isOpen(ProcessorGate.BURST_NANOS)))
+          .succeedsWithin(Duration.ofSeconds(10));
+    } finally {
+      core.arrive();
+    }
   }
 
   @Test
