@@ -20,5 +20,8 @@ A reply that begins in time can still end late, and its hits are copied out of t
 
 **Test.** `LargeValuesTest`.
 
-**In 0.7.0**, with TLS and 32 clients on a shared core: one run failed 61 of 4,245 small pages, and began 54 replies late. A quieter run failed none, and began 6 late. Replies of up to 1.5 MB still skip the queue:
-in virtual time, 64 of them held a small reply for 0.9 s. `LargeValuesTest.aSmallReplyIsInTimeBehindAVolleyOfRepliesTooSmallToQueue` is expected to fail.
+**In 0.7.0**, with TLS and 32 clients on a shared core: one run failed 61 of 4,245 small pages, and began 54 replies late. A quieter run failed none, and began 6 late. Replies of up to 1.5 MB still skipped the queue:
+in virtual time, 64 of them held a small reply for 0.9 s.
+
+**Since 0.7.0**, replies of over 64 KB skip the queue for only 25 ms of a turn. The rest join it, and are refused if their deadline passes there. That costs one more task in each turn that sends such a reply.
+`LargeValuesTest.aSmallReplyIsInTimeBehindAVolleyOfRepliesTooSmallToQueue` now passes.

@@ -307,10 +307,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       return;
     }
     while (!suspended && outbox.canSend()) {
-      if (outbox.nextIsLarge()) {
-        awaitTurnToSend();
-      } else {
+      if (outbox.nextIsSmall()) {
         send();
+      } else if (outbox.nextIsLarge()
+          || !sidecar.sendQueueOf(channel.eventLoop()).skip(this::send)) {
+        awaitTurnToSend();
       }
     }
     moveIfMisplaced();

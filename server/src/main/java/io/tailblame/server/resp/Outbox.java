@@ -20,6 +20,9 @@ final class Outbox {
   /** The rest of a longer reply goes in batches, or encrypting it would hold up other pages. */
   private static final int WHOLE_REPLY_BYTES = 3 << 19;
 
+  /** A reply this short never waits for other connections' replies. */
+  private static final int SMALL_REPLY_BYTES = 64 << 10;
+
   private final Channel channel;
   private final Sidecar sidecar;
   private final Encoder out;
@@ -104,17 +107,21 @@ final class Outbox {
     return unfinished != null;
   }
 
+  boolean nextIsSmall() {
+    return unfinished == null && replies.element().heldBytes() <= SMALL_REPLY_BYTES;
+  }
+
   /** Returns whether the reply that it {@link #canSend} would take several batches. */
   boolean nextIsLarge() {
     return unfinished != null || replies.element().heldBytes() > WHOLE_REPLY_BYTES;
   }
 
   /**
-   * Fails a large reply whose deadline has passed since it began to wait for the loop. Sending it
-   * would make the replies behind it late too.
+   * Fails a reply that is not small, and whose deadline has passed since it began to wait for the
+   * loop. Sending it would make the replies behind it late too.
    */
   void refuseIfOverdue(long waitedFromNanos) {
-    Lookups lookups = unfinished == null && nextIsLarge() ? replies.element().lookups : null;
+    Lookups lookups = unfinished == null && !nextIsSmall() ? replies.element().lookups : null;
     if (lookups != null) {
       lookups.waitedToBeSent(waitedFromNanos, sidecar.now());
     }

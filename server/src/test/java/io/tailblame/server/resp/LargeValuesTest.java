@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A large reply goes out in batches, so that its loop's other pages get their turns. */
 class LargeValuesTest {
@@ -164,8 +163,6 @@ class LargeValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "replies of up to 1.5 MB skip the loop's queue, and are all encrypted in one turn")
   void aSmallReplyIsInTimeBehindAVolleyOfRepliesTooSmallToQueue() throws IOException {
     assertASmallReplyIsInTimeBehindAVolley(1_400_000);
   }
