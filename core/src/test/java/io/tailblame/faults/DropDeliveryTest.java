@@ -319,6 +319,20 @@ class DropDeliveryTest {
     assertThat(server("a2").peek(origin, KEYS)).hasSameSizeAs(KEYS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A drop waits for no other server's answer",
+      withExceptions = AssertionError.class)
+  void dropsOutliveAMachineThatIsLostBeforeItsFramesLeave() {
+    start("a1", "a2");
+    fleet.peerWire("a1", "a2").hold();
+
+    writeAndDrop();
+    server("a1").engine.afterDropsLeave(server("a1").host::kill);
+
+    assertEndedInTimeAt("a2");
+  }
+
   private Server server(String name) {
     return fleet.servers.get(name);
   }

@@ -65,7 +65,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A server refreshes too late until it has timed a slow answer")
   void aHotKeyThatIsDroppedOftenStaysAHitElsewhere() {
     cell.servers.values().forEach(server -> server.fetchReplies.delay(350 * MS, 0));
     assertStaysAHitWhileDropped(cell.servers.get("b"));
@@ -168,7 +167,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A hit on a dropped value refreshes it only in its last moments")
   void onceAllHaveHeardTheDropperReadsFromItsPeersAgain() {
     assertTheDropperFetchesNothingThatAPeerReadAfter(SECOND);
   }

@@ -34,7 +34,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * often it is written. Only a key's home fetches. A copy asks the home, which may refuse.
  *
  * <p>A feed's reset ends every entry at the same moment, so a hit on one of those refreshes it at
- * once.
+ * once. So does a hit on a value that a peer has dropped, since the app expects its write to be
+ * read.
  */
 public final class Refreshes {
   private static final double WATCHED_LEADS = 3;
@@ -72,19 +73,23 @@ public final class Refreshes {
     long leadNanos =
         Math.min(backend.fetcher().headroom().leadNanos(key), (long) (LONGEST_LEAD * lifeNanos));
     boolean watched = leftNanos < Math.min(WATCHED_LEADS * leadNanos, LONGEST_WATCH * lifeNanos);
-    if (!watched && !entry.lost()) {
+    boolean atOnce =
+        entry.lost()
+            || (!entry.unchallenged()
+                && backend.freshness.heardOfDropSince(key, entry.evidenceNanos() + 1));
+    if (!watched && !atOnce) {
       return;
     }
     Refresh earlier = booked.get(key);
     if (earlier != null && entry.evidenceNanos() < earlier.oldestNanos) {
       earlier.countHit();
     } else if (booked.size() < MAX_BOOKED) {
-      long startNanos = nowNanos + Math.max(STEP_NANOS, entry.lost() ? 0 : leftNanos - leadNanos);
+      long startNanos = nowNanos + Math.max(STEP_NANOS, atOnce ? 0 : leftNanos - leadNanos);
       startNanos -= Math.floorMod(startNanos, STEP_NANOS);
       // A home's evidence for the same value is a little later than a copy's, and must not count.
       Refresh refresh = new Refresh(key, entry.evidenceNanos() + leadNanos + 1, startNanos);
       refresh.bookedUntilNanos = Math.min(nowNanos + leftNanos, refresh.expiresNanos);
-      refresh.hitsLacking = entry.lost() ? 0 : backend.fetcher().headroom().hitsNeeded() - 1;
+      refresh.hitsLacking = atOnce ? 0 : backend.fetcher().headroom().hitsNeeded() - 1;
       if (earlier == null
           ? booked.putIfAbsent(key, refresh) == null
           : booked.replace(key, earlier, refresh)) {
