@@ -37,8 +37,15 @@ class RecoveryTest extends EachFlavour {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, true"})
-  void aReplayRecoversEveryWrite(boolean fromFiles, boolean appWrites) throws Exception {
+  @CsvSource({
+    "true, false, true",
+    "true, true, true",
+    "false, true, true",
+    "true, true, false",
+    "false, true, false"
+  })
+  void aReplayRecoversEveryWrite(boolean fromFiles, boolean appWrites, boolean gtids)
+      throws Exception {
     db.restart();
     MysqlChangeTable changes = setUp();
     db.sql("FLUSH LOGS");
@@ -63,7 +70,7 @@ class RecoveryTest extends EachFlavour {
       setUp();
     }
 
-    if (appWrites && flavour == Flavour.MYSQL) {
+    if (!gtids && flavour == Flavour.MYSQL) {
       // Only without GTIDs do heartbeats go on during a replay.
       db.sql(
           "SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = OFF_PERMISSIVE; SET GLOBAL gtid_mode = OFF");
@@ -76,7 +83,11 @@ class RecoveryTest extends EachFlavour {
         String before = Jdbc.ask(app, recovered);
         if (appWrites) {
           db.sql("UPDATE p SET v = UUID() WHERE id = 1");
-          beat();
+          if (gtids && flavour == Flavour.MYSQL && !transaction.equals(transactions.get(0))) {
+            assertThatThrownBy(this::beat).hasMessageContaining("once the recovery has ended");
+          } else {
+            beat();
+          }
         }
         db.sql(transaction);
         List<String> dropped = reader.dropped();

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
@@ -47,6 +48,17 @@ class SealSetupTest extends EachFlavour {
         if (!db.sql("SHOW TRIGGERS WHERE `Table` = 'p' AND Event = 'DELETE'").contains("_log(")) {
           assertThatThrownBy(() -> new Sealer(changes().user(ScratchMysql.USER)))
               .hasMessageContaining("run the SQL");
+        } else {
+          try (Sealer reader = new Sealer(changes().user(ScratchMysql.USER))) {
+            for (String write :
+                List.of(
+                    "INSERT INTO p VALUES (6, '')",
+                    "UPDATE p SET v = 'new' WHERE id = 6",
+                    "DELETE FROM p WHERE id = 6")) {
+              Jdbc.execute(app, write);
+              assertThat(reader.dropped()).containsExactly("6");
+            }
+          }
         }
         Jdbc.execute(administrator, statement);
         Jdbc.execute(app, "INSERT INTO p VALUES (4, ''); UPDATE p SET v = UUID()");
