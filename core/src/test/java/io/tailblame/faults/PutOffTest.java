@@ -2,10 +2,16 @@ package io.tailblame.faults;
 
 import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.source.Batch;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,6 +46,28 @@ class PutOffTest {
     cell.time.pass(3 * SECOND);
     assertThat(server.read(origin, "other").content).isEqualTo("v0");
     assertThat(asked).hasSize(6);
+  }
+
+  @Test
+  void aKeyThatIsPutOffDoesNotKeepItsWholeRequestAlive() {
+    pauseNanos = 30 * SECOND;
+    WeakReference<byte[]> request = lookUpPartOfARequest();
+    cell.time.pass(5 * SECOND);
+    server.read(origin, "other");
+
+    System.gc();
+
+    assertThat(request.get()).isNull();
+    assertFailsAtOnce("busy");
+  }
+
+  private WeakReference<byte[]> lookUpPartOfARequest() {
+    byte[] request = "busy, and the rest of a page".getBytes(UTF_8);
+    Page page = server.engine.openPage();
+    Round round = page.round();
+    round.lookup(server.backend(origin), Key.wrap(request, 0, 4), new HeapSink());
+    round.send(page::close);
+    return new WeakReference<>(request);
   }
 
   @Test

@@ -451,7 +451,11 @@ public final class Fetcher {
     limit.putOff(batch.keys().get(0), untilNanos);
     failWaiters(flight, failure, dispatch);
     if (flights.size() < MAX_QUEUED) {
-      flight.bar(Stage.PUT_OFF, Bar.until(untilNanos));
+      // The key may point into a whole page's request.
+      Flight barred = new Flight(Key.wrap(flight.key.toBytes()));
+      barred.bar(Stage.PUT_OFF, Bar.until(untilNanos));
+      flights.remove(flight.key);
+      flights.put(barred.key, barred);
       freePlace(flight, dispatch);
     } else {
       endFetch(flight, dispatch);
