@@ -13,4 +13,4 @@ Found by an independent, model-run test of the Spring, HTTP and gRPC fixes. With
 
 **Test.** `AbsentKeysTest`, and `GrpcSourceTest.anEnumMeansSuccessOnlyIfItComesWithRepliesThatLackNoKey`. `JsonBatchTest.aBatchTakesOneRequestAndItsAbsentKeysTakeExactlyOneMore` counts the requests.
 
-**Cost.** With a feed, a batch with no existing key takes two requests. A source that has found only n keys asks for absent keys n at a time. One that has found none, or whose service takes over 0.4 s, renews no absence.
+**Cost.** With a feed, a batch with no existing key takes two requests. A source that has found only n keys asks for absent keys n at a time. One that has found none, or whose service takes over 0.2 s, renews no absence.

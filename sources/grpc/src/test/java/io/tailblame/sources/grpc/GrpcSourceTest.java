@@ -236,6 +236,7 @@ class GrpcSourceTest {
           'status': 'ERROR'                  | failed
           'status': 'DEGRADED'               | failed
           'code': 1                          | (not found)
+          'code': 14                         | failed
           'header': {'code': 14}             | failed
           'header': {'header': {'code': 14}} | failed
           'mood': 'sad'                      | expiring
@@ -285,6 +286,23 @@ class GrpcSourceTest {
         };
 
     assertThat(fetch(batched().method("shop.Prices/Grade"), "a", "b").get(1)).startsWith("failed");
+  }
+
+  @Test
+  void aCodeThatOnlyComesWithRepliesThatLackAKeyMeansFailure() {
+    server.handler =
+        (ask, replies) -> {
+          List<?> skus = (List<?>) PriceServer.field(ask, "skus");
+          String reply =
+              "{'prices': [%s], 'code': %d}"
+                  .formatted(skus.contains("a") ? "{'sku': 'a'}" : "", skus.contains("b") ? 1 : 0);
+          PriceServer.send(replies, message("Page", reply));
+        };
+    try (OpenSource source = batched().openSource()) {
+      assertThat(Outcomes.of("a", "b").from(source).get(1)).startsWith("failed");
+      assertThat(Outcomes.of("b").from(source).get(0)).startsWith("failed");
+      assertThat(Outcomes.of("b").renewable().from(source).get(0)).startsWith("failed");
+    }
   }
 
   @Test

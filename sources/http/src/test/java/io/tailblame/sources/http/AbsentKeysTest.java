@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -204,5 +206,71 @@ class AbsentKeysTest {
       released.complete(true);
     }
     assertThat(own.await()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'code':200         | 'code':200         | 'code':503
+          'failed_ids':[]    | 'failed_ids':['b'] | 'failed_ids':['b']
+          'hasErrors':false  | 'hasErrors':true   | 'hasErrors':true
+          'result':'success' | 'result':'error'   | 'result':'error'
+          'state':'OK'       | 'state':'PARTIAL'  | 'state':'FAILED'
+          """)
+  void aWitnessOnAHealthyShardOverrulesNoError(String well, String partly, String down) {
+    replies =
+        ids ->
+            "{"
+                + (!ids.contains("b") ? well : ids.size() > 1 ? partly : down)
+                + ","
+                + rows(ids)
+                + "}";
+    fetch("a");
+
+    assertThat(fetch("b").get(0)).startsWith("failed: ");
+    assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'region':'%s'", "'status':'ok','message':'Offers in %s'"})
+  void aRegionWithNoKeyThatCouldBeAWitnessFailsNoLookup(String envelope) {
+    String offers =
+        service.on(
+            "/offers",
+            exchange -> {
+              boolean hasAny = exchange.getRequestURI().getQuery().endsWith("us");
+              String text =
+                  envelope.replace("%s", hasAny ? "us" : "ca")
+                      + ","
+                      + rows(List.of(hasAny ? "a" : "b"));
+              reply(exchange, 200, "{" + text.replace('\'', '"') + "}");
+            });
+    try (OpenSource regional =
+        HttpBackend.at(offers + "?ids={sku...}&in={region}")
+            .key("{sku}:{region}")
+            .items("rows")
+            .openSource()) {
+      Outcomes.of("a:us").from(regional);
+
+      assertThat(Outcomes.of("a:ca").from(regional).get(0)).endsWith(NOT_FOUND);
+    }
+  }
+
+  @Test
+  void aLookupAtASlowServiceWaitsForNoProofThatItCanDoWithout() {
+    fetch("a");
+    replies =
+        ids -> {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(600));
+          return "{" + rows(ids) + "}";
+        };
+
+    assertThat(Outcomes.of("b").renewable().allowing(Duration.ofSeconds(1)).from(source))
+        .containsExactly(UNPROVED);
+    assertThat(asked).containsExactly("a", "b");
+    assertThat(fetch("b")).as("a refresh, for which nobody waits").containsExactly(NOT_FOUND);
   }
 }

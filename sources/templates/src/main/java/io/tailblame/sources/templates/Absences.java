@@ -26,8 +26,11 @@ final class Absences {
   /** A witness may have been deleted, so a second is tried. */
   private static final int MAX_WITNESSES = 2;
 
-  /** No lookup waits for a proof that it can do without, after this part of a fetch's lifetime. */
-  private static final int SPARE_TIME_DIVISOR = 5;
+  /** A proof that only earns renewal is not begun after this part of a fetch's lifetime. */
+  private static final int LOOKUP_TIME_DIVISOR = 40;
+
+  /** A refresh has longer, though a lookup may yet join it. */
+  private static final int REFRESH_TIME_DIVISOR = 10;
 
   private final ReplyHabits habits;
   private final KnownKeys known;
@@ -79,10 +82,13 @@ final class Absences {
 
   /** Takes keys whose reply has no value at all. */
   List<KeyList> alone(KeyList absent, BatchReply reply, Answers answers) {
+    if (reply.signs().showsFailure()) {
+      return fail(absent, reply);
+    }
     Trail before = absent.trail;
     Trail trail =
         new Trail(
-            reply.signs().showsFailure() ? Company.NONE : before.company(),
+            before.company(),
             before.hadRoom() || (reply.items() == 0 && reply.asked() <= habits.keysAnswered()),
             before.witnesses());
     Likeness likeness = habits.likeness(reply.signs());
@@ -110,8 +116,9 @@ final class Absences {
   }
 
   private static boolean hasSpareTime(Item item) {
+    boolean isRefresh = item.batch().maxAgeNanos() == 0 && !item.batch().hasFreshRead();
     return Clock.SYSTEM.nanos() - item.beganNanos()
-        < item.batch().lifetimeNanos() / SPARE_TIME_DIVISOR;
+        < item.batch().lifetimeNanos() / (isRefresh ? REFRESH_TIME_DIVISOR : LOOKUP_TIME_DIVISOR);
   }
 
   /** Returns no request if no witness can be sent. A list with no room for one is halved. */

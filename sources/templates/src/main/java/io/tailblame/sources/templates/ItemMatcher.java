@@ -125,7 +125,7 @@ public final class ItemMatcher {
     if (absent.isEmpty() && nulls.isEmpty()) {
       return List.of();
     }
-    if (signs.hasErrors() && !asked.trail.showsServiceWorking()) {
+    if (signs.hasErrors()) {
       throw new Refusal(signs.doubt());
     }
     Trail trail = absent.size() + nulls.size() == asked.keys().size() ? asked.trail : Trail.START;
@@ -161,6 +161,7 @@ public final class ItemMatcher {
             byId.getOrDefault(places.idOf(key), List.of()).stream()
                 .anyMatch(it -> it.value().found());
     List<WantedKey> sent = asked.sent();
+    places.sharedPartsOf(sent.get(0)).forEach(signs::forgetEchoOf);
     int answered = (int) sent.stream().filter(hasItem).count();
     long found = sent.stream().filter(hasValue).count();
     if (answered > 0) {

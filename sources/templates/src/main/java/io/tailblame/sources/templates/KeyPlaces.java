@@ -106,6 +106,10 @@ public final class KeyPlaces {
     return shared.stream().map(format.split(key)::get).toList();
   }
 
+  List<String> sharedPartsOf(WantedKey key) {
+    return partsOf(key, shared);
+  }
+
   /** Returns whether two keys can share a request. */
   boolean areAlike(WantedKey one, WantedKey other) {
     return partsOf(one, shared).equals(partsOf(other, shared));

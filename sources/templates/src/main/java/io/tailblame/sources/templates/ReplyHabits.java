@@ -121,7 +121,9 @@ final class ReplyHabits {
             all.add(Likeness.OTHER_STATUS);
           }
         });
-    return all.build().max(Comparator.naturalOrder()).orElseThrow();
+    Likeness worst = all.build().max(Comparator.naturalOrder()).orElseThrow();
+    boolean saysSuccess = signs.fields().values().stream().anyMatch(Field::saysSuccess);
+    return worst == Likeness.OTHER_FIELD && saysSuccess ? Likeness.SAME_BUT_FOR_NOISE : worst;
   }
 
   private Likeness compare(Field field, @Nullable Habit habit) {
@@ -130,6 +132,9 @@ final class ReplyHabits {
         return field.isOpaque() ? Likeness.SAME_BUT_FOR_NOISE : Likeness.SAME;
       }
       return habit.saidSuccess ? Likeness.OTHER_STATUS : Likeness.SAME_BUT_FOR_NOISE;
+    }
+    if (field.isAlarming()) {
+      return Likeness.OTHER_STATUS;
     }
     if (field.isStatus()) {
       if (field.isUsual() && habit == null) {

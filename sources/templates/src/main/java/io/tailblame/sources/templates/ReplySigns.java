@@ -38,11 +38,12 @@ public final class ReplySigns {
           "2\\d\\d|0+|true|(status|result|code)*"
               + "(ok|succe.*|complete.?|done|empty|(zero|no)results?|(not)?found)");
 
+  private static final Pattern ALARMING =
+      Pattern.compile(".*((?<!no)error|fail|partial|unavailable|degraded).*");
+
   /** HTTP's and gRPC's codes of errors but "not found", negative numbers, and words for errors. */
   private static final Pattern BAD_STATUS =
-      Pattern.compile(
-          "(?!404)[45]\\d\\d|[2-46-9]|1[0-6]|-\\d+"
-              + "|.*((?<!no)error|fail|partial|unavailable|degraded).*");
+      Pattern.compile("(?!404)[45]\\d\\d|[2-46-9]|1[0-6]|-\\d+|" + ALARMING.pattern());
 
   /** An enum's first value, such as {@code ERROR_NONE}, may hold a word for an error too. */
   private static final Pattern NO_ERROR =
@@ -56,8 +57,13 @@ public final class ReplySigns {
    *
    * @param isStatus whether it may be the reply's status, by its name or its type
    * @param isUsual whether most services would mean no harm by it
+   * @param isAlarming whether its name or its value holds a word for an error
    */
-  record Field(String word, boolean isStatus, boolean isUsual) {
+  record Field(String word, boolean isStatus, boolean isUsual, boolean isAlarming) {
+    Field(String word, boolean isStatus, boolean isUsual) {
+      this(word, isStatus, isUsual, false);
+    }
+
     /** A zero is as often a failure. */
     boolean saysSuccess() {
       return isStatus && !word.equals("0") && isGood(word);
@@ -99,7 +105,8 @@ public final class ReplySigns {
     } else {
       boolean isKnown =
           Stream.of(ERRORS, MORE, COUNT).anyMatch(names -> names.matcher(field).matches());
-      keep(name, new Field(word, false, isKnown && (isNo || COUNT.matcher(field).matches())));
+      boolean isUsual = isKnown && (isNo || COUNT.matcher(field).matches());
+      keep(name, new Field(word, false, isUsual, !isNo && (isAlarming(field) || isAlarming(word))));
     }
     if (!isNo) {
       noteFilled(name);
@@ -131,6 +138,16 @@ public final class ReplySigns {
     keep(name, new Field(word, true, isGood(word)));
   }
 
+  private static boolean isAlarming(String word) {
+    return ALARMING.matcher(word).matches();
+  }
+
+  /** Forgets the fields that only repeat this part of the request, such as its locale. */
+  void forgetEchoOf(String part) {
+    String echo = plain(part);
+    fields.values().removeIf(it -> it.word().equals(echo) && !it.isStatus() && !it.isAlarming());
+  }
+
   private static boolean isGood(String word) {
     return GOOD_STATUS.matcher(word).matches();
   }
@@ -148,7 +165,7 @@ public final class ReplySigns {
 
   /** Notes a field that holds something which is not looked into, such as a list. */
   public void noteOpaque(String name) {
-    keep(name, new Field(OPAQUE, false, false));
+    keep(name, new Field(OPAQUE, false, false, isAlarming(plain(name))));
     noteFilled(name);
   }
 
