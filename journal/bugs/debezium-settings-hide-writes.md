@@ -18,6 +18,5 @@ To wait for an event of each table after each restart would close that, and leav
 **Also considered.** Reading the settings from Kafka Connect. Debezium Server and some hosted connectors have no such API. Where there is one, it gives out the connector's password and takes orders, so every reader would need a way in to it.
 
 **Cost.** The SQL must be run again. Three set-ups that may be harmless now lose their long-lived hits: a text key outside the primary key with no schemas, `skip.messages.without.change` with no excluded column, and skipped deletes on a table that has none.
-A rollback on a table that has had no event since the connector started resets the feed.
 
 **Tests.** `MaskedKeyTest`, `ConnectorWatchTest`, `DebeziumTest.aConnectorThatIsEditedToLeaveWritesOutStopsTheFeed`. Open: `ProbeTableTest.aWriteIsCountedAsSoonAsItCommits`.

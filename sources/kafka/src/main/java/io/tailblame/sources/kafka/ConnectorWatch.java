@@ -1,5 +1,7 @@
 package io.tailblame.sources.kafka;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -19,10 +21,23 @@ final class ConnectorWatch {
    * What the database says of a watched table.
    *
    * @param writes counts rows that were rolled back too, and can lag
+   * @param commits changes when writes that committed are counted, and at an ANALYZE
    * @param logsOldRows whether the connector can tell that an update changed none of its columns
    */
-  record Table(long writes, boolean logsOldRows) {}
+  record Table(long writes, long commits, boolean logsOldRows) {}
 
+  /** A session that has gone idle adds its counts after 10 s. */
+  private static final long COUNTED_WITHIN_NANOS = SECONDS.toNanos(12);
+
+  /** How many more of a table's recent writes have had events than have been counted. */
+  private record Balance(long uncounted, long changedNanos) {
+    Balance plus(Balance later) {
+      boolean recent = later.changedNanos - changedNanos < COUNTED_WITHIN_NANOS;
+      return recent ? new Balance(uncounted + later.uncounted, later.changedNanos) : later;
+    }
+  }
+
+  private final Map<String, Balance> balances = new HashMap<>();
   private final Set<String> captured = new HashSet<>();
 
   /** When each table that is not known to be captured was first seen to have been written. */
@@ -46,20 +61,30 @@ final class ConnectorWatch {
       needsTrial = true;
       captured.clear();
     }
-    tables.forEach(
-        (name, before) -> {
-          if (!before.equals(now.get(name)) && !captured.contains(name)) {
-            writtenNanos.putIfAbsent(name, nanos);
-          }
-        });
+    tables.forEach((name, before) -> compare(name, before, now.getOrDefault(name, before), nanos));
     tables = now;
+  }
+
+  private void compare(String name, Table before, Table now, long nanos) {
+    if (now.writes() == before.writes()) {
+      return;
+    }
+    Balance balance =
+        balances.merge(name, new Balance(before.writes() - now.writes(), nanos), Balance::plus);
+    if (balance.uncounted() < 0 && now.commits() != before.commits() && !captured.contains(name)) {
+      writtenNanos.putIfAbsent(name, nanos);
+    }
   }
 
   synchronized boolean needsTrial() {
     return needsTrial;
   }
 
-  synchronized void takeEventOf(String table) {
+  synchronized void takeEvent(DebeziumFormat.RowEvent event, long nanos) {
+    String table = event.table();
+    if (event.order() > 0) {
+      balances.merge(table, new Balance(1, nanos), Balance::plus);
+    }
     captured.add(table);
     writtenNanos.remove(table);
   }

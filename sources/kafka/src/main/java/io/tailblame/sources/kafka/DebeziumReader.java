@@ -166,7 +166,7 @@ final class DebeziumReader implements TopicReader {
   }
 
   private void takeRow(RowEvent event) throws LostChanges {
-    connector.takeEventOf(event.table());
+    connector.takeEvent(event, clock.nanos());
     pending.add(event, clock.nanos(), unpublished);
     if (clock.nanos() - sentNanos(event.beat()) < PROMPT_NANOS) {
       probesHeldUp++;

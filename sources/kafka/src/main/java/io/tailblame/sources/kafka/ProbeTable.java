@@ -67,6 +67,8 @@ final class ProbeTable {
         UNION SELECT name, inhrelid FROM pg_inherits JOIN parts ON inhparent = id)
       SELECT replace(name, '"', ''), sum(CASE WHEN current_setting('server_version_num')::int >= 150000
           THEN pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id) END),
+        sum(CASE WHEN current_setting('server_version_num')::int >= 150000 THEN hashtext((pg_stat_get_mod_since_analyze(id),
+          pg_stat_get_analyze_count(id), pg_stat_get_autoanalyze_count(id))::text) END),
         bool_or((SELECT relreplident = 'f' FROM pg_class WHERE oid = id))
       FROM parts GROUP BY name
       """;
@@ -255,7 +257,9 @@ final class ProbeTable {
       query.setObject(1, watched.keySet().stream().map(ProbeTable::quoted).toArray(String[]::new));
       Map<String, ConnectorWatch.Table> tables = new HashMap<>();
       for (ResultSet row = rows(query); row.next(); ) {
-        tables.put(row.getString(1), new ConnectorWatch.Table(row.getLong(2), row.getBoolean(3)));
+        tables.put(
+            row.getString(1),
+            new ConnectorWatch.Table(row.getLong(2), row.getLong(3), row.getBoolean(4)));
       }
       return tables;
     }

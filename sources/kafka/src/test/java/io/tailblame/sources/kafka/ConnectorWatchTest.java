@@ -1,8 +1,10 @@
 package io.tailblame.sources.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -10,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ConnectorWatchTest {
   private final ConnectorWatch watch = new ConnectorWatch();
+  private long rolledBack;
 
   private void see(long nanos, long connectorsSender, long othersSender, long writes) {
     var slots =
@@ -20,7 +23,7 @@ class ConnectorWatchTest {
             new DatabaseView.Slot(othersSender, 0));
     watch.see(
         new DatabaseView("", 0, 0, Set.of(), 0, slots),
-        Map.of("t", new ConnectorWatch.Table(writes, false)),
+        Map.of("t", new ConnectorWatch.Table(writes, writes - rolledBack, false)),
         nanos);
   }
 
@@ -28,7 +31,7 @@ class ConnectorWatchTest {
   void proveTheConnector() throws LostChanges {
     see(100, 7, 0, 0);
     watch.takeProbe(ProbeTable.stamp(200, true), ProbeTable.TRIAL_EVENTS);
-    watch.takeEventOf("t");
+    watch.takeEvent(new DebeziumFormat.RowEvent(0, "t", 0, List.of(), null), 200);
   }
 
   @Test
@@ -47,5 +50,25 @@ class ConnectorWatchTest {
 
     assertThat(watch.needsTrial()).isTrue();
     assertThatThrownBy(() -> watch.takeProbe(500, 1)).hasMessageContaining("no event came");
+  }
+
+  @Test
+  void aWriteWhoseEventCameBeforeTheRestartMayBeCountedAfterIt() throws LostChanges {
+    watch.takeEvent(new DebeziumFormat.RowEvent(5, "t", 1, List.of(), null), 250);
+    see(300, 9, 0, 0);
+    see(400, 9, 0, 1);
+    watch.takeProbe(500, 1);
+
+    see(600, 9, 0, 2);
+    assertThatThrownBy(() -> watch.takeProbe(700, 1)).hasMessageContaining("no event came");
+  }
+
+  @Test
+  void aWriteThatWasRolledBackNeedsNoEvent() {
+    see(300, 9, 0, 0);
+    rolledBack = 1;
+    see(400, 9, 0, 1);
+
+    assertThatCode(() -> watch.takeProbe(500, 1)).doesNotThrowAnyException();
   }
 }

@@ -65,6 +65,8 @@ class DatabaseRestoreTest {
 
       copyFiles("backup", "data");
       Thread.sleep(2000);
+      assertThat(cached.get("key")).contains("restored");
+
       FeedReader.caughtUp(feed);
       Thread.sleep(500);
 

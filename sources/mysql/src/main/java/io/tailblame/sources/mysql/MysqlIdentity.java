@@ -16,10 +16,17 @@ import org.jspecify.annotations.Nullable;
 public final class MysqlIdentity implements DatabaseIdentity.Reader {
   private static final String TABLES =
       """
-      SELECT COUNT(*), SUM(CRC32(CONCAT_WS(' ', table_name, UNIX_TIMESTAMP(create_time))))
+      SELECT COUNT(*), SUM(CRC32(CONCAT_WS(' ', table_name, UNIX_TIMESTAMP(create_time)))), MAX(table_type = 'VIEW')
       FROM information_schema.tables
-      WHERE table_schema = DATABASE() AND table_type <> 'VIEW' AND (? = '' OR FIND_IN_SET(table_name, ?))
+      WHERE table_schema = DATABASE() AND (? = '' OR FIND_IN_SET(table_name, ?))
       """;
+
+  /** Only an administrator may see which table was emptied, or had its files replaced. */
+  private static final String COUNTS =
+      "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_truncate', 'Com_alter_table', 'Com_rename_table'%s)";
+
+  /** The user may not see the tables behind a view. */
+  private static final String BEHIND_VIEWS = ", 'Com_create_table'";
 
   public MysqlIdentity() {}
 
@@ -45,8 +52,10 @@ public final class MysqlIdentity implements DatabaseIdentity.Reader {
         throw new Refusal(
             "its user does not see the service's tables. Check their names, and grant SELECT on them");
       }
+      List<List<String>> counts =
+          Jdbc.rows(connection, COUNTS.formatted(row.get(2).equals("1") ? BEHIND_VIEWS : ""));
       return new DatabaseIdentity(
-          DatabaseIdentity.serverOf(connection), reached.run + " " + row.get(1));
+          DatabaseIdentity.serverOf(connection), reached.run + " " + row.get(1) + counts);
     }
   }
 }

@@ -30,8 +30,23 @@ class MysqlIdentityTest {
       DatabaseIdentity loaded = login.call();
       assertThat(loaded).isNotEqualTo(first);
 
+      for (String restore : List.of("TRUNCATE prices", "ALTER TABLE prices DISCARD TABLESPACE")) {
+        DatabaseIdentity before = login.call();
+        server.sql(restore);
+        assertThat(login.call()).as(restore).isNotEqualTo(before);
+      }
+
+      server.sql(
+          "CREATE VIEW shown AS SELECT id FROM prices; CREATE USER viewer; GRANT SELECT ON shown TO viewer");
+      Callable<DatabaseIdentity> viewer =
+          DatabaseIdentity.readerFor(server.url()).at(server.url(), "viewer", null, List.of());
+      DatabaseIdentity viewed = viewer.call();
+      server.sql("DROP TABLE prices; CREATE TABLE prices (id int PRIMARY KEY)");
+      assertThat(viewer.call()).isNotEqualTo(viewed);
+
+      DatabaseIdentity last = login.call();
       server.restart();
-      assertThat(login.call()).isNotEqualTo(loaded);
+      assertThat(login.call()).isNotEqualTo(last);
     }
   }
 }

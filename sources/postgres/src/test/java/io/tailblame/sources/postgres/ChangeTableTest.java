@@ -272,9 +272,9 @@ class ChangeTableTest extends EachVersion {
   @Test
   void aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch() throws Exception {
     try (SteppedReader before = readerOfGoods()) {
-      db.sql(
-          "CREATE POLICY mistake ON goods AS RESTRICTIVE USING (false);"
-              + PostgresMigrations.COUNT_NOW);
+      db.sql("CREATE POLICY mistake ON goods AS RESTRICTIVE USING (false)");
+      String lingering = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'CREATE POLICY%'";
+      eventually().until(() -> db.sql(lingering), "0"::equals);
       db.sql("DROP POLICY mistake ON goods");
 
       try (SteppedReader after = new SteppedReader(changes)) {
