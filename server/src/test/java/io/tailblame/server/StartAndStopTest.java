@@ -16,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -160,16 +161,31 @@ class StartAndStopTest {
         .isLessThan(70);
   }
 
+  /** It has the usual limit of 45 s, and no core for that long. */
   @Test
+  @Timeout(300)
   @ExpectedToFail(
-      "a server that is short of cores reaches the warm-up's limit, and is ready anyway")
+      value = "a server that is short of cores reaches the warm-up's limit, and is ready anyway",
+      withExceptions = AssertionError.class)
   void aServerWhoseWarmUpReachedItsLimitHasLittleLeftToCompile() throws Exception {
     useRedis();
-    assertThat(compiledAfterAWarmUpOf("1s").size()).isLessThan(100);
+    Process server = launchLoggingTo("compiled", "");
+    await()
+        .atMost(LONG)
+        .ignoreExceptions()
+        .until(() -> compilations("compiled").toString().contains("server.Rehears"));
+    String starve = "kill -STOP %1$d && sleep 45 && kill -CONT %1$d".formatted(server.pid());
+    new ProcessBuilder("sh", "-c", starve).start().waitFor();
+
+    assertThat(compiledOnceReady().size()).isLessThan(100);
   }
 
   private List<String> compiledAfterAWarmUpOf(String limit) throws Exception {
     launchLoggingTo("compiled", limit);
+    return compiledOnceReady();
+  }
+
+  private List<String> compiledOnceReady() throws Exception {
     RawClient client = connect();
     whenReady = compilations("compiled");
     assertThat(whenReady).anyMatch(StartAndStopTest::isOptimised);
@@ -183,9 +199,9 @@ class StartAndStopTest {
     return all.subList(whenReady.size(), all.size());
   }
 
-  private void launchLoggingTo(String log, String warmUp) throws IOException {
+  private Process launchLoggingTo(String log, String warmUp) throws IOException {
     Files.copy(Path.of("../jvm/server.options"), place.resolve(log + ".options"));
-    launch(
+    return launch(
         "JDK_JAVA_OPTIONS='@%1$s.options -Xlog:nmethod+install:file=%1$s:none' TAILBLAME_WARM_UP=%2$s exec \"$@\""
             .formatted(log, warmUp),
         "--id=" + log);
