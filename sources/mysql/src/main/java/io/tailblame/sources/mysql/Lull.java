@@ -54,8 +54,8 @@ record Lull(String procedure) {
     if (ddl.contains("*/") || ddl.contains("/*")) {
       return List.of(ddl);
     }
-    String quoted = ddl.replace("\\", "\\\\").replace("'", "''");
     return List.of(
-        "CALL %s('%s', '%s')".formatted(procedure, table, quoted), "/*!80000 " + ddl + " */");
+        "CALL %s('%s', %s)".formatted(procedure, table, MysqlText.asString(ddl)),
+        "/*!80000 " + ddl + " */");
   }
 }

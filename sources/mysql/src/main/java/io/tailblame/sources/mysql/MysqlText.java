@@ -28,6 +28,11 @@ final class MysqlText {
         : "x'" + HexFormat.of().formatHex(text.getBytes(UTF_8)) + "'";
   }
 
+  /** Returns a statement as a string, for a session in which backslashes are escapes. */
+  static String asString(String statement) {
+    return "'" + statement.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
   /** Returns an expression for a column as a key: its own bytes if it is binary, or else UTF-8. */
   static String bytesOf(String column) {
     return "IF(CHARSET(%1$s) = 'binary', CAST(%1$s AS BINARY), CAST(CONVERT(%1$s USING utf8mb4) AS BINARY))"
@@ -42,7 +47,7 @@ final class MysqlText {
     String account = "`" + user.replace("`", "``") + "`@'%'";
     return """
         -- MariaDB could otherwise make a missing account, with no password.
-        /*M! SET sql_mode = CONCAT(@@sql_mode, ',NO_AUTO_CREATE_USER') */;
+        SET sql_mode = CONCAT(@@sql_mode, IF(VERSION() LIKE '%MariaDB%', ',NO_AUTO_CREATE_USER', ''));
         -- If the account's host is not '%', change it here.
         """
         + rights.stream()

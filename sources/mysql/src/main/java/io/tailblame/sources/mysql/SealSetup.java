@@ -170,8 +170,10 @@ record SealSetup(SealSchema schema) {
       // In MariaDB, a writer that found no procedure would stop the feed.
       sql.append(PAUSE + "/*!80000 DROP PROCEDURE IF EXISTS " + each.name() + " */" + END);
       sql.append(
-          "CREATE /*M! OR REPLACE */ PROCEDURE %s(%s) SQL SECURITY %s\n%s"
-              .formatted(each.name(), each.parameters(), each.security(), each.body() + END));
+          onEither(
+                  "CREATE /*M! OR REPLACE */ PROCEDURE %s(%s) SQL SECURITY %s\n%s"
+                      .formatted(each.name(), each.parameters(), each.security(), each.body()))
+              + END);
     }
     return sql.toString();
   }
@@ -196,8 +198,20 @@ record SealSetup(SealSchema schema) {
   /** No transaction of the user's reads the change table itself. */
   private String change(String table, String ddl, Lull lull) {
     return PAUSE
-        + (table.equals(schema.table()) ? ddl : String.join(END, lull.running(ddl, table)))
+        + (table.equals(schema.table())
+            ? onEither(ddl)
+            : String.join(END, lull.running(ddl, table)))
         + END;
+  }
+
+  /** MySQL's client may strip MariaDB's comments, but not from a string. */
+  private static String onEither(String ddl) {
+    return """
+        SET @tailblame_step = IF(VERSION() LIKE '%%MariaDB%%', %s, 'DO 0');;
+        PREPARE tailblame_step FROM @tailblame_step;;
+        EXECUTE tailblame_step;;
+        /*!80000 %s */"""
+        .formatted(MysqlText.asString(ddl), ddl.replaceAll("/\\*M!.*?\\*/", ""));
   }
 
   private String rows() {

@@ -269,6 +269,20 @@ class SealSetupTest extends EachFlavour {
   }
 
   @Test
+  void theScriptWorksThroughAClientThatStripsMariaDbsComments() throws Exception {
+    String stripped = changes().sql().replaceAll("('[^']*'|-- .*)|/\\*M!.*?\\*/", "$1");
+
+    db.sql(stripped + stripped);
+
+    try (Sealer reader = new Sealer(changes())) {
+      db.sql("DELETE FROM p WHERE id = 1");
+      assertThat(reader.dropped()).containsExactly("1");
+    }
+    assertThatThrownBy(() -> db.sql(stripped.replace("`follower`", "`typo`")));
+    assertThat(db.sql("SELECT user FROM mysql.user")).doesNotContain("typo");
+  }
+
+  @Test
   void aFixedWidthKeyIsNamedUnpaddedWhateverTheAdministratorsMode() throws Exception {
     db.sql("CREATE TABLE t (k CHAR(9))");
     MysqlChangeTable changes = changes().watch("t", "exact k");
