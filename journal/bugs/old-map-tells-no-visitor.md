@@ -4,7 +4,7 @@
 
 **Cause.** Drops were offered to visitors only by a server with no map at all.
 
-**Fix.** They are offered to every visitor.
+**Fix.** They are offered over every link between cells, even to a new server at a gateway's old address.
 
 **Test.** `DropDeliveryTest.aVisitorThatIsNotOnTheMapIsTold`.
 

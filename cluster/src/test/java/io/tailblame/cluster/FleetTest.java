@@ -47,6 +47,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -313,6 +314,28 @@ class FleetTest {
     p.member.cell().discover(other, q.member.cell().advertised());
     Await.until("they are one cell", () -> p.sees("p", other) && q.sees("p", other));
     Await.until("they read from each other", () -> p.readsFrom(q) && q.readsFrom(p));
+  }
+
+  @Test
+  void aDropReachesANewServerAtAGatewaysOldAddress() {
+    Server p = new Server("p", List.of(), EAST);
+    Server w = new Server("w", List.of(), CellSettings.of("west", ANY_PORT));
+    w.engine.changeBackend(w.backend.settings().withMaxStalenessNanos(SECONDS.toNanos(3600)));
+    w.lookUpNew(1);
+    Key key = Key.of("k" + nextKey.get());
+    BooleanSupplier hits =
+        () -> w.engine.openPage().round().lookup(w.backend, key, new HeapSink()) == null;
+    assertThat(hits.getAsBoolean()).isTrue();
+    w.hung = true; // Or a refresh would keep the key a hit.
+    var gone = new ServerId("gone", 1, "west", w.member.cell().advertised());
+    var own = new FleetMap.Listing("east/0", 1, List.of());
+    p.member
+        .cell()
+        .follow(new FleetMap(1, List.of(own, new FleetMap.Listing("west/0", 1, List.of(gone)))));
+
+    p.backend.drop(key);
+
+    Await.until("the value ends", () -> !hits.getAsBoolean());
   }
 
   @Test

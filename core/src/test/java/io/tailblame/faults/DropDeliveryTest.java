@@ -150,7 +150,7 @@ class DropDeliveryTest {
     List<String> restarted = List.of("a1", "a2");
     for (String name : restarted) {
       fleet.start(name, UnaryOperator.identity()).pool.setMembers(restarted);
-      List.of("b1", "b2").forEach(server(name).pool::visitedBy);
+      List.of("b1", "b2").forEach(server(name).pool::linkedWith);
     }
     time.pass(3 * SECOND);
 
@@ -232,7 +232,7 @@ class DropDeliveryTest {
   void aVisitorThatIsNotOnTheMapIsTold() {
     start("a1", "b1");
     fleet.start("b2", UnaryOperator.identity()).placeAmong(List.of("a1", "b2"));
-    server("a1").pool.visitedBy("b2");
+    server("a1").pool.linkedWith("b2");
     fill();
 
     writeAndDrop();

@@ -114,7 +114,7 @@ final class GatewayLinks implements PeerNetwork {
     if (known == null || known.link != link) {
       toVisitors.put(link.peer.name, new Line(link, number != 0));
       router.closed(link); // The visitor may become a member, whose answers must not go this way.
-      pool.visitedBy(link.peer.name);
+      pool.linkedWith(link.peer.name);
     }
     if (length > 0) {
       pool.receiveFromOtherCell(link.peer.name, in.nioBuffer(in.readerIndex(), length));
@@ -124,14 +124,15 @@ final class GatewayLinks implements PeerNetwork {
   /** Notes that a link which this server accepted has closed. */
   void left(Link link) {
     forget(toVisitors, link);
-    if (!toVisitors.containsKey(link.remoteName())) {
-      pool.leftBy(link.remoteName());
-    }
   }
 
-  private static void forget(Map<String, Line> lines, Link closed) {
+  private void forget(Map<String, Line> lines, Link closed) {
     lines.computeIfPresent(
         closed.remoteName(), (name, line) -> line.link.link == closed ? null : line);
+    if (!toVisitors.containsKey(closed.remoteName())
+        && !toGateways.containsKey(closed.remoteName())) {
+      pool.partedFrom(closed.remoteName());
+    }
   }
 
   @Override
@@ -181,6 +182,7 @@ final class GatewayLinks implements PeerNetwork {
         Line line = new Line(new PeerLink(link, new Neighbour(name)), crossesZones);
         write(line, Unpooled.EMPTY_BUFFER);
         toGateways.put(name, line);
+        pool.linkedWith(name); // Another server may now have the gateway's address.
       }
     }
 

@@ -82,7 +82,7 @@ final class Gateways implements PeerNetwork {
   private Map<String, Way> byCell = Map.of();
   private final Map<String, Way> byServer = new HashMap<>();
   private final Map<String, Hearing> hearings = new TreeMap<>();
-  private Set<String> visitors = Set.of();
+  private Set<String> linked = Set.of();
 
   /** Takes the network that reaches the servers of other cells by their names. */
   Gateways(PeerNetwork network) {
@@ -103,14 +103,14 @@ final class Gateways implements PeerNetwork {
           byServer.putIfAbsent(way.inUse, way);
           servers.forEach(server -> byServer.put(server, way));
         });
-    setVisitors(visitors);
+    setLinked(linked);
   }
 
-  /** Names the servers that have dialled this one. They hear drops and verdicts as gateways do. */
-  void setVisitors(Set<String> names) {
-    visitors = Set.copyOf(names);
-    hearings.keySet().removeIf(name -> !visitors.contains(name) && !byServer.containsKey(name));
-    Stream.concat(visitors.stream(), byCell.values().stream().flatMap(way -> way.servers.stream()))
+  /** Names the servers that it has links with. They hear drops and verdicts as gateways do. */
+  void setLinked(Set<String> names) {
+    linked = Set.copyOf(names);
+    hearings.keySet().removeIf(name -> !linked.contains(name) && !byServer.containsKey(name));
+    Stream.concat(linked.stream(), byCell.values().stream().flatMap(way -> way.servers.stream()))
         .forEach(name -> hearings.putIfAbsent(name, new Hearing()));
   }
 
@@ -118,7 +118,7 @@ final class Gateways implements PeerNetwork {
     hearings.keySet().forEach(server -> network.send(server, frame));
   }
 
-  /** Runs an action for each gateway and visitor. */
+  /** Runs an action for each gateway, and each other linked server. */
   void forEach(BiConsumer<String, Hearing> action) {
     hearings.forEach(action);
   }

@@ -54,7 +54,7 @@ public final class Pool implements Pooling {
   private final PeerServer gatewayServer;
   private final SplittableRandom runs;
   private final LongSupplier lateNanos;
-  private final Set<String> visitors = new HashSet<>();
+  private final Set<String> linked = new HashSet<>();
   private volatile OtherCells otherCells;
   private PeerNetwork betweenCells = (server, unsent) -> {};
   private BackendTable backends = new BackendTable(List.of());
@@ -191,29 +191,27 @@ public final class Pool implements Pooling {
           if (!map.own().equals(otherCells.ownName)) {
             otherCells.client.bypassAll(nowNanos, dispatch);
             otherCells = newOtherCells(map.own());
-            otherCells.gateways.setVisitors(visitors);
+            otherCells.gateways.setLinked(linked);
           }
           otherCells.set(map, nowNanos);
         });
   }
 
-  /**
-   * Notes that a server of another cell has dialled this one. It may be on no map that this has.
-   */
-  public void visitedBy(String name) {
+  /** Notes a new link with a server of another cell. It may be on no map that this has. */
+  public void linkedWith(String name) {
     synchronized (lock) {
-      visitors.add(name);
-      otherCells.gateways.setVisitors(visitors);
+      linked.add(name);
+      otherCells.gateways.setLinked(linked);
       requireNonNull(otherCells.gateways.hearingOf(name)).part(scheduler.nanos());
       drops.offerSoon();
     }
   }
 
-  /** Notes that such a server's link has closed. */
-  public void leftBy(String name) {
+  /** Notes that such a server's last link has closed. */
+  public void partedFrom(String name) {
     synchronized (lock) {
-      visitors.remove(name);
-      otherCells.gateways.setVisitors(visitors);
+      linked.remove(name);
+      otherCells.gateways.setLinked(linked);
     }
   }
 
