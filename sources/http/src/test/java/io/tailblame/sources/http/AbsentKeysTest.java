@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a key that a batch's reply lacks is "not found", and how many requests that takes. */
 class AbsentKeysTest {
@@ -272,5 +273,42 @@ class AbsentKeysTest {
         .containsExactly(UNPROVED);
     assertThat(asked).containsExactly("a", "b");
     assertThat(fetch("b")).as("a refresh, for which nobody waits").containsExactly(NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a list of skipped keys differs from a list of missing keys only in its meaning",
+      withExceptions = AssertionError.class)
+  void aShardsFailureInUnknownWordsIsNoAbsence() {
+    fetch("a");
+    replies = ids -> "{" + (ids.contains("b") ? "'skipped':['b']," : "") + rows(ids) + "}";
+
+    assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with no witness, a new message may be an outage's",
+      withExceptions = AssertionError.class)
+  void aMessageThatThereAreNoItemsFailsNoKeyThoughNoneIsKnownToExist() {
+    fetch("a");
+    replies = ids -> "{'message':'No offers','rows':[]}";
+
+    assertThat(fetch("a").get(0)).endsWith(NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a second request shows that the first reply was not cut short",
+      withExceptions = AssertionError.class)
+  void anAbsentKeyIsServedThoughOneRequestTakesOverHalfItsTime() {
+    replies =
+        ids -> {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(900));
+          return "{" + rows(ids) + "}";
+        };
+
+    assertThat(Outcomes.of("a", "b").lasting(Duration.ofMillis(1100)).from(source).get(1))
+        .endsWith(NOT_FOUND);
   }
 }
