@@ -8,6 +8,6 @@
 
 **Also considered.** Keeping unheard zones on the map covered only ten minutes.
 
-**Test.** `FleetHomesTest.aCellThatRanAloneForMinutesUndoesNoDropWhenItJoins`.
+**Test.** `DropDeliveryTest.aZoneThatReturnsAfterTenMinutesIsToldByAServerThatNeverKnewIt`.
 
 **Cost.** A new server is sent up to 4 MB of drops.

@@ -333,6 +333,21 @@ class DropDeliveryTest {
     assertEndedInTimeAt("a2");
   }
 
+  @Test
+  void aZoneThatReturnsAfterTenMinutesIsToldByAServerThatNeverKnewIt() {
+    start("a1", "b1", "b2");
+    List<Wire> wires = List.of(fleet.peerWire("a1", "b1"), fleet.peerWire("a1", "b2"));
+    wires.forEach(wire -> wire.lose(1));
+    fleet.start("a1", UnaryOperator.identity()).placeAmong(List.of("a1"));
+    writeAndDrop();
+    time.pass(700 * SECOND);
+
+    wires.forEach(Wire::heal);
+    server("a1").placeAmong(names);
+
+    assertEndedInTimeAt("a1", "b1", "b2");
+  }
+
   private Server server(String name) {
     return fleet.servers.get(name);
   }

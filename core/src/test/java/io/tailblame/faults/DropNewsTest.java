@@ -71,6 +71,15 @@ class DropNewsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A server refreshes too late until it has timed a slow answer",
+      withExceptions = AssertionError.class)
+  void aHotKeyThatOnlyTheFeedNamesStaysAHitWhenItsBackendSlows() {
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(350 * MS, 0));
+    assertStaysAHit(cell.servers.get("b"), () -> {});
+  }
+
+  @Test
   void aHotKeyStaysAHitWithNoControllerOnceItsBackendIsSeenToHaveSlowed() {
     IntStream.range(0, 2000).forEach(i -> dropper.read(origin, "quick" + i));
     slowDownAndAssertStaysAHit(cell.servers.get("b"));
@@ -90,10 +99,14 @@ class DropNewsTest {
   }
 
   private void assertStaysAHitWhileDropped(Server other) {
+    assertStaysAHit(other, () -> dropper.drop(origin, "k1"));
+  }
+
+  private void assertStaysAHit(Server other, Runnable afterEachWrite) {
     for (int step = 0; step < 400; step++) {
       if (step % 10 == 0) {
         origin.write("k1");
-        dropper.drop(origin, "k1");
+        afterEachWrite.run();
       }
       assertThat(other.read(origin, "k1").hit).isTrue();
       time.pass(25 * MS);
