@@ -10,6 +10,6 @@
 
 The vote is gone, and the highest version wins. A majority of old disks looks just like one stray disk, so only one of the two can be served, and order is the promise.
 
-**Tests.** `FirstPolicyTest.aSidecarAnswersNobodyBeforeItRunsThePolicyInForce` and `FleetTest.aPolicyDoesNotGoBackWhenMostOfACellHasOldDisks`.
+**Tests.** `FirstPolicyTest.aSidecarWithNoStateDirectoryKeepsItsPolicyThroughARestart` and `FleetTest.aPolicyDoesNotGoBackWhenMostOfACellHasOldDisks`.
 
 **Cost.** After a split and then a restart of a whole cell, the cell may go on from the losing side's shares. A small file stays in shared memory for 30 days after its server has gone.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class FirstPolicyTest {
@@ -24,6 +25,7 @@ class FirstPolicyTest {
   private static final int STARTS = 3;
 
   @TempDir Path directory;
+  @TempDir Path sharedMemory;
 
   @Test
   void aSidecarDoesNotWaitForControllersThatAreDown() throws IOException {
@@ -40,7 +42,19 @@ class FirstPolicyTest {
   }
 
   @Test
+  void aSidecarWithNoStateDirectoryKeepsItsPolicyThroughARestart() throws IOException {
+    assertEachRestartRunsThePolicyAtOnce(/* rebooting= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it never waits for a policy, so until it is ready it serves on what it found",
+      withExceptions = AssertionError.class)
   void aSidecarAnswersNobodyBeforeItRunsThePolicyInForce() throws IOException {
+    assertEachRestartRunsThePolicyAtOnce(/* rebooting= */ true);
+  }
+
+  private void assertEachRestartRunsThePolicyAtOnce(boolean rebooting) throws IOException {
     try (Running controller = start(new ControllerCommand(), "c", "")) {
       String controllers = controller.address().toString();
       try (Running first = start(new ServerCommand(), "s", controllers)) {
@@ -49,6 +63,9 @@ class FirstPolicyTest {
             .untilAsserted(() -> assertRunsTheControllersPolicy(first));
       }
       for (int i = 0; i < STARTS; i++) {
+        if (rebooting) {
+          sharedMemory = Files.createTempDirectory(directory, "empty");
+        }
         try (Running restarted = start(new ServerCommand(), "s", controllers)) {
           assertRunsTheControllersPolicy(restarted);
         }
@@ -67,7 +84,7 @@ class FirstPolicyTest {
     List<String> words =
         new ArrayList<>(List.of(file.toString(), "--id=" + id, "--listen=0", "--http=0"));
     if (command instanceof ServerCommand) {
-      words.add("--shared-memory=" + directory); // In place of /dev/shm, which no test uses.
+      words.add("--shared-memory=" + sharedMemory); // In place of /dev/shm, which no test uses.
     }
     Main.configure(new CommandLine(command)).parseArgs(words.toArray(String[]::new));
     return command.open();

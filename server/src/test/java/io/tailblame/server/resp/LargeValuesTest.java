@@ -153,7 +153,7 @@ class LargeValuesTest {
       }
       assertThat(served).as("23 begin in the deadline, and more may have begun").isBetween(23, 31);
       assertThat(Duration.ofNanos(rig.time.nanos() - askedNanos))
-          .isLessThan(Duration.ofMillis(700));
+          .isLessThan(Duration.ofMillis(660));
     }
   }
 
