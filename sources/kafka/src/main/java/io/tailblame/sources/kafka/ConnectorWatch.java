@@ -48,6 +48,11 @@ final class ConnectorWatch {
   private long restartNanos = Probes.NEVER;
   private boolean needsTrial = true;
 
+  /**
+   * A trial can come back before its sender is seen. Only the second look surely began after it.
+   */
+  private int looksSincePass = -1;
+
   synchronized void see(DatabaseView view, Map<String, Table> now, long nanos) {
     Set<Long> sending =
         view.slots().values().stream()
@@ -60,6 +65,9 @@ final class ConnectorWatch {
       restartNanos = nanos;
       needsTrial = true;
       captured.clear();
+      looksSincePass = -1;
+    } else if (needsTrial && looksSincePass >= 0) {
+      needsTrial = ++looksSincePass < 2;
     }
     tables.forEach((name, before) -> compare(name, before, now.getOrDefault(name, before), nanos));
     tables = now;
@@ -109,6 +117,8 @@ final class ConnectorWatch {
       throw new LostChanges(
           "the connector skips updates to any columns that it excludes. Set its skip.messages.without.change to false");
     }
-    needsTrial &= sentNanos < restartNanos;
+    if (sentNanos >= restartNanos) {
+      looksSincePass = Math.max(0, looksSincePass);
+    }
   }
 }

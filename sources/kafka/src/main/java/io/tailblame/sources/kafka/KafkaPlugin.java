@@ -158,7 +158,14 @@ public final class KafkaPlugin implements FeedPlugin {
     if (feed.get("restores_announced").or("false").flag()) {
       events.restoresAnnounced();
     } else if (named.isEmpty() && sqlSource != null) {
-      addDatabase(events, sqlSource);
+      // Any other spelling may not be the catalog's.
+      Stream<String> table =
+          sqlSource
+              .find("table")
+              .map(Setting::text)
+              .filter(name -> name.matches("[a-z0-9_]+"))
+              .stream();
+      addDatabase(events, sqlSource, table.toArray(String[]::new));
     }
   }
 

@@ -32,6 +32,8 @@ class ConnectorWatchTest {
     see(100, 7, 0, 0);
     watch.takeProbe(ProbeTable.stamp(200, true), ProbeTable.TRIAL_EVENTS);
     watch.takeEvent(new DebeziumFormat.RowEvent(0, "t", 0, List.of(), null), 200);
+    see(210, 7, 0, 0);
+    see(220, 7, 0, 0);
   }
 
   @Test
@@ -70,5 +72,16 @@ class ConnectorWatchTest {
     see(400, 9, 0, 1);
 
     assertThatCode(() -> watch.takeProbe(500, 1)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aTrialThatComesBackBeforeItsSenderIsSeenHidesNoLaterRestart() throws LostChanges {
+    see(300, 0, 0, 0);
+    watch.takeProbe(ProbeTable.stamp(400, true), ProbeTable.TRIAL_EVENTS);
+    see(500, 0, 0, 0);
+    see(600, 8, 0, 0);
+    see(700, 9, 0, 0);
+
+    assertThat(watch.needsTrial()).isTrue();
   }
 }

@@ -10,6 +10,7 @@ import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Tailblame;
 import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.server.EmbeddedServer;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
@@ -167,6 +168,15 @@ class DatabaseRestoreTest {
                 assertThat(backends.get("service").conditions().get(Condition.FEED_FAILING))
                     .contains("the feed's database");
               });
+
+      database.sql("CREATE TABLE unread ()");
+      Thread.sleep(2000);
+      var rows =
+          eventually()
+              .until(
+                  () -> server.cache().engine().measure().backends().get("rows"),
+                  now -> now.feedAgeNanos() < SECONDS.toNanos(1));
+      assertThat(rows.count(Counter.FEED_RESETS)).isZero();
     }
   }
 }

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresIdentity implements DatabaseIdentity.Reader {
   /**
    * Gives a sum of the tables' names and files, and a name that no table has. Indexes count, since
-   * a dump makes them once its rows are in.
+   * a dump makes them once its rows are in. A view stands for every table.
    */
   private static final String TABLES =
       """
-      WITH RECURSIVE asked(names) AS (SELECT ?::text[]),
+      WITH RECURSIVE asked(names) AS (SELECT CASE
+          WHEN EXISTS (SELECT FROM pg_class WHERE relname = ANY(given) AND relkind IN ('v', 'm', 'f')) THEN '{}'
+          ELSE given END FROM (SELECT ?::text[]) tables(given)),
       named(id, names) AS (SELECT c.oid, ARRAY[relname::text, nspname || '.' || relname]
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|tailblame$|information_schema$)'),
