@@ -9,3 +9,7 @@
 **Since the [longer warm-up](../warm-up.md)**: 175 of 1,421 pages failed, because eight servers on three cores reach the warm-up's limit of 20 s. With `TAILBLAME_WARM_UP=70s`, none of 1,442 did.
 
 **In 0.7.0**: 3 of 1,349 and 24 of 1,470 pages failed, on cores that other work also used. On a very busy machine, 238 of 1,371 did.
+
+**Still open** for a server that reaches the warm-up's limit of 45 s. Staying unready until the warm-up ends would cure it, and was not built: the ports open only after the warm-up, and the manual gives a liveness probe a minute.
+A starved server would be killed at each start. A sidecar could answer that probe first, but an app's probes are its own.
+`StartAndStopTest.aServerWhoseWarmUpReachedItsLimitHasLittleLeftToCompile` used to cut the limit to 1 s. It now keeps the usual limit, and stops the server for 45 s of its warm-up. Pages then compiled 319 methods, where 100 are allowed.

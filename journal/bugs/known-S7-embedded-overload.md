@@ -43,3 +43,18 @@ The rest leave their misses to the timer's thread, and wait where their deadline
 
 Stack samples of late pages then showed none at the pool's lock, but several at the gate's. Its owner woke the loop, lost its core, and every page waited for it. The gate now has no lock:
 `ProcessorGateTest.aThreadThatLosesItsCoreWhileItSendsAProbeHoldsUpNoOtherPage`.
+
+The crowd then moved to the lock of the pages' counts, which had 35 of about 45 samples. Now one page at a time may wait for that lock, and the others leave their counts in a queue: `StripeTest`. That costs each page one more atomic update.
+
+These are single runs at 8,000 pages a second, on a very busy machine. The load came from two cores. The app also timed each page from its opening to its end, and kept a plain timer. From the third run on, it also sampled stacks.
+
+| build | late at the client | the longest | late inside the page | the longest | the plain timer's worst |
+| --- | --- | --- | --- | --- | --- |
+| Before these changes | 6,194 of 86,218 | 14.2 s | 817 | 9.2 s | 180 ms |
+| The thread, and few senders | 4,430 of 82,224 | 13.9 s | 1,322 | 5.9 s | 405 ms |
+| The same | 6,394 of 77,934 | 14.1 s | 2,562 | 3.2 s | 308 ms |
+| And no lock in the gate | 8,193 of 75,305 | 15.0 s | 3,479 | 6.4 s | 318 ms |
+| And no crowd at the counts | 3,979 of 89,267 | 14.3 s | 778 | 2.3 s | 599 ms |
+
+**Still open.** The longest page is shorter, but about as many are late. The 14 s are nearly all spent before a page opens, probably in waiting for the app to accept a connection.
+In the last run, few sampled threads were at a lock. Two were at `CallbackQueue`'s, so try that next. Others were making an exception for each overdue miss, which a backend's misses could share.

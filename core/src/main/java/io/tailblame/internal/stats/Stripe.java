@@ -1,10 +1,14 @@
 package io.tailblame.internal.stats;
 
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The counts that every page adds to, kept apart for each of a few groups of threads so that pages
- * that only hit share no cache line. A page takes this lock once, as it ends.
+ * that only hit share no cache line. A page takes this lock once, as it ends. If another page has
+ * the lock, it leaves its counts in a queue, since that page may have lost its core.
  */
 final class Stripe {
   /** A page packs three counts for each backend into one long, in fields of this many bits. */
@@ -23,13 +27,44 @@ final class Stripe {
 
   private long[] lookups = new long[0];
 
-  synchronized void addPage(long[] packed, int latencyBucket) {
-    pages[latencyBucket]++;
-    addLookups(packed);
+  /** Whether some page holds this stripe's lock, or waits for it. */
+  private final AtomicBoolean taken = new AtomicBoolean();
+
+  private final Queue<Runnable> leftByPages = new ConcurrentLinkedQueue<>();
+
+  void addPage(long[] packed, int latencyBucket) {
+    addOrLeave(packed, latencyBucket, 1);
   }
 
   /** Takes counts that are no more than {@link #NEARLY_FULL}. */
-  synchronized void addLookups(long[] packed) {
+  void addLookups(long[] packed) {
+    addOrLeave(packed, 0, 0);
+  }
+
+  private void addOrLeave(long[] packed, int latencyBucket, int pageCount) {
+    if (taken.getAndSet(true)) {
+      long[] copy = packed.clone();
+      leftByPages.add(() -> add(copy, latencyBucket, pageCount));
+      return;
+    }
+    try {
+      synchronized (this) {
+        add(packed, latencyBucket, pageCount);
+        addWhatWasLeft();
+      }
+    } finally {
+      taken.setRelease(false);
+    }
+  }
+
+  private void addWhatWasLeft() {
+    for (Runnable left = leftByPages.poll(); left != null; left = leftByPages.poll()) {
+      left.run();
+    }
+  }
+
+  private void add(long[] packed, int latencyBucket, int pageCount) {
+    pages[latencyBucket] += pageCount;
     if (recent.length < packed.length) {
       recent = Arrays.copyOf(recent, packed.length);
       lookups = Arrays.copyOf(lookups, 3 * packed.length);
@@ -53,11 +88,13 @@ final class Stripe {
   }
 
   synchronized void movePagesTo(long[] totals) {
+    addWhatWasLeft();
     Arrays.setAll(totals, bucket -> totals[bucket] + pages[bucket]);
     Arrays.fill(pages, 0);
   }
 
   synchronized void moveLookupsTo(BackendRecorder backend) {
+    addWhatWasLeft();
     if (backend.slot >= recent.length) {
       return;
     }
