@@ -8,7 +8,7 @@
 
 **Fix.** It is repeated every second for 10 s, and what the app's own code loads within 2 s of a key's naming is not renewed. So such a key lasts under 2 s at a time until the repeats end. A `ChangeEndpoint` marks its answers as provisional, so that a cache which reads it over HTTP does the same. Two more repeats, after a minute and after ten, keep a later commit from being missed for good.
 
-**Open.** A commit that comes after 10 s is seen only at the next of those, and no fix is possible. Take a write that committed before its announcement, and one that commits a minute after: if nothing reads the key in between, the cache sees the same calls and values in both, and could be right in the second only by never again renewing a key that was ever written.
+**Open.** A commit that comes after 10 s is seen only at the next of those, and no fix is possible. Take a write that committed before its announcement, and one that commits a minute after: if nothing reads the key in between, the cache sees the same calls and values in both, and could be right in the second only by never again renewing a key that was ever written. That was weighed again and not built: an app with no `Transactions` never confirms a commit, so each key that it writes would lose its hits for good, and the set of those keys has no bound.
 
 **Cost.** `write`, `append` and `ChangeEndpoint.changed` log a key 13 times where they logged it 3, and a hot key is fetched about as often. A key that is read about once a minute misses up to twice more after each write. `appendCommitted` and `committed` log it once.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of Spring apps, after the fixes for [tenants](resolver-tenants-share-cache.md) and [named managers](named-manager-takes-evictions.md).
 
-**Showed.** That test tried 300 names. With over 1,024, calls threw.
+**Showed.** It was only a lead there, with 300 names. In the project's test, with 1,100, calls threw.
 
 **Cause.** Each name that a resolver or the app's code made up became a backend.
 

@@ -155,7 +155,9 @@ class NestedTransactionsTest {
   }
 
   @Test
-  @ExpectedToFail("a template's empty scope is in no list, so it is taken for a transaction")
+  @ExpectedToFail(
+      value = "a template's empty scope is in no list, so it is taken for a transaction",
+      withExceptions = AssertionError.class)
   void aTemplatesEmptyScopeIsNotWatchedAroundAManagerThatIsNoBean() throws InterruptedException {
     Semaphore runs = new Semaphore(0);
     Runnable chunk =
@@ -179,7 +181,9 @@ class NestedTransactionsTest {
 
   /** From inside, this looks just like the last case. */
   @Test
-  @ExpectedToFail("the outer empty scope cannot be told from a transaction, so it is watched")
+  @ExpectedToFail(
+      value = "the outer empty scope cannot be told from a transaction, so it is watched",
+      withExceptions = AssertionError.class)
   void twoEmptyScopesOfTemplatesAreNotWatched() throws InterruptedException {
     catalog.addListener(OpenTransaction.LISTENER);
     Semaphore runs = new Semaphore(0);

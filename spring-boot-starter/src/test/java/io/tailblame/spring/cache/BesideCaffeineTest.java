@@ -287,7 +287,9 @@ class BesideCaffeineTest {
   }
 
   @Test
-  @ExpectedToFail("a statement outside any transaction commits by itself, before its eviction")
+  @ExpectedToFail(
+      value = "a statement outside any transaction commits by itself, before its eviction",
+      withExceptions = AssertionError.class)
   void aWriteThatSuspendsItsMethodsTransactionCommitsWithAnEviction() {
     Shop shop = onPostgres.tailblame();
     long id = ++lastId;
