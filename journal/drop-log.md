@@ -29,7 +29,8 @@ Kept drops stay. A kept cache must say what its entries have heard, and a fleet 
 ## What it gave
 
 - All eleven tests pass.
-- `ReplacedValuesSimulationTest` now also restarts, crashes and isolates servers, and spoils links, beside mixed bounds, edits, lagging replicas, two zones and no feed. It passes on 300 seeds, of which 24 run by default.
+- `ReplacedValuesSimulationTest` now also restarts, crashes and isolates servers, and spoils links, beside mixed bounds, edits, lagging replicas, two zones and no feed. It passes on 300 seeds, of which 24 run by default. With the rule of trust taken out, 12 of 120 seeds fail.
+- Four real servers in two zones went from 0.7.0 to this design and back, with drops at each step, also while a server was stopped or paused. None of 25,600 reads gave a dropped value.
 
 ## Wrong guesses
 
