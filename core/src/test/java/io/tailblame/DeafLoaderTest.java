@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A loader that ignores its interrupt, as a read from a socket does. */
 @Timeout(120)
@@ -86,6 +87,19 @@ class DeafLoaderTest {
 
     assertNoSecondLoadPastTheLifetime(prices);
     assertServedOnceTheLoadReturns(prices);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a future is done once it is cancelled, so the work behind it can no longer be seen",
+      withExceptions = AssertionError.class)
+  void anAsyncLoaderThatIgnoresItsCancelGetsNoSecondLoadOfItsKey() {
+    assertNoSecondLoadPastTheLifetime(
+        prices()
+            .buildAsync(
+                keys ->
+                    CompletableFuture.supplyAsync(
+                        () -> Map.of("k", stuckAtFirst("k")), load -> new Thread(load).start())));
   }
 
   @Test
