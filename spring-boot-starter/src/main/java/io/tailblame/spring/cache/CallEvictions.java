@@ -22,6 +22,7 @@ final class CallEvictions {
   private Supplier<List<Eviction>> evictions = List::of;
   private List<Eviction> announced = List.of();
   private long announcedNanos;
+  private boolean awaitsSpring;
 
   /** Says what the method would evict if it ended now. */
   void willEvict(Supplier<List<Eviction>> soFar) {
@@ -45,12 +46,34 @@ final class CallEvictions {
   /** Announces the method's evictions, which Spring's own interceptor will make again. */
   void announce(List<Eviction> found, boolean onlyAtCommit) {
     List<Eviction> made = new ArrayList<>();
-    found.forEach(it -> made.add(it.isUnknown() ? it.ofWholeCache() : it));
-    holds.forEach((cache, call) -> made.add(new Eviction(cache, Holds.RELEASE + call)));
+    for (Eviction each : found) {
+      if (each.change().equals(Eviction.LEFT_TO_SPRING)) {
+        awaitsSpring = true;
+        made.add(holdOf(each.cache()));
+      } else {
+        made.add(each.isUnknown() ? each.ofWholeCache() : each);
+      }
+    }
+    if (!awaitsSpring) {
+      made.addAll(releases());
+    }
     evictions = () -> made;
     announced = onlyAtCommit ? List.of() : made;
     announcedNanos = Clock.SYSTEM.nanos();
     made.forEach(eviction -> TransactionEvictions.announce(eviction, onlyAtCommit));
+  }
+
+  /** Says that Spring's interceptor has made its own evictions. */
+  void noteSpringsEnd() {
+    if (awaitsSpring) {
+      releases().forEach(it -> TransactionEvictions.announce(it, /* onlyAtCommit= */ false));
+    }
+  }
+
+  private List<Eviction> releases() {
+    return holds.entrySet().stream()
+        .map(it -> new Eviction(it.getKey(), Holds.RELEASE + it.getValue()))
+        .toList();
   }
 
   /** Other instances see a row only at its commit, however long that took. */

@@ -81,7 +81,9 @@ final class CallScope {
       CallScope scope = known != null && hasScope ? known : new CallScope(call);
       Step marked =
           () -> scope.at(Place.INTERCEPTOR, () -> springs.invoke(new Onward(call, scope)));
-      return hasScope ? marked.run() : scope.run(marked);
+      Object result = hasScope ? marked.run() : scope.run(marked);
+      scope.evictions.noteSpringsEnd();
+      return result;
     };
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
@@ -19,7 +20,9 @@ import org.springframework.cache.interceptor.CacheEvictOperation;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperation;
 import org.springframework.cache.interceptor.CacheOperationSource;
+import org.springframework.cache.interceptor.CachePutOperation;
 import org.springframework.cache.interceptor.CacheableOperation;
+import org.springframework.cache.interceptor.SimpleKeyGenerator;
 import org.springframework.util.ObjectUtils;
 
 /**
@@ -30,6 +33,9 @@ import org.springframework.util.ObjectUtils;
  * evaluated when the method ends evicts the whole cache, and never fails the method.
  */
 final class EarlyEvictions extends CacheAspectSupport implements MethodInterceptor {
+  /** The ways in which an expression reaches a bean. */
+  private static final Pattern BEANS = Pattern.compile("@|\\bT\\(|(?<!#)\\btarget\\b");
+
   private final CacheOperationSource annotations;
   private final ServedCaches caches;
 
@@ -120,19 +126,39 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
 
   /** One annotation in one call. */
   private final class Evaluation extends CacheOperationContext {
+    private final boolean hasOwnGenerator;
+
     Evaluation(CacheOperationMetadata metadata, MethodInvocation call) {
       super(metadata, call.getArguments(), requireNonNull(call.getThis()));
+      hasOwnGenerator =
+          !getOperation().getKeyGenerator().isEmpty()
+              || getKeyGenerator().getClass() != SimpleKeyGenerator.class;
+    }
+
+    /** A bean that is called too soon may throw, and so doom the transaction that it has joined. */
+    private boolean mayCallBeans() {
+      CacheOperation operation = getOperation();
+      boolean needsKey = !(operation instanceof CacheEvictOperation evict && evict.isCacheWide());
+      String unless = operation instanceof CachePutOperation put ? put.getUnless() : "";
+      return !isFirst(operation)
+          && ((needsKey && operation.getKey().isEmpty() && hasOwnGenerator)
+              || BEANS
+                  .matcher(operation.getKey() + ' ' + operation.getCondition() + ' ' + unless)
+                  .find());
     }
 
     /** An operation prints its key and its conditions. */
     List<Eviction> withNoResult() {
-      if (getOperation().getKey().contains("#result")) {
+      if (getOperation().getKey().contains("#result") || mayCallBeans()) {
         return of(Eviction.UNKNOWN);
       }
       return with(null, /* ifItApplies= */ !getOperation().toString().contains("#result"));
     }
 
     List<Eviction> with(@Nullable Object returned, boolean ifItApplies) {
+      if (mayCallBeans()) {
+        return of(Eviction.LEFT_TO_SPRING);
+      }
       CacheEvictOperation evict = getOperation() instanceof CacheEvictOperation it ? it : null;
       try {
         Object result = evict == null ? ObjectUtils.unwrapOptional(returned) : returned;

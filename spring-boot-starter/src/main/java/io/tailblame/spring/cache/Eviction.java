@@ -5,6 +5,9 @@ record Eviction(TailblameCache cache, String change) {
   /** Stands for a key that cannot be worked out yet. It is never sent. */
   static final String UNKNOWN = "";
 
+  /** Stands for a key that only Spring's own interceptor will work out. It is never sent. */
+  static final String LEFT_TO_SPRING = "~";
+
   /** Returns how a cache's rows in the change table begin. */
   static String prefixOf(String cacheName) {
     return cacheName + "::";

@@ -46,8 +46,7 @@ final class Imitations {
   /** Takes a cache of Spring's own class. */
   static boolean canImitate(Cache apps) {
     Object store = apps.getNativeCache();
-    return store.getClass() == ConcurrentHashMap.class
-        || (CAFFEINES.isInstance(store) && !(store instanceof LoadingCache));
+    return store.getClass() == ConcurrentHashMap.class || CAFFEINES.isInstance(store);
   }
 
   /**
@@ -57,9 +56,11 @@ final class Imitations {
    * @param meant what {@link #behind} gives for it
    */
   Cache of(Cache apps, CachePart called, CachePart meant) {
+    Class<?> caffeines =
+        apps.getNativeCache() instanceof LoadingCache ? LoadingCache.class : CAFFEINES;
     boolean isMap = apps instanceof ConcurrentMapCache;
     Object store =
-        clearing(called.whole(), isMap ? MapToProxy.class : CAFFEINES, apps.getNativeCache());
+        clearing(called.whole(), isMap ? MapToProxy.class : caffeines, apps.getNativeCache());
     Enhancer subclass = new Enhancer();
     subclass.setSuperclass(apps.getClass());
     InvocationHandler toPart =

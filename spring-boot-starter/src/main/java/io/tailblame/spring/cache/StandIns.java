@@ -2,6 +2,7 @@ package io.tailblame.spring.cache;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tailblame.time.Tasks;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,9 @@ final class StandIns implements AutoCloseable {
         return false;
       }
       Object store = apps.getNativeCache();
+      if (store instanceof LoadingCache) {
+        return false; // Code that looks it up relies on its loader.
+      }
       // The app may have named this manager to get a cache apart, so only evictions are shared.
       CachePart named = new CachePart(whole, this, apps);
       caches.put(whole.name(), imitations.of(apps, named, new CachePart(whole, store, apps)));

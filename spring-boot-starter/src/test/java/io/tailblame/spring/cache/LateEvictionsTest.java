@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.springframework.cache.annotation.CacheEvict;
+import org.springframework.context.annotation.Bean;
 import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.annotation.Transactional;
 
 /** What another instance serves when an eviction cannot commit with its write. */
 @Timeout(120)
@@ -122,6 +125,48 @@ class LateEvictionsTest {
                     reader, () -> writer.in(inner, () -> writer.insert(200 + inner.value())));
                 return new Long[] {1L};
               });
+    }
+  }
+
+  static class LookedUpKeys {
+    @CacheEvict(cacheNames = "sales", key = "@owners.committed(#p0)")
+    @Transactional
+    public void write(long id, Shop.Work work) {
+      work.run();
+    }
+
+    @Bean
+    static Owners owners() {
+      return new Owners();
+    }
+  }
+
+  public static class Owners {
+    @Transactional(readOnly = true)
+    public long committed(long id) {
+      return Long.parseLong(postgres.sql("SELECT max(2) FROM sales WHERE id = " + id));
+    }
+  }
+
+  @Test
+  void aKeyThatCallsABeanIsLeftUntilAfterTheCommit() {
+    try (Shop reader = start();
+        Shop writer = Shop.start(postgres.url(), ScratchPostgres.USER, LookedUpKeys.class)) {
+      reader.awaitRenewals();
+      List<UUID> before = List.of(reader.find(1L), reader.find(2L));
+
+      writer
+          .context()
+          .getBean(LookedUpKeys.class)
+          .write(
+              401,
+              () -> {
+                writer.in(REQUIRES_NEW, () -> writer.insert(400));
+                writer.insert(401);
+              });
+
+      letTheBoundPass();
+      assertThat(before).contains(reader.find(1L)).doesNotContain(reader.find(2L));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,23 @@ class OldManagerTest {
         };
     run(List.of(), check);
     run(List.of(CaffeineCacheManager.class), check);
+  }
+
+  static class OldLoading extends CaffeineCacheManager {
+    OldLoading() {
+      setCacheLoader(key -> null);
+    }
+  }
+
+  @Test
+  void aLoadingCacheMayBeCastAndEvictedFrom() {
+    run(
+        List.of(OldLoading.class),
+        shop ->
+            assertThat(
+                    evicts(
+                        shop, ((LoadingCache<?, ?>) shop.cache().getNativeCache())::invalidateAll))
+                .isTrue());
   }
 
   @Test
