@@ -23,3 +23,6 @@ A third was the loop, which woke for every waiting miss and now wakes once for a
 **Since the [longer warm-up](../warm-up.md)**: 125 of 5,972 pages were late, beside 114 just before it. On a busier machine 286 were, and a process that only kept a timer on the same core was once 249 ms late, which would make a page late too. The longest page was 1,200 ms late, so that is only a part. A server that was told that it had one core, and so had one loop, had 25 late pages, the longest taking 718 ms.
 
 **In 0.7.0**: 981 and 350 of about 5,965 pages were late in two runs, the longest taking 1.4 s. Other work also used the core. A process that only kept a timer there was never 50 ms late.
+
+**Since 0.7.0**, on a busy machine: 908 and 375 of 5,966 pages were late, the longest taking 2.1 s and 0.9 s. Just before [the excess got its hits again](sidecar-refuses-hits-with-misses.md), 487 of 5,975 were.
+A sidecar has no [thread for deadlines](busy-timer-makes-callbacks-late.md), since only a connection's event loop can write its reply.

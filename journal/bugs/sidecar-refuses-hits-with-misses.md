@@ -10,7 +10,7 @@
 So either the whole excess gets its hits, or almost none of it does, and a deep overload is served as in 0.7.0. A plain share would have cost an eighth there too, where the fleet is already near its floor of 80%.
 The allowance alone made pages wait too long after a stall, so pages that are 250 ms old, or would be after another stall, get hits for only 2 ms of a turn.
 
-**Cost.** In the tests' model, up to a ninth fewer whole pages in a moderate overload. Far past capacity hits are still refused: there is no time for them.
+**Cost.** In the tests' model, up to a ninth fewer whole pages in a moderate overload. Far past capacity hits are still refused: there is no time for them. `scripts/overload` has not been run since.
 
 **Tests.** `AdmissionQueueTest.shortStallsCostNoPageItsHits`, `atThreeTimesCapacityTheExcessGetsItsHits` and `DeadlineTest.anOverloadedServerCountsTheWaitAndThenServesOnlyHits` have 0.6.0's costs and limits.
 With hits of 50 µs, no rule can pass both the second test and the floor of 4,900 whole pages in `atThreeTimesCapacityTheExcessIsSoonRefused…`: 10,100 pages' hits take 505 ms of the 5 s.
