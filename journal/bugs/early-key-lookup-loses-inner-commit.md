@@ -8,6 +8,6 @@
 
 **Fix.** A key or condition that may call a bean is left to Spring. Commits carry a [hold](audit-commit-clears-cache.md), which is released after Spring's own eviction.
 
-**Cost.** Such an eviction takes three rows and a queued transaction, even with a harmless `KeyGenerator`. A method of an argument is still called early.
+**Cost.** Such an eviction takes three rows and a queued transaction, even with a harmless `KeyGenerator`. An argument's getter is no longer called in the middle of the method, but is still called before the commit, as in 0.7.0.
 
-**Test.** `LateEvictionsTest.aKeyThatCallsABeanIsLeftUntilAfterTheCommit`.
+**Test.** `LateEvictionsTest.aKeyThatCallsABeanIsLeftUntilAfterTheCommit` and `noGetterOfAKeyIsCalledInTheMiddleOfItsMethod`.

@@ -3,7 +3,6 @@ package io.tailblame.spring;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -28,17 +27,13 @@ final class CountedExecutor implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    joined.incrementAndGet();
-    try {
-      apps.execute(
-          () -> {
-            release(left.incrementAndGet());
-            task.run();
-          });
-    } catch (RejectedExecutionException full) {
-      release(left.incrementAndGet());
-      throw full;
-    }
+    long number = joined.incrementAndGet();
+    apps.execute(
+        () -> {
+          // Each earlier task has begun too, or was refused or discarded.
+          release(left.accumulateAndGet(number, Math::max));
+          task.run();
+        });
   }
 
   private void mark(Runnable task) {

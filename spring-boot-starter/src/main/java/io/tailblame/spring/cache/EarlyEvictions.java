@@ -7,7 +7,6 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -66,18 +65,17 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
     List<CacheOperation> first = operations.stream().filter(EarlyEvictions::isFirst).toList();
     List<CacheOperation> last = operations.stream().filter(it -> !isFirst(it)).toList();
     List<Eviction> before = evaluate(call, first, Evaluation::withNoResult);
-    Supplier<List<Eviction>> withNoResult =
-        () -> both(before, evaluate(call, last, Evaluation::withNoResult));
     CallEvictions evictions = CallScope.of(call).evictions;
     if (isActualTransactionActive()) {
-      evictions.willEvict(withNoResult);
+      evictions.willEvict(() -> both(before, evaluate(call, last, Evaluation::midway)));
     }
     Object result;
     try {
       result = call.proceed();
     } catch (Throwable thrown) {
       // Spring evicts nothing after an exception, though it commits after a checked one.
-      evictions.announce(withNoResult.get(), /* onlyAtCommit= */ true);
+      evictions.announce(
+          both(before, evaluate(call, last, Evaluation::withNoResult)), /* onlyAtCommit= */ true);
       throw thrown;
     }
     evictions.announce(
@@ -139,12 +137,20 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
     private boolean mayCallBeans() {
       CacheOperation operation = getOperation();
       boolean needsKey = !(operation instanceof CacheEvictOperation evict && evict.isCacheWide());
-      String unless = operation instanceof CachePutOperation put ? put.getUnless() : "";
       return !isFirst(operation)
           && ((needsKey && operation.getKey().isEmpty() && hasOwnGenerator)
-              || BEANS
-                  .matcher(operation.getKey() + ' ' + operation.getCondition() + ' ' + unless)
-                  .find());
+              || BEANS.matcher(expressions()).find());
+    }
+
+    private String expressions() {
+      CacheOperation operation = getOperation();
+      String unless = operation instanceof CachePutOperation put ? put.getUnless() : "";
+      return operation.getKey() + ' ' + operation.getCondition() + ' ' + unless;
+    }
+
+    /** In the middle of its method, even an argument's getter may not be ready to be called. */
+    List<Eviction> midway() {
+      return expressions().contains(".") ? of(Eviction.UNKNOWN) : withNoResult();
     }
 
     /** An operation prints its key and its conditions. */

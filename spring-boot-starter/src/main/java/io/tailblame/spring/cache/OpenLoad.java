@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.time.Clock;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A miss whose thread is working out the value. Other threads may only wait for it. */
@@ -30,7 +31,7 @@ final class OpenLoad {
   /** The value will miss no write that was acknowledged before this instant. */
   private long asOfNanos;
 
-  private @Nullable String builtFrom;
+  private volatile @Nullable String builtFrom;
   private byte @Nullable [] result;
   private boolean failed;
 
@@ -86,9 +87,10 @@ final class OpenLoad {
   }
 
   /** Waits for as long as its thread is seen to wait for no other, and returns whether it ended. */
-  boolean awaitWhileAtWork() {
+  boolean awaitWhileAtWork(BooleanSupplier isUseful) {
     while (Clock.SYSTEM.nanos() - beganNanos < LIFETIME_NANOS
         && !Thread.currentThread().isInterrupted()
+        && isUseful.getAsBoolean()
         && isAtWork()) {
       if (await(PATIENCE_NANOS)) {
         return true;

@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -209,10 +210,11 @@ final class TailblameCache {
 
   /** Waits past the limit if the load's value will be fresh enough, and it needs no row's lock. */
   private boolean await(OpenLoad other, long askedNanos, long untilNanos) {
-    boolean useful = spanNanos > 0 || askedNanos - other.beganNanos < boundNanos / 2;
+    BooleanSupplier useful =
+        () -> spanOf(other) > 0 || askedNanos - other.beganNanos < boundNanos / 2;
     boolean writing = isActualTransactionActive() && !isCurrentTransactionReadOnly();
     return other.await(untilNanos - Clock.SYSTEM.nanos())
-        || (useful && !writing && other.awaitWhileAtWork());
+        || (!writing && other.awaitWhileAtWork(useful));
   }
 
   private @Nullable ValueWrapper use(CacheKey key, @Nullable FreshEntry entry) {

@@ -492,6 +492,20 @@ class CacheableTest {
   }
 
   @Test
+  void aLateMissDoesNotWaitOutALoadThatCannotBeRenewed() {
+    reader.findBy(
+        -id,
+        () -> {
+          reader.find(id);
+          sleep(1100);
+          Future<String> late = threads.submit(() -> reader.findBy(-id, () -> "its own"));
+          sleep(3000);
+          assertThat(late).isDone();
+          return "too old";
+        });
+  }
+
+  @Test
   void synchronizedLoadsThatNeedEachOtherDoNotDeadlock() throws Exception {
     CyclicBarrier bothLoading = new CyclicBarrier(2);
     LongFunction<Callable<Long>> crossing =

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,12 @@ class LateEvictionsTest {
       work.run();
     }
 
+    @CacheEvict(cacheNames = "sales", key = "#p0.andIncrement")
+    @Transactional
+    public void writeCounting(AtomicLong getterCalls, Shop.Work work) {
+      work.run();
+    }
+
     @Bean
     static Owners owners() {
       return new Owners();
@@ -167,6 +174,22 @@ class LateEvictionsTest {
 
       letTheBoundPass();
       assertThat(before).contains(reader.find(1L)).doesNotContain(reader.find(2L));
+    }
+  }
+
+  @Test
+  void noGetterOfAKeyIsCalledInTheMiddleOfItsMethod() {
+    try (Shop shop = Shop.start(postgres.url(), ScratchPostgres.USER, LookedUpKeys.class)) {
+      AtomicLong calls = new AtomicLong();
+
+      shop.context()
+          .getBean(LookedUpKeys.class)
+          .writeCounting(
+              calls,
+              () -> {
+                shop.in(REQUIRES_NEW, () -> shop.insert(500));
+                assertThat(calls).hasValue(0);
+              });
     }
   }
 
