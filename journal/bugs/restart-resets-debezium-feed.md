@@ -6,6 +6,6 @@
 
 **Fix.** Recent events are set against later counts.
 
-**Cost.** A change of a primary key gives two events, so it can excuse one write that is left out in the next 12 s.
+**Cost.** A change of a primary key gives two events, so it can [excuse a write that is left out](spare-events-hide-uncaptured-table.md).
 
 **Test.** `ConnectorWatchTest.aWriteWhoseEventCameBeforeTheRestartMayBeCountedAfterIt`.
