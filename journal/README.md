@@ -72,6 +72,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | Embedding | [app code](app-code.md) | How is an app's own code kept from hurting other lookups? |
 | | [Spring's annotations](spring-annotations.md) | Can Spring's cache annotations keep the 2 s promise, with no change to the app? |
 | | [tracing](tracing.md) | How does a fetch find the trace that caused it? |
+| | [evictions beside writes](evictions-beside-writes.md) | How can an eviction commit with a write, and never fail it? |
 | | [library versions](library-versions.md) | How does it live with Spring Boot's libraries? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
 | | [page cost](page-cost.md) | What does it add to a page with misses? |
@@ -82,6 +83,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [cold start](cold-start.md) | What does a just-started server spend its first second on? |
 | | [warm-up](warm-up.md) | Can a server finish compiling before it is ready? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
+| | [the allocator's fixes](allocator-fixes-measured.md) | What did mending the allocator's measurements cost? |
 | | [baselines](baselines.md) | Are the rivals as strong as they should be? |
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
 | | [bench load](bench-load.md) | How is load made cheap, and spread over machines? |

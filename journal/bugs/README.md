@@ -6,17 +6,21 @@
 | --- | --- |
 | [abandoned-page-counts-as-served](abandoned-page-counts-as-served.md) | A page whose client had closed its socket counted as served |
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
+| [actuator-cannot-clear-cache](actuator-cannot-clear-cache.md) | The actuator could not clear a cache by name |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
 | [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
 | [advised-identity-fails-updates](advised-identity-fails-updates.md) | On PostgreSQL 18, the advised replica identity failed updates once a generated column was added |
 | [after-commit-evict-is-skipped](after-commit-evict-is-skipped.md) | An evict in an after-commit listener was dropped |
 | [all-tables-publication-stops](all-tables-publication-stops.md) | The change table stopped subscribers to a publication of all tables |
+| [allocator-turns-nan-for-good](allocator-turns-nan-for-good.md) | The allocator's figures turned to NaN hours after a hot key cooled |
 | [allof-in-callbacks-hangs-for-good](allof-in-callbacks-hangs-for-good.md) | Over 1,024 callbacks that waited for later ones never ended |
 | [announced-hostname-fails-cluster](announced-hostname-fails-cluster.md) | A Redis Cluster whose announced names do not resolve could not be read |
 | [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
 | [archive-installs-as-builders-uid](archive-installs-as-builders-uid.md) | The installed release belonged to the user id that had built the archive |
 | [archive-keeps-umask](archive-keeps-umask.md) | An archive that was made under a strict umask ran for no other user |
+| [async-cache-never-hits](async-cache-never-hits.md) | A future in a named manager was never cached |
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
+| [audit-commit-clears-cache](audit-commit-clears-cache.md) | An audit row's commit cleared a whole cache |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
 | [backup-role-in-two-groups-fails](backup-role-in-two-groups-fails.md) | A backup role that read the tables through two groups lost its dumps |
 | [bad-certificate-gets-host-blocked](bad-certificate-gets-host-blocked.md) | A bad certificate got the app's machine blocked by MySQL |
@@ -32,6 +36,7 @@
 | [batch-skips-spelling-check](batch-skips-spelling-check.md) | A feed renewed a batch's value under a spelling that it never names |
 | [bean-inner-hides-outer-transaction](bean-inner-hides-outer-transaction.md) | Two ways for a Spring transaction to miss its repeat |
 | [before-commit-eviction-lost-in-crash](before-commit-eviction-lost-in-crash.md) | Evictions made just before the commit were not in the transaction |
+| [bench-gives-up-after-four-servers](bench-gives-up-after-four-servers.md) | `bench` failed pages while part of a fleet started |
 | [big-row-crash-loops-relay](big-row-crash-loops-relay.md) | One large row ended the relay, and again at each restart |
 | [bigint-migration-fails-new-keys](bigint-migration-fails-new-keys.md) | A widened key column failed every large key |
 | [binlog-replay-aborts](binlog-replay-aborts.md) | A running reader broke point-in-time recovery |
@@ -40,6 +45,7 @@
 | [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
 | [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) | Handlers of failure that blocked took a thread each |
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
+| [broker-fault-lets-probes-through](broker-fault-lets-probes-through.md) | A broker's crash let first probes reach other consumers |
 | [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
 | [budget-outlasts-short-outage](budget-outlasts-short-outage.md) | A short outage started a budget as it ended |
 | [budget-outlasts-stall](budget-outlasts-stall.md) | Lookups went on failing after a slow backend's stall |
@@ -56,16 +62,24 @@
 | [bulk-update-ends-relay](bulk-update-ends-relay.md) | One bulk update ended a relay that followed several backends |
 | [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
 | [busy-backend-hides-repeated-dates](busy-backend-hides-repeated-dates.md) | The check of dates never fired on a busy backend |
+| [busy-pool-holds-evictions](busy-pool-holds-evictions.md) | A queued eviction waited behind the app's busy pool |
+| [busy-timer-makes-callbacks-late](busy-timer-makes-callbacks-late.md) | An app's callbacks were late whenever the cache's timer was busy |
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
+| [cache-bean-evictions-are-lost](cache-bean-evictions-are-lost.md) | Evictions through a Cache bean reached nothing |
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
 | [caught-duplicate-fails-commit](caught-duplicate-fails-commit.md) | The eviction's insert failed a method that had succeeded |
+| [caught-feed-keeps-long-bound](caught-feed-keeps-long-bound.md) | A feed that was caught kept its longer bound |
 | [ceilings-from-our-own-delay](ceilings-from-our-own-delay.md) | Servers that were short of processor time taught the allocator false ceilings |
 | [change-table-misses-migrations](change-table-misses-migrations.md) | A change table renewed values through some migrations and spellings |
 | [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
 | [changelog-on-connector-serves-late](changelog-on-connector-serves-late.md) | A connector's value was renewed between a ChangeLog's repeats |
 | [changelog-reset-skips-settling](changelog-reset-skips-settling.md) | After a ChangeLog's reset, a value from before a commit was renewed |
+| [changing-keys-hoard-space](changing-keys-hoard-space.md) | A slow backend whose keys change more often than they are read takes space that cannot help it |
+| [chart-refuses-usual-pod-labels](chart-refuses-usual-pod-labels.md) | The chart could not be installed with an app's usual labels |
+| [chart-status-finds-no-controller](chart-status-finds-no-controller.md) | `status` found no controller in the chart's fleet |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
+| [clearing-caches-exhausts-heap](clearing-caches-exhausts-heap.md) | Clearing small annotated caches filled a Spring app's heap |
 | [client-certificates-share-values](client-certificates-share-values.md) | A source with another client certificate kept the old tenant's values |
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
 | [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
@@ -76,13 +90,16 @@
 | [compilation-count-follows-the-clock](compilation-count-follows-the-clock.md) | A test of the warm-up counted what a feed's timers got compiled |
 | [completion-stage-is-not-refused](completion-stage-is-not-refused.md) | A cached method that returned CompletionStage was not refused |
 | [configurer-keeps-caffeine](configurer-keeps-caffeine.md) | A CachingConfigurer silently kept Caffeine |
+| [controller-wants-feed-password](controller-wants-feed-password.md) | A controller left out a new backend whose feed named a password variable |
 | [corrected-source-keeps-wrong-entries](corrected-source-keeps-wrong-entries.md) | Correcting `max_keys` or `cache_buster` kept the wrong entries |
+| [crash-loses-acknowledged-drops](crash-loses-acknowledged-drops.md) | A crash lost drops that had been acknowledged |
 | [crashed-replica-times-lookups-out](crashed-replica-times-lookups-out.md) | A replica that crashed behind a proxy timed lookups out |
 | [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
 | [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
 | [cut-home-multiplies-fetches](cut-home-multiplies-fetches.md) | When one server lost its route to a backend, every other fetched its keys |
 | [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
 | [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
+| [dashboard-says-false-things](dashboard-says-false-things.md) | The dashboard, `status` and reports said false things |
 | [database-field-faults](database-field-faults.md) | Five faults of the database sources in ordinary set-ups |
 | [datestyle-default-ignored](datestyle-default-ignored.md) | The database's order of dates was ignored |
 | [dead-address-returns-each-minute](dead-address-returns-each-minute.md) | A dead machine behind an HTTP name failed lookups once a minute |
@@ -100,13 +117,16 @@
 | [debezium-probes-grow-with-square-of-backends](debezium-probes-grow-with-square-of-backends.md) | Each Debezium backend writes its own probes, and reads everyone's |
 | [debezium-settings-hide-writes](debezium-settings-hide-writes.md) | Debezium's column settings hide writes from the feed |
 | [debezium-trusts-another-publication](debezium-trusts-another-publication.md) | A Debezium feed was satisfied by a publication that the connector does not use |
+| [debezium-vouches-for-old-primary](debezium-vouches-for-old-primary.md) | A Debezium feed vouched for an old primary for a second after the address had moved |
 | [decimal-ids-give-not-found](decimal-ids-give-not-found.md) | Neighbouring DECIMAL ids were "not found" |
 | [decoder-failure-unwrapped](decoder-failure-unwrapped.md) | A decoder's exception got past catch (LookupException) |
 | [deep-overload-gets-no-budget](deep-overload-gets-no-budget.md) | A queue longer than a fetch's lifetime got no budget |
+| [delayed-drop-outlives-bound](delayed-drop-outlives-bound.md) | A drop's time on the wire was added to its 2 s |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
 | [deploy-empties-long-bound-backend](deploy-empties-long-bound-backend.md) | A deploy empties a backend that has a longer bound and no feed |
 | [deputies-hide-lost-drops](deputies-hide-lost-drops.md) | A returning server kept dropped values when only deputies could tell it |
 | [deputy-discards-healthy-homes-answers](deputy-discards-healthy-homes-answers.md) | A deputy threw away what a home had just fetched |
+| [discarded-requests-keep-app-shedding](discarded-requests-keep-app-shedding.md) | After an overload, an idle app went on refusing every miss |
 | [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
 | [distant-redis-loses-hits-again](distant-redis-loses-hits-again.md) | A distant Redis's feed again keeps fewer entries under a long deadline |
 | [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
@@ -120,18 +140,32 @@
 | [drop-unheard-by-a-cell](drop-unheard-by-a-cell.md) | A drop never reached a cell that its server had not heard from |
 | [dropped-keys-bypass-pool](dropped-keys-bypass-pool.md) | For a minute after a drop, its server fetched keys that the cell held fresh |
 | [dropped-search-config-fails-all](dropped-search-config-fails-all.md) | A default that a login only warns of failed every fetch |
+| [dropped-slice-is-still-served](dropped-slice-is-still-served.md) | A dropped slice was still served on the dropping server |
+| [dropped-value-refreshes-late](dropped-value-refreshes-late.md) | A dropped value was refreshed only in its last moments |
+| [dropped-value-reread-from-replica](dropped-value-reread-from-replica.md) | A peer read dropped values again from a lagging replica |
 | [dropper-forgets-absent-peer](dropper-forgets-absent-peer.md) | The server that dropped a key served its old value once its link to the key's home had closed |
 | [dropper-takes-old-value-back](dropper-takes-old-value-back.md) | The server that dropped a key took its old value back from a peer |
 | [drops-echo-between-cells](drops-echo-between-cells.md) | Drops echoed between cells until whole backends were flushed |
+| [drops-exhaust-heap](drops-exhaust-heap.md) | Remembered drops filled the heap |
+| [drops-skip-servers-in-rollout](drops-skip-servers-in-rollout.md) | Drops skipped the servers on the other side of a rollout |
+| [drops-skip-zone-without-controller](drops-skip-zone-without-controller.md) | Drops skipped a zone that had lost its controller |
+| [early-certificate-is-never-taken](early-certificate-is-never-taken.md) | A certificate that arrived seconds early was never taken |
+| [early-key-lookup-loses-inner-commit](early-key-lookup-loses-inner-commit.md) | A key that was worked out early lost a confirmed inner write |
+| [early-key-lookup-rolls-write-back](early-key-lookup-rolls-write-back.md) | A key that was worked out at a suspension rolled the write back |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
+| [empty-batch-fails-without-witness](empty-batch-fails-without-witness.md) | Every lookup failed in a region that had no items |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
 | [ending-threads-stall-new-ones](ending-threads-stall-new-ones.md) | After a burst of blocked callbacks, no thread could start for over a second |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [entity-keys-share-one-entry](entity-keys-share-one-entry.md) | Keys with one hash code shared one entry |
+| [etags-have-no-shared-bound](etags-have-no-shared-bound.md) | Each backend's ETags could take 3 MB of heap |
 | [event-streams-raise-alarm](event-streams-raise-alarm.md) | Event streams put a quick fleet over its goal |
+| [expired-self-signed-certificate-is-taken](expired-self-signed-certificate-is-taken.md) | An expired self-signed certificate was taken |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
+| [failing-backend-gets-unlimited-retries](failing-backend-gets-unlimited-retries.md) | A backend that began to fail got every miss twice |
+| [failing-grpc-address-draws-calls](failing-grpc-address-draws-calls.md) | An instance that failed at once drew most of the calls |
 | [failing-loads-look-healthy](failing-loads-look-healthy.md) | An annotated cache whose loads all failed showed as healthy |
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
 | [fan-out-overflows-stack](fan-out-overflows-stack.md) | A fan-out of blocking lookups overflowed the stack |
@@ -140,7 +174,11 @@
 | [feed-keeps-new-server-out](feed-keeps-new-server-out.md) | One backend's deploy kept a new server out of its cell for 5 s |
 | [feed-polls-exhaust-ports](feed-polls-exhaust-ports.md) | Polls of many HTTP feeds used up the machine's ports |
 | [feed-stays-with-old-kafka-cluster](feed-stays-with-old-kafka-cluster.md) | A feed vouched from the old Kafka cluster after its name moved |
+| [feedless-drops-lost-in-clean-stop](feedless-drops-lost-in-clean-stop.md) | A backend with no feed lost its drops in a clean stop |
+| [feedless-peer-keeps-missed-drops](feedless-peer-keeps-missed-drops.md) | With no feed, a server that had missed too many drops kept its entries |
 | [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
+| [first-password-waits-for-restart](first-password-waits-for-restart.md) | A password that is added to a running backend waits for a restart |
+| [flush-under-long-bound-ends-pooling](flush-under-long-bound-ends-pooling.md) | One flush under a longer bound ended pooling |
 | [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
 | [free-space-decides-capacity](free-space-decides-capacity.md) | A full tmpfs cost a server its kept cache |
 | [fresh-read-from-peer-cache](fresh-read-from-peer-cache.md) | A fresh read was answered from a peer's cache |
@@ -158,19 +196,27 @@
 | [full-restart-resets-split](full-restart-resets-split.md) | After a restart of the whole fleet, one new server reset the split |
 | [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
 | [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
+| [gateway-change-repeats-old-drops](gateway-change-repeats-old-drops.md) | Each change of gateway repeated old drops in a half-upgraded zone |
+| [gateway-crash-loses-drop](gateway-crash-loses-drop.md) | A drop from another zone died with its gateway |
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
+| [gateway-without-backend-stops-drops](gateway-without-backend-stops-drops.md) | A gateway that lacked a backend stopped its drops |
 | [generated-id-rolls-write-back](generated-id-rolls-write-back.md) | A key that existed only after the flush rolled the write back |
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
 | [grant-within-one-fetch](grant-within-one-fetch.md) | A grant that came and went within one fetch left its value cached |
-| [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
+| [group-changes-exhaust-heap](group-changes-exhaust-heap.md) | One group change in each of many backends filled the heap |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
+| [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
+| [groups-slow-clean-stop](groups-slow-clean-stop.md) | One group change made a large cache's clean stop slow |
 | [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages failed after a grouped view's table had grown |
 | [grpc-batches-exceed-max-calls](grpc-batches-exceed-max-calls.md) | A gRPC batch of many locales went past `max_calls` |
 | [grpc-drops-working-connection](grpc-drops-working-connection.md) | A working gRPC connection was given up before its successor had opened |
 | [grpc-error-shows-variable](grpc-error-shows-variable.md) | A gRPC request of the wrong type showed its secret to clients |
 | [grpc-error-status-gives-not-found](grpc-error-status-gives-not-found.md) | An error inside a gRPC reply gave "not found" |
 | [grpc-json-fails-on-any](grpc-json-fails-on-any.md) | An `Any` of a type that was not imported failed its lookup |
+| [grpc-json-ignores-max-staleness](grpc-json-ignores-max-staleness.md) | JSON from reflected descriptors lasted under 2 s, whatever the feed or bound |
+| [grpc-zero-status-gives-not-found](grpc-zero-status-gives-not-found.md) | A status whose zero means failure gave "not found", and absent keys failed |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
+| [half-close-after-quiet-cuts-reply](half-close-after-quiet-cuts-reply.md) | A half-close after a quiet spell cut a large reply short |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
 | [half-detached-partition-stays-cached](half-detached-partition-stays-cached.md) | Rows of a half-detached partition stayed cached |
 | [half-indexed-view-per-key](half-indexed-view-per-key.md) | A view that an index narrowed only in part was worked out for each key |
@@ -179,15 +225,18 @@
 | [handlers-use-up-spare-threads](handlers-use-up-spare-threads.md) | Handlers that waited for each other still deadlocked |
 | [handover-evicts-pinned-backend](handover-evicts-pinned-backend.md) | A handover evicted another backend far below its pin |
 | [handover-skips-keys-in-use](handover-skips-keys-in-use.md) | A handover left behind the keys that were being read |
+| [hasty-restart-revives-dropped-values](hasty-restart-revives-dropped-values.md) | A restart that overlapped the old process revived dropped values |
 | [healed-split-minority-leader-wins](healed-split-minority-leader-wins.md) | After a split healed, the leader of one server unseated the leader of four |
 | [healed-split-takes-losers-policy](healed-split-takes-losers-policy.md) | After a split healed, the loser's policy came into force |
 | [healed-zone-owned-nothing](healed-zone-owned-nothing.md) | A zone that had only been cut off owned no keys for a minute |
+| [heartbeat-makes-recovery-skip-writes](heartbeat-makes-recovery-skip-writes.md) | The replicas' heartbeat made a recovery skip the user's transactions |
 | [heartbeat-stops-subscriber](heartbeat-stops-subscriber.md) | The replicas' heartbeat stopped subscribers to a publication of all tables |
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
 | [hidden-activity-fails-direct-fetches](hidden-activity-fails-direct-fetches.md) | A database that hides its activity failed every lookup |
 | [hit-differs-from-miss](hit-differs-from-miss.md) | A hit behaved differently from its miss |
 | [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
 | [hot-large-value](hot-large-value.md) | A hot, large value was never copied |
+| [hot-writes-starve-slow-backend](hot-writes-starve-slow-backend.md) | A few hot keys that were often written cost the slowest backend its space |
 | [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
 | [http-dead-first-address](http-dead-first-address.md) | One dead machine behind an HTTP name failed lookups in waves |
 | [http-deploy-behind-balancer](http-deploy-behind-balancer.md) | A deploy behind a balancer left the feed on the old process |
@@ -209,6 +258,7 @@
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
 | [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
+| [incomplete-watch-is-trusted](incomplete-watch-is-trusted.md) | A watch that omits a table is trusted |
 | [inherited-collector-stops-start](inherited-collector-stops-start.md) | A collector named in the environment stopped every start |
 | [init-connect-holds-table-lock](init-connect-holds-table-lock.md) | With autocommit off in init_connect, a fetch kept its table's lock |
 | [inner-commit-not-evicted](inner-commit-not-evicted.md) | Writes that committed inside an evicting method were not evicted with it |
@@ -221,16 +271,20 @@
 | [joined-view-worked-out-per-key](joined-view-worked-out-per-key.md) | A grouped view that was joined on another column was worked out for each key |
 | [json-error-envelope-gives-not-found](json-error-envelope-gives-not-found.md) | An error under status 200 gave "not found" |
 | [kafka-feed-leaks-sockets-under-spring-boot-3](kafka-feed-leaks-sockets-under-spring-boot-3.md) | Under Spring Boot 3.5, a stalled Kafka feed leaked sockets |
+| [kafka-feed-misses-database-restore](kafka-feed-misses-database-restore.md) | A Kafka feed renewed values that a restore of the database had undone |
+| [kafka-misses-mysql-table-restore](kafka-misses-mysql-table-restore.md) | A Kafka feed missed the restore of one MySQL table |
 | [kafka-records-named-no-real-key](kafka-records-named-no-real-key.md) | Some Kafka records named no real key, in silence |
 | [kafka-restore-reuses-positions](kafka-restore-reuses-positions.md) | A restored Kafka used a server's position again |
+| [kept-cache-handle-is-never-evicted](kept-cache-handle-is-never-evicted.md) | A cache that was taken in a constructor got no evictions |
+| [key-lookup-before-flush-rolls-write-back](key-lookup-before-flush-rolls-write-back.md) | A key that was worked out before JPA's flush rolled the write back |
 | [key-reshapes-header](key-reshapes-header.md) | A key could override the fixed text of a header |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
+| [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |
 | [known-R12-feed-reply-fills-heap](known-R12-feed-reply-fills-heap.md) | One HTTP feed reply filled the heap |
 | [known-R13-blocked-callbacks](known-R13-blocked-callbacks.md) | Callbacks waited for ever behind 256 that were blocked |
 | [known-R18-hub-link-cut](known-R18-hub-link-cut.md) | A cut between the hub and a home made the home flap |
 | [known-R19-second-fetch](known-R19-second-fetch.md) | A service that works on past its timeout gets a second fetch of the key |
-| [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R2-lagging-replica](known-R2-lagging-replica.md) | A stopped HTTP replica is served while the feed is silent |
 | [known-R20](known-R20.md) | A server's policy goes back with an old disk |
 | [known-R21-fresh-waits-twice](known-R21-fresh-waits-twice.md) | With no peer, a fresh read waits for two fetches |
@@ -246,8 +300,8 @@
 | [known-S1-feed-omits-changes](known-S1-feed-omits-changes.md) | A feed that omits changes gives stale values |
 | [known-S10-direct-link-cut](known-S10-direct-link-cut.md) | A silent cut of a direct link failed pages of a slow backend |
 | [known-S11-slow-backend-cold-cell](known-S11-slow-backend-cold-cell.md) | A 280 ms backend's pages fail while a cell warms up |
-| [known-S12-gradual-delay](known-S12-gradual-delay.md) | A growing delay failed pages |
 | [known-S12](known-S12.md) | A growing delay started a fetch budget |
+| [known-S12-gradual-delay](known-S12-gradual-delay.md) | A growing delay failed pages |
 | [known-S13-large-values](known-S13-large-values.md) | Volleys of 15 MB values delayed and failed other backends' pages |
 | [known-S14-tls-crowd](known-S14-tls-crowd.md) | A crowd of new TLS clients lost connections |
 | [known-S15-deploy-loses-hot-keys](known-S15-deploy-loses-hot-keys.md) | A rolling deploy loses large hot keys |
@@ -266,33 +320,46 @@
 | [large-records-kill-relays](large-records-kill-relays.md) | A burst of large records killed a relay, again at each restart |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
+| [large-values-with-groups-exhaust-heap](large-values-with-groups-exhaust-heap.md) | Values of just over 4 MB took twice the heap that they were charged |
 | [last-insert-id-becomes-zero](last-insert-id-becomes-zero.md) | On a watched table, LAST_INSERT_ID(expr) gives the driver 0 |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
 | [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
+| [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
+| [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
+| [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [loader-reads-annotated-cache](loader-reads-annotated-cache.md) | A loader could read an annotated cache, and served stale values |
+| [loading-cache-cast-rolls-write-back](loading-cache-cast-rolls-write-back.md) | With a CacheLoader, a cast of the cache failed the write |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
 | [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
 | [lone-server-resets-fleet-policy](lone-server-resets-fleet-policy.md) | A controller that first heard only a new server reset the fleet's split |
+| [long-bound-backend-loses-its-space](long-bound-backend-loses-its-space.md) | A backend with no feed loses space once in each `max_staleness` |
 | [long-deadline-budget-idles-backend](long-deadline-budget-idles-backend.md) | With a long deadline, a budget left the backend part idle |
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
 | [long-import-loses-late-repeats](long-import-loses-late-repeats.md) | A long import's last rows stayed stale for good |
 | [longer-bound-leaks-into-outer-cache](longer-bound-leaks-into-outer-cache.md) | A cached method kept an old value that it had read on another thread |
 | [longer-bound-outlives-known-change](longer-bound-outlives-known-change.md) | Under a longer bound, values outlived changes that the server knew of |
+| [longer-bound-revives-drops](longer-bound-revives-drops.md) | Raising a bound brought dropped values back |
 | [loosened-checks](loosened-checks.md) | Checks had been loosened after they failed |
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lost-drops-undone-by-handover](lost-drops-undone-by-handover.md) | What a server hands out before it hears of lost drops stays |
 | [lost-fetches-pass-the-cap](lost-fetches-pass-the-cap.md) | Lost fetches can take a backend past max_fetches |
 | [lost-fetches-starve-other-keys](lost-fetches-starve-other-keys.md) | Keys that a gateway gives up on leave other keys no place |
 | [lost-kafka-record-stays-stale](lost-kafka-record-stays-stale.md) | A service that died before sending its record left the old value cached |
+| [lost-secret-file-passes-check](lost-secret-file-passes-check.md) | An edit that named a missing secret file passed its check |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
+| [many-backends-flood-database-with-logins](many-backends-flood-database-with-logins.md) | Twenty backends' Kafka feeds made 68 logins a second |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
+| [many-kafka-feeds-fill-the-heap](many-kafka-feeds-fill-the-heap.md) | Many Kafka feeds could fill the heap |
+| [many-tables-stop-kafka-feed](many-tables-stop-kafka-feed.md) | Checking thousands of tables for a restore loaded the database |
+| [many-tenants-fail-writes](many-tenants-fail-writes.md) | A cache name for each tenant could use up a server's backends |
 | [many-views-fail-pooled-fetches](many-views-fail-pooled-fetches.md) | A scan of many views failed every pooled fetch |
+| [map-eviction-is-silently-lost](map-eviction-is-silently-lost.md) | Removing keys from a ConcurrentMapCache's map evicted nothing |
 | [map-order-accuses-feed](map-order-accuses-feed.md) | The order of a map's members got an honest feed distrusted |
 | [mariadb-import-blocks-all-writers](mariadb-import-blocks-all-writers.md) | A MariaDB import blocked every other writer |
 | [mariadb-import-loses-rows](mariadb-import-loses-rows.md) | A MariaDB import reported rows that it did not store |
@@ -300,28 +367,40 @@
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
 | [missed-drops-void-the-fill](missed-drops-void-the-fill.md) | A server that had missed too many drops lost what it then pulled from its peers |
+| [mixed-fleet-repeats-old-drops](mixed-fleet-repeats-old-drops.md) | A restart repeats old drops on servers of 0.7.0 |
 | [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
 | [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
 | [moved-node-dialled-at-old-address](moved-node-dialled-at-old-address.md) | A Redis Cluster node that moved was dialled at its old address |
 | [myisam-table-writes-fail](myisam-table-writes-fail.md) | The set-up made every write to a MyISAM table fail |
+| [mysql-client-strips-mariadb-guards](mysql-client-strips-mariadb-guards.md) | MySQL's client broke the set-up of MariaDB |
 | [mysql-setup-aborts-transactions](mysql-setup-aborts-transactions.md) | MySQL's set-up aborts transactions that read a watched table and then write it |
+| [named-manager-takes-evictions](named-manager-takes-evictions.md) | An eviction that named the app's old manager was lost |
+| [named-value-returns-from-peer](named-value-returns-from-peer.md) | Peers handed out values that the feed had replaced long before |
 | [naming-fleet-drops-kept-cache](naming-fleet-drops-kept-cache.md) | Naming a fleet emptied its kept caches |
+| [naming-fleet-forgets-policy](naming-fleet-forgets-policy.md) | With no `--state`, naming a fleet forgets its servers' policies |
 | [naming-splits-running-fleet](naming-splits-running-fleet.md) | A fleet that takes a name is split until every process has it |
 | [narrow-window-bars-retries](narrow-window-bars-retries.md) | A narrow fetch window barred retries for minutes |
+| [native-cache-cast-rolls-write-back](native-cache-cast-rolls-write-back.md) | An eviction by prefix through Caffeine's map rolled a write back |
 | [negative-key-hides-unsigned-ids](negative-key-hides-unsigned-ids.md) | One negative key hid large unsigned ids |
 | [nested-empty-scope-floods-feed](nested-empty-scope-floods-feed.md) | An empty scope inside a chunk of an empty scope had its writes repeated without end |
 | [new-backend-never-cached](new-backend-never-cached.md) | A backend that is newer than a hard policy is not cached |
+| [new-controller-ignores-unheard-servers](new-controller-ignores-unheard-servers.md) | A restarted controller takes the servers that it hears for the whole fleet |
+| [new-controller-takes-slowdown-as-usual](new-controller-takes-slowdown-as-usual.md) | A new controller took a slowdown as usual within two minutes |
 | [new-descriptors-keep-old-json](new-descriptors-keep-old-json.md) | A new descriptor set kept the JSON that the old one had printed |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
 | [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |
+| [new-server-never-tells-returning-zone](new-server-never-tells-returning-zone.md) | A returning zone never heard a newer server's drops |
+| [new-type-and-variable-block-edit](new-type-and-variable-block-edit.md) | An edit was refused if a backend got a new type and a new variable |
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
 | [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
 | [new-watch-misses-evictions](new-watch-misses-evictions.md) | An instance with a new watch missed other instances' evictions |
 | [newcomer-ignores-drops](newcomer-ignores-drops.md) | A new server ignored old drops, though it had filled itself with their old values |
-| [newest-first-fails-below-capacity-http](newest-first-fails-below-capacity-http.md) | An HTTP backend at 82% of its connections failed pages |
+| [newcomer-refuses-pool-after-old-drops](newcomer-refuses-pool-after-old-drops.md) | A new server refused its peers' values because of old drops |
+| [newcomer-tells-old-release-nothing](newcomer-tells-old-release-nothing.md) | A new server told a returning server of 0.7.0 nothing |
 | [newest-first-fails-below-capacity](newest-first-fails-below-capacity.md) | A source at 85% of its capacity failed pages |
+| [newest-first-fails-below-capacity-http](newest-first-fails-below-capacity-http.md) | An HTTP backend at 82% of its connections failed pages |
 | [no-budget-after-restart](no-budget-after-restart.md) | An overload that was older than the controller got no fetch budget |
 | [no-feed-server-reads-renewed](no-feed-server-reads-renewed.md) | A server with no feed served what a peer's feed had renewed |
 | [not-supported-job-floods-feed](not-supported-job-floods-feed.md) | A job with no transaction had its writes repeated until the feed reset |
@@ -330,23 +409,30 @@
 | [old-drops-void-newcomers-fill](old-drops-void-newcomers-fill.md) | Old drops void the fill of a new server that is read before it is ready |
 | [old-flush-repeats-across-fleet](old-flush-repeats-across-fleet.md) | An old flush is repeated for the whole fleet when a server joins |
 | [old-manager-takes-evictions](old-manager-takes-evictions.md) | Evictions through the app's old manager went nowhere |
+| [old-map-tells-no-visitor](old-map-tells-no-visitor.md) | A zone with an old map told another zone's new servers nothing |
 | [old-primary-returns-first-in-url](old-primary-returns-first-in-url.md) | An old primary that started again was read in place of its successor |
+| [old-servers-flush-empties-other-backend](old-servers-flush-empties-other-backend.md) | An older server's flush emptied an unpooled backend |
 | [old-survivor-revives-policy](old-survivor-revives-policy.md) | A server that outlived a restart of the rest brought its old policy back |
 | [older-kept-cache-undoes-drops](older-kept-cache-undoes-drops.md) | A server that returned to an older kept cache undid the drops that it had heard elsewhere |
 | [one-401-discards-good-token](one-401-discards-good-token.md) | One 401 failed every lookup while the token server was down |
 | [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
 | [one-pause-keeps-gate-strict](one-pause-keeps-gate-strict.md) | After one pause, a server refused much of every later burst |
+| [one-spell-buys-no-headroom](one-spell-buys-no-headroom.md) | A backend that has been slow only once may get no lasting headroom |
+| [one-success-frees-all-retries](one-success-frees-all-retries.md) | One success freed every queued retry |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
+| [open-transaction-fills-disk-through-slot](open-transaction-fills-disk-through-slot.md) | A forgotten transaction made a relay's slot keep the log without limit |
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
 | [other-tables-partitions-stop-feed](other-tables-partitions-stop-feed.md) | Other tables' partitions stopped MySQL's feed |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
+| [over-all-pages-fail](over-all-pages-fail.md) | `status` said that over 100% of pages fail |
 | [overflowed-age-reads-as-current](overflowed-age-reads-as-current.md) | A mirror with no evidence said that it was current |
 | [overlapping-restarts-undo-drop](overlapping-restarts-undo-drop.md) | Two restarts that overlapped undid a drop |
 | [overlong-key-scans-table](overlong-key-scans-table.md) | One overlong key made a batch read the whole table |
 | [oversized-json-fails-other-keys](oversized-json-fails-other-keys.md) | Printing one large gRPC reply failed the backend's other lookups |
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
 | [own-cache-header-fails-all](own-cache-header-fails-all.md) | A service that reported its own cache failed every lookup |
+| [own-executor-is-never-shed](own-executor-is-never-shed.md) | Tomcat on the app's own executor never shed an overload |
 | [own-transaction-stores-nothing](own-transaction-stores-nothing.md) | A cached method's own transaction turned its cache off |
 | [owner-backup-fails](owner-backup-fails.md) | The owner's pg_dump failed after a superuser ran the set-up |
 | [owner-cannot-add-partitions](owner-cannot-add-partitions.md) | A table's owner could add no partition after a superuser ran the set-up |
@@ -358,9 +444,11 @@
 | [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
 | [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak keeps a fetch budget too large |
 | [paused-dropper-voids-newcomer](paused-dropper-voids-newcomer.md) | A dropper that was paused while a new server joined voided its fill |
+| [paused-gateway-delays-drops](paused-gateway-delays-drops.md) | A paused gateway held drops up past their 2 s |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
+| [peers-packed-values-stall-server](peers-packed-values-stall-server.md) | An oversized `MGET` stalled a sidecar when a peer held the compressed values |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
 | [pg-database-swapped-back](pg-database-swapped-back.md) | Two databases shared an epoch |
 | [pg-query-outlasts-lifetime](pg-query-outlasts-lifetime.md) | A query was still at work when its key was sent again |
@@ -376,10 +464,14 @@
 | [pooler-keeps-removed-default](pooler-keeps-removed-default.md) | A pooler's sessions kept two kinds of removed default |
 | [pooler-sessions-killed-for-unused-setting](pooler-sessions-killed-for-unused-setting.md) | A setting in the server's own file had a pooler's sessions ended |
 | [postgres-ddl-goes-unseen](postgres-ddl-goes-unseen.md) | A change table missed migrations of views, types and roles |
+| [probes-reach-other-consumers](probes-reach-other-consumers.md) | A new Kafka feed sent probes to consumers that did not expect them |
 | [proof-deadlocks-migration](proof-deadlocks-migration.md) | The replication feed's proof made PostgreSQL abort a migration |
 | [provisional-slow-reply](provisional-slow-reply.md) | A provisional value that was slow to arrive was renewed for good |
 | [proxy-close-repeats-fetch](proxy-close-repeats-fetch.md) | A request was sent again after a proxy had passed it on and closed |
+| [put-off-keys-keep-requests](put-off-keys-keep-requests.md) | Keys that `Retry-After` held back kept their whole requests alive |
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
+| [quick-connector-hides-its-restarts](quick-connector-hides-its-restarts.md) | A connector that started quickly hid its later restarts |
+| [quick-not-founds-feed-wrong-backend](quick-not-founds-feed-wrong-backend.md) | After a flood of quick answers, a healthy backend looks overloaded and takes others' space |
 | [quiet-redis-miss-waits-for-look](quiet-redis-miss-waits-for-look.md) | A miss on a quiet backend waited for a connection that it did not use |
 | [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
 | [ranked-view-large-page-fails](ranked-view-large-page-fails.md) | A ranking was still worked out for each key of a large batch |
@@ -393,6 +485,7 @@
 | [redis-bulk-load-drops-all](redis-bulk-load-drops-all.md) | A Redis bulk load of small writes dropped every unchanged entry |
 | [redis-bulk-load-kills](redis-bulk-load-kills.md) | A Redis bulk load ran a server or relay out of heap |
 | [redis-bulk-load-resets](redis-bulk-load-resets.md) | A Redis bulk load made healthy relays drop every entry |
+| [redis-cache-manager-gets-not-found](redis-cache-manager-gets-not-found.md) | Spring's `RedisCacheManager` gets nil from the sidecar |
 | [redis-clock-step](redis-clock-step.md) | A step of Redis's clock left expired values served |
 | [redis-error-shows-password](redis-error-shows-password.md) | A Redis with no `HELLO` showed its password to clients |
 | [redis-expiry-own-loader](redis-expiry-own-loader.md) | A loader on a Redis feed served expired keys |
@@ -407,9 +500,11 @@
 | [refetched-loader-values-expire](refetched-loader-values-expire.md) | A loader's background refetches were all wasted |
 | [refill-limit-fails-idle-backend](refill-limit-fails-idle-backend.md) | With the relay down, a latency tail was taken for a queue |
 | [reflection-loses-write-to-new-field](reflection-loses-write-to-new-field.md) | A feed renewed JSON that old reflected descriptors had printed |
+| [refused-certificate-burns-cpu](refused-certificate-burns-cpu.md) | A refused certificate cost each process a fifth of a core |
 | [refused-feed-never-sweeps-slots](refused-feed-never-sweeps-slots.md) | A feed that was refused never dropped its old slot |
 | [refused-home-fails-large-pages](refused-home-fails-large-pages.md) | One home's errors failed large pages on healthy servers |
 | [refused-logins-hide-failover](refused-logins-hide-failover.md) | A new primary that refused logins hid the failover |
+| [refused-packed-values-stall-server](refused-packed-values-stall-server.md) | An oversized `MGET` of compressed values held up other clients |
 | [refused-query-floods-logins](refused-query-floods-logins.md) | A broken query cost a login for each batch |
 | [refused-tls-client-held](refused-tls-client-held.md) | A TLS client past the limit was taken for a slow reader |
 | [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
@@ -425,35 +520,50 @@
 | [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
 | [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
+| [replayed-rows-fire-no-trigger](replayed-rows-fire-no-trigger.md) | Rows that were replayed from a binary log stayed stale |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
 | [report-view-empties-backend](report-view-empties-backend.md) | Refreshing a materialized view that a report joined to a watched table dropped every entry |
+| [reset-clients-leak-connection-slots](reset-clients-leak-connection-slots.md) | Clients that reset kept their connection slots |
+| [reset-manager-loses-evictions](reset-manager-loses-evictions.md) | After resetCaches, evictions that named the old manager were lost |
+| [resolver-tenants-share-cache](resolver-tenants-share-cache.md) | One tenant got another's cached values |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
+| [restart-resets-debezium-feed](restart-resets-debezium-feed.md) | A connector's restart reset a Debezium feed |
 | [restart-spreads-losers-policy](restart-spreads-losers-policy.md) | One disk gave the losing side's policy to a restarted cell |
+| [restart-takes-policy-back](restart-takes-policy-back.md) | A restart took a server's policy back |
 | [restart-throttles-idle-backend](restart-throttles-idle-backend.md) | A restarted server throttled a backend that had no queue |
 | [restarted-dropper-excuses-absent-server](restarted-dropper-excuses-absent-server.md) | A dropper that started while a server was away did not tell it of lost drops |
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
 | [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gives up its entries |
 | [restarted-server-misses-rollback](restarted-server-misses-rollback.md) | A server that was away for a deploy and its rollback kept stale entries |
+| [restarted-sidecar-serves-dropped-values](restarted-sidecar-serves-dropped-values.md) | A restarted sidecar served dropped values until it met a peer |
+| [restarted-zone-tells-no-other-zone](restarted-zone-tells-no-other-zone.md) | A zone that restarted with no controller told no other zone of its drops |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
 | [restored-backup-is-refused](restored-backup-is-refused.md) | A process that started after a failover refuses a backup from before it |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
 | [returning-controller-misdates](returning-controller-misdates.md) | A controller that came back told a false history |
 | [returning-server-revives-policy](returning-server-revives-policy.md) | One server's old policy came into force on the whole fleet |
+| [reused-etag-hides-write](reused-etag-hides-write.md) | With `etags: true`, a reused tag hides a write |
 | [reused-node-leads-to-other-cluster](reused-node-leads-to-other-cluster.md) | A spare Redis node that joined another cluster took every lookup there |
 | [reused-token-fails-lookups-at-expiry](reused-token-fails-lookups-at-expiry.md) | Lookups failed at each expiry of a token that its server gives again |
 | [robinhood-loses-removed-share](robinhood-loses-removed-share.md) | Under `robinhood`, a removed backend's share was lost |
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
+| [rollback-resets-debezium-feed](rollback-resets-debezium-feed.md) | A write that was rolled back reset a Debezium feed |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
 | [rotated-password-blocks-writes](rotated-password-blocks-writes.md) | After a password rotation, evicting writes hung and failed |
+| [rotating-broker-name-stalls-feed](rotating-broker-name-stalls-feed.md) | A name that rotated among one cluster's brokers stalled Kafka feeds |
 | [routed-database-fails-writes](routed-database-fails-writes.md) | Behind a routing DataSource, evicting writes to another database failed |
+| [running-loader-loses-its-key](running-loader-loses-its-key.md) | A loader that ignored its interrupt got a second load of its key |
+| [running-procedure-writes-go-unnamed](running-procedure-writes-go-unnamed.md) | A MariaDB procedure that ran through the set-up named no keys |
 | [saved-drops-overflow-tmpfs](saved-drops-overflow-tmpfs.md) | Saved drops outgrew their room in the tmpfs, and a clean stop lost the whole cache |
 | [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
+| [scan-of-absent-keys-blinds-allocator](scan-of-absent-keys-blinds-allocator.md) | After a scan of millions of absent keys, a backend with few real keys loses all its space |
 | [search-path-switch-stays-stale](search-path-switch-stays-stale.md) | A change table followed the old table after the search path changed |
 | [second-gtid-domain-stale-replica](second-gtid-domain-stale-replica.md) | The first write in a second GTID domain left a replica stale |
 | [second-gtid-domain-stops-replication](second-gtid-domain-stops-replication.md) | A write in a second GTID domain stopped a parallel replica |
+| [second-manager-merges-tenants](second-manager-merges-tenants.md) | Beside a fallback manager, the tenants' manager was not asked |
 | [second-relay-not-dialled-in-upgrade](second-relay-not-dialled-in-upgrade.md) | With one relay, the upgrade's steps could silence every HTTP and PostgreSQL feed |
 | [second-set-local-bars-pooled-fetches](second-set-local-bars-pooled-fetches.md) | Another client's second SET LOCAL failed pooled lookups |
 | [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
@@ -463,6 +573,7 @@
 | [setup-blocks-writes-during-backup](setup-blocks-writes-during-backup.md) | Running the set-up during a backup blocked writes until the backup ended |
 | [setup-commits-failed-migration](setup-commits-failed-migration.md) | The printed SQL committed a migration that then failed |
 | [setup-deadlocks-with-writers](setup-deadlocks-with-writers.md) | The set-up deadlocked with writers of two watched tables |
+| [setup-fails-prepared-writes](setup-fails-prepared-writes.md) | Running MySQL's set-up again failed prepared writes |
 | [setup-starves-under-steady-writers](setup-starves-under-steady-writers.md) | The set-up never got its locks while transactions of 0.3 s overlapped |
 | [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
@@ -470,6 +581,7 @@
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
 | [shutdown-write-is-lost](shutdown-write-is-lost.md) | Writes failed while a Spring app stopped |
 | [sick-zone-fails-the-others](sick-zone-fails-the-others.md) | One zone's trouble with a backend failed the other zones' lookups |
+| [side-manager-shares-default-cache](side-manager-shares-default-cache.md) | A manager that only some annotations name shared the default cache's values |
 | [sidecar-refuses-hits-for-good](sidecar-refuses-hits-for-good.md) | After two short pauses, a busy sidecar kept refusing its hits |
 | [sidecar-refuses-hits-with-misses](sidecar-refuses-hits-with-misses.md) | An overloaded sidecar refuses a page's hits with its misses |
 | [sidecar-waits-for-dead-controller](sidecar-waits-for-dead-controller.md) | A sidecar waited for controllers that were down |
@@ -481,10 +593,14 @@
 | [skipped-cache-file-revives-drops](skipped-cache-file-revives-drops.md) | A cache file that one run skipped brought dropped values back |
 | [slot-left-on-demoted-primary](slot-left-on-demoted-primary.md) | A switchover left a slot on the old primary |
 | [slot-move-drops-all-entries](slot-move-drops-all-entries.md) | Moving one slot of a Redis Cluster drops every entry |
+| [slow-annotated-load-is-repeated](slow-annotated-load-is-repeated.md) | Every miss repeated a load that took over 0.5 s |
 | [slow-answer-strands-peer-on-cut-link](slow-answer-strands-peer-on-cut-link.md) | One slow answer left a server on a link that was cut |
 | [slow-backend-inside-deadline-fails](slow-backend-inside-deadline-fails.md) | Plain reads timed out though the backend always answered inside the deadline |
 | [slow-clock-condemns-pooled-sessions](slow-clock-condemns-pooled-sessions.md) | After a failover to a slower clock, every pooled session was ended |
+| [slow-cluster-is-not-followed](slow-cluster-is-not-followed.md) | Servers stayed with an old Redis Cluster if logins at the new one were slow |
+| [slow-commit-evicts-twice](slow-commit-evicts-twice.md) | A slow commit was followed by a second eviction |
 | [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
+| [slow-fetch-serves-dropped-value](slow-fetch-serves-dropped-value.md) | A slow fetch served a value that its server knew was dropped |
 | [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
 | [slow-next-home-is-abandoned](slow-next-home-is-abandoned.md) | At a slow backend, a cut-off home's keys were fetched by every server |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
@@ -492,16 +608,19 @@
 | [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still failed the others' lookups |
 | [slower-after-outage-throttled](slower-after-outage-throttled.md) | A backend that came back slower was throttled |
 | [small-burst-in-one-partition-drops-entries](small-burst-in-one-partition-drops-entries.md) | A small burst in one partition dropped every entry |
+| [spare-events-hide-uncaptured-table](spare-events-hide-uncaptured-table.md) | Spare events hid a table that had left Debezium's list |
 | [spring-app-on-mysql-driver-stops](spring-app-on-mysql-driver-stops.md) | An app on MySQL's own driver could not start where TLS is required |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
 | [spring-stop-drops-handover](spring-stop-drops-handover.md) | A Spring app's stop silenced its feeds before its handover |
+| [sql-skips-capitalised-type](sql-skips-capitalised-type.md) | `tailblame sql` skipped `type: MySQL` |
 | [stage-of-hit-runs-other-tasks](stage-of-hit-runs-other-tasks.md) | A wait for a stage of a hit ran the app's other tasks |
 | [stall-gets-host-blocked](stall-gets-host-blocked.md) | A stalled MySQL blocked the app's machine as it woke |
 | [stalled-fetches-hold-memory](stalled-fetches-hold-memory.md) | Stalled fetches held the memory that other backends' large values needed |
 | [stalled-link-undoes-drop](stalled-link-undoes-drop.md) | A stall of one link undid a drop on a third server |
 | [stalled-small-replies-fill-heap](stalled-small-replies-fill-heap.md) | Small replies that stalled ran a server out of memory |
 | [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md) | A loop that kept stalling left pages to wait through two stalls |
+| [stand-in-breaks-native-cast](stand-in-breaks-native-cast.md) | A cast of a stand-in's native cache rolled a write back |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
 | [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
 | [startup-write-never-evicts](startup-write-never-evicts.md) | A write during start-up evicted nothing |
@@ -509,6 +628,7 @@
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
 | [status-hides-nobackend](status-hides-nobackend.md) | `status` did not say which server lacked a backend |
+| [status-hides-why-a-feed-is-refused](status-hides-why-a-feed-is-refused.md) | `status` did not say why a feed was refused |
 | [status-keeps-dead-budget](status-keeps-dead-budget.md) | A lapsed fetch budget was shown for good |
 | [status-misses-stuck-server](status-misses-stuck-server.md) | A server stuck on an old policy was shown as not behind |
 | [status-omits-nobackend](status-omits-nobackend.md) | Pages that failed with NOBACKEND were counted as served |
@@ -516,8 +636,10 @@
 | [status-omits-waits](status-omits-waits.md) | The fleet's p99 left out the time that a page waited to start |
 | [steady-drops-bypass-pool](steady-drops-bypass-pool.md) | Under a steady flow of drops, other keys skipped the pool |
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
+| [stop-in-another-cell-goes-unheard](stop-in-another-cell-goes-unheard.md) | A server that stopped cleanly in another cell was shown as unheard |
 | [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |
 | [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
+| [stopping-gateway-swallows-drops](stopping-gateway-swallows-drops.md) | A gateway that was stopping swallowed another zone's drops |
 | [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
 | [stream-poisons-cache](stream-poisons-cache.md) | An asynchronous request cached its session's old entity |
 | [streams-move-together-and-drop-entries](streams-move-together-and-drop-entries.md) | A relay's feeds all took a spare sender at once |
@@ -528,6 +650,7 @@
 | [subscribers-change-table-grows](subscribers-change-table-grows.md) | A subscriber's copy of the change table grew for ever |
 | [suspend-hides-failover](suspend-hides-failover.md) | A suspend hid a failover |
 | [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
+| [suspended-write-not-evicted](suspended-write-not-evicted.md) | A write in a NOT_SUPPORTED scope was evicted only when its method ended |
 | [switchover-seal-breaks-replication](switchover-seal-breaks-replication.md) | After a switchover, the feed wrote to the demoted primary |
 | [sync-callers-queue-singly](sync-callers-queue-singly.md) | Callers with sync = true loaded one after another |
 | [tag-empties-password](tag-empties-password.md) | An unquoted password that starts with `!` was read as empty |
@@ -539,6 +662,7 @@
 | [tls-close-hangs](tls-close-hangs.md) | Over TLS, closing a redis-py asyncio client hung |
 | [tls-eviction-keeps-memory](tls-eviction-keeps-memory.md) | With TLS, clients held 3.4 GB against a limit of 256 MB |
 | [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |
+| [torn-read-of-packed-entry](torn-read-of-packed-entry.md) | A read that raced a write of a compressed entry closed its connection |
 | [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
 | [trimmed-drops-miss-unmet-server](trimmed-drops-miss-unmet-server.md) | A server that ran alone was not told of drops that a stop had left out |
 | [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
@@ -552,8 +676,12 @@
 | [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
 | [undone-policy-stays-cached](undone-policy-stays-cached.md) | Values read under a policy that was made and dropped unseen stayed cached |
+| [unequal-bounds-undo-drop](unequal-bounds-undo-drop.md) | While bounds differed, a home handed out dropped values |
 | [unlogged-write-stops-replicas](unlogged-write-stops-replicas.md) | A write with sql_log_bin off stopped every replica |
 | [unmet-peer-gets-no-deputies](unmet-peer-gets-no-deputies.md) | A server that started while cut off from a peer left its drops with no deputy |
+| [unpooled-drops-empty-peers](unpooled-drops-empty-peers.md) | An unpooled backend's drops emptied it on other servers |
+| [unpooled-gateway-swallows-drops](unpooled-gateway-swallows-drops.md) | A gateway that was briefly unpooled swallowed drops |
+| [unread-change-table-grows](unread-change-table-grows.md) | A PostgreSQL change table grew for as long as no reader ran |
 | [unread-setting-fails-pooled-fetches](unread-setting-fails-pooled-fetches.md) | A setting that the query could not read failed every pooled lookup |
 | [unread-table-lock-fails-pooled-fetches](unread-table-lock-fails-pooled-fetches.md) | A lock on a table that the query never read failed every pooled lookup |
 | [unseen-spring-transactions](unseen-spring-transactions.md) | Three kinds of Spring transaction missed their repeat |
@@ -563,22 +691,29 @@
 | [unwatched-table-keeps-trigger](unwatched-table-keeps-trigger.md) | A table that left watch kept its trigger, which later failed its writes |
 | [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
 | [up-overwrites-fleet-file](up-overwrites-fleet-file.md) | `up --directory` overwrote the operator's own fleet file |
+| [upgrade-loses-drops](upgrade-loses-drops.md) | Drops did not cross an upgrade that changed a dataset |
 | [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
 | [upgraded-server-sticks-to-old-relay](upgraded-server-sticks-to-old-relay.md) | An upgraded server stayed with a relay that could renew nothing for it |
 | [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
 | [url-variable-hides-typo](url-variable-hides-typo.md) | A new variable in a URL hid a mistake in the same source |
 | [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
 | [view-replaced-during-backup-stays-stale](view-replaced-during-backup-stays-stale.md) | A view that was replaced during a backup stayed stale |
+| [view-user-stops-kafka-feed](view-user-stops-kafka-feed.md) | A MySQL user that could read only a view stopped its Kafka feed |
 | [virtual-key-column-names-nothing](virtual-key-column-names-nothing.md) | A virtual key column named no key |
 | [virtual-threads-deadlock](virtual-threads-deadlock.md) | On Java 21, lookups from virtual threads deadlocked the app |
+| [waiter-sits-through-useless-load](waiter-sits-through-useless-load.md) | A miss waited out a slow load that it could not use |
 | [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
 | [watch-ignores-pools-schema](watch-ignores-pools-schema.md) | A watch put its trigger on another schema's table |
 | [watched-jcache-never-hits](watched-jcache-never-hits.md) | With watch, each @CacheResult read missed and wrote an eviction |
 | [watched-uuid-never-evicted](watched-uuid-never-evicted.md) | A watched binary UUID never evicted |
 | [watcher-dies](watcher-dies.md) | One edit while the jars were away ended all later edits |
 | [wildcard-is-prefetched](wildcard-is-prefetched.md) | A group's wildcard was prefetched as a key |
+| [witness-overrules-error](witness-overrules-error.md) | A witness on a healthy shard overruled a reply's error |
+| [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
+| [word-in-a-write-drops-entries](word-in-a-write-drops-entries.md) | A word in any write's text emptied a MySQL backend |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
+| [writer-without-insert-leaves-stale-values](writer-without-insert-leaves-stale-values.md) | A writer that could not insert its evictions left others stale |
 | [written-slow-key-fails-for-12s](written-slow-key-fails-for-12s.md) | After one write, a slow key's lookups failed for 12 s |
 | [zero-dates-give-wrong-values](zero-dates-give-wrong-values.md) | A time with a zero day or month was given as another time |
 | [zgc-option-breaks-status](zgc-option-breaks-status.md) | The manual's option for ZGC stopped `status` from starting |
