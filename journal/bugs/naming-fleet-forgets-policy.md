@@ -6,4 +6,4 @@
 
 **Open.** No fix has been tried. Fall back on the unnamed fleet's file, as the cache does.
 
-No test shows the bug yet.
+**Test.** `CacheMemoryTest.aServerKeepsItsPolicyWhenItsFleetTakesAName` is expected to fail.

@@ -2,6 +2,7 @@ package io.tailblame.cluster.memory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class CacheMemoryTest {
@@ -117,6 +119,23 @@ class CacheMemoryTest {
     assertThat(Files.getPosixFilePermissions(file.getParent()))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the policy's file is named by the fleet, with no fallback to its unnamed identity",
+      withExceptions = AssertionError.class)
+  void aServerKeepsItsPolicyWhenItsFleetTakesAName() throws IOException {
+    try (CacheMemory unnamed =
+        CacheMemory.open(place.toString(), Owner.of("a", "", List.of()), CAPACITY_BYTES)) {
+      fillAndKeep(unnamed.store());
+      Files.writeString(requireNonNull(unnamed.policyFile()), "policy 1");
+    }
+
+    try (CacheMemory named =
+        CacheMemory.open(place.toString(), Owner.of("a", "shop", List.of()), CAPACITY_BYTES)) {
+      assertThat(named.policyFile()).hasContent("policy 1");
+    }
   }
 
   @Test

@@ -3,11 +3,13 @@ package io.tailblame.sources.http;
 import static io.tailblame.sources.http.Service.reply;
 import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -258,6 +260,30 @@ class AbsentKeysTest {
 
       assertThat(Outcomes.of("a:ca").from(regional).get(0)).endsWith(NOT_FOUND);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the-terror", "Fail Safe", "impartialité", "error-codes"})
+  void aWordInAKeyThatTheReplyRepeatsIsNoError(String key) {
+    replies =
+        ids ->
+            "{'status':'ok','links':{'self':'/prices?ids=%s'},%s}"
+                .formatted(URLEncoder.encode(String.join(",", ids), UTF_8), rows(ids));
+    existing.add(key);
+    fetch("a");
+
+    assertThat(fetch("b", key)).containsExactly(UNPROVED, "1");
+    assertThat(fetch(IntStream.range(0, 12).mapToObj(n -> key + n + key).toArray(String[]::new)))
+        .containsOnly(UNPROVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"the-terror,error", "the-terror,error at the-terror", "error,error", "r,error"})
+  void aKeyHidesNoErrorOfTheServicesOwn(String key, String result) {
+    replies = ids -> "{'result':'" + (ids.contains(key) ? result : "fine") + "'," + rows(ids) + "}";
+    fetch("a");
+
+    assertThat(fetch("a", key).get(1)).startsWith("failed: ");
   }
 
   @Test

@@ -7,8 +7,10 @@ import io.tailblame.sources.support.sql.DatabaseIdentity;
 import io.tailblame.sources.testkit.ScratchMysql;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MysqlIdentityTest {
   @ParameterizedTest
@@ -47,6 +49,26 @@ class MysqlIdentityTest {
       DatabaseIdentity last = login.call();
       server.restart();
       assertThat(login.call()).isNotEqualTo(last);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Com_truncate counts every TRUNCATE on the server",
+      withExceptions = AssertionError.class)
+  void emptyingATemporaryTableInAnotherSchemaStartsNoHistory() throws Exception {
+    ScratchMysql.Flavour flavour = ScratchMysql.Flavour.MARIADB;
+    assumeTrue(flavour.isInstalled());
+    try (ScratchMysql server = new ScratchMysql(flavour)) {
+      server.sql("CREATE TABLE prices (id int PRIMARY KEY); CREATE DATABASE reports");
+      Callable<DatabaseIdentity> login =
+          DatabaseIdentity.readerFor(server.url())
+              .at(server.url(), ScratchMysql.USER, null, List.of("prices"));
+      DatabaseIdentity before = login.call();
+
+      server.sql("CREATE TEMPORARY TABLE reports.sums (id int); TRUNCATE reports.sums");
+
+      assertThat(login.call()).isEqualTo(before);
     }
   }
 }

@@ -161,6 +161,7 @@ public final class ItemMatcher {
             byId.getOrDefault(places.idOf(key), List.of()).stream()
                 .anyMatch(it -> it.value().found());
     List<WantedKey> sent = asked.sent();
+    signs.excuseWordsOf(sent.stream().flatMap(key -> key.parts().values().stream()));
     places.sharedPartsOf(sent.get(0)).forEach(signs::forgetEchoOf);
     int answered = (int) sent.stream().filter(hasItem).count();
     long found = sent.stream().filter(hasValue).count();

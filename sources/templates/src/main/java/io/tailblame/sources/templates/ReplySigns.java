@@ -3,6 +3,7 @@ package io.tailblame.sources.templates;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,13 @@ public final class ReplySigns {
   private static final Pattern ALARMING =
       Pattern.compile(".*((?<!no)error|fail|partial|unavailable|degraded).*");
 
+  /** A key that is only such a word cannot be told from the service's own report. */
+  private static final Pattern ONLY_ALARMING =
+      Pattern.compile("errors?|fail(ed|ure)?s?|partial|unavailable|degraded");
+
+  /** What a link may spell otherwise than the key does. A comma stays, to keep keys apart. */
+  private static final Pattern SPELLING = Pattern.compile("%\\p{XDigit}{2}|[^a-z0-9,]");
+
   /** HTTP's and gRPC's codes of errors but "not found", negative numbers, and words for errors. */
   private static final Pattern BAD_STATUS =
       Pattern.compile("(?!404)[45]\\d\\d|[2-46-9]|1[0-6]|-\\d+|" + ALARMING.pattern());
@@ -57,11 +65,15 @@ public final class ReplySigns {
    *
    * @param isStatus whether it may be the reply's status, by its name or its type
    * @param isUsual whether most services would mean no harm by it
-   * @param isAlarming whether its name or its value holds a word for an error
+   * @param alarm its name and its whole value if either holds a word for an error, or else empty
    */
-  record Field(String word, boolean isStatus, boolean isUsual, boolean isAlarming) {
+  record Field(String word, boolean isStatus, boolean isUsual, String alarm) {
     Field(String word, boolean isStatus, boolean isUsual) {
-      this(word, isStatus, isUsual, false);
+      this(word, isStatus, isUsual, "");
+    }
+
+    boolean isAlarming() {
+      return !alarm.isEmpty();
     }
 
     /** A zero is as often a failure. */
@@ -106,7 +118,8 @@ public final class ReplySigns {
       boolean isKnown =
           Stream.of(ERRORS, MORE, COUNT).anyMatch(names -> names.matcher(field).matches());
       boolean isUsual = isKnown && (isNo || COUNT.matcher(field).matches());
-      keep(name, new Field(word, false, isUsual, !isNo && (isAlarming(field) || isAlarming(word))));
+      boolean alarms = !isNo && (isAlarming(field) || isAlarming(word));
+      keep(name, new Field(word, false, isUsual, alarms ? name + "," + text : ""));
     }
     if (!isNo) {
       noteFilled(name);
@@ -142,6 +155,38 @@ public final class ReplySigns {
     return ALARMING.matcher(word).matches();
   }
 
+  /**
+   * Takes no alarm at words that only repeat these parts of keys, as a link to the request does.
+   */
+  void excuseWordsOf(Stream<String> parts) {
+    if (fields.values().stream().noneMatch(Field::isAlarming)) {
+      return;
+    }
+    List<String> echoes =
+        parts
+            .map(ReplySigns::inAnySpelling)
+            .filter(part -> isAlarming(part) && !ONLY_ALARMING.matcher(part).matches())
+            .distinct()
+            .sorted(Comparator.comparingInt(String::length).reversed())
+            .toList();
+    fields.replaceAll((place, field) -> without(echoes, field));
+  }
+
+  private static Field without(List<String> echoes, Field field) {
+    String rest = inAnySpelling(field.alarm());
+    if (echoes.stream().noneMatch(rest::contains)) {
+      return field;
+    }
+    for (String echo : echoes) {
+      rest = rest.replace(echo, ",");
+    }
+    return isAlarming(rest) ? field : new Field(field.word(), field.isStatus(), field.isUsual());
+  }
+
+  private static String inAnySpelling(String text) {
+    return SPELLING.matcher(text.toLowerCase(Locale.ROOT).replace("%2c", ",")).replaceAll("");
+  }
+
   /** Forgets the fields that only repeat this part of the request, such as its locale. */
   void forgetEchoOf(String part) {
     String echo = plain(part);
@@ -165,7 +210,7 @@ public final class ReplySigns {
 
   /** Notes a field that holds something which is not looked into, such as a list. */
   public void noteOpaque(String name) {
-    keep(name, new Field(OPAQUE, false, false, isAlarming(plain(name))));
+    keep(name, new Field(OPAQUE, false, false, isAlarming(plain(name)) ? name : ""));
     noteFilled(name);
   }
 
