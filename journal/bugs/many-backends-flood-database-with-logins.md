@@ -6,4 +6,4 @@
 
 **Fix.** **Open, and not tried.** One login for each URL and user should read every feed's tables.
 
-**Test.** None yet.
+**Test.** `WatchedDatabaseTest.feedsOnDifferentTablesShareTheirLogins`, which is expected to fail.

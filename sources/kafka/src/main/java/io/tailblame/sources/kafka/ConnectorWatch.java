@@ -32,8 +32,12 @@ final class ConnectorWatch {
   /** How many more of a table's recent writes have had events than have been counted. */
   private record Balance(long uncounted, long changedNanos) {
     Balance plus(Balance later) {
-      boolean recent = later.changedNanos - changedNanos < COUNTED_WITHIN_NANOS;
-      return recent ? new Balance(uncounted + later.uncounted, later.changedNanos) : later;
+      if (later.changedNanos - changedNanos >= COUNTED_WITHIN_NANOS) {
+        return later;
+      }
+      // A changed key leaves a spare event, which writes with no events must not keep alive.
+      long sum = uncounted + later.uncounted;
+      return new Balance(sum, sum > 0 && later.uncounted < 0 ? changedNanos : later.changedNanos);
     }
   }
 
@@ -74,7 +78,7 @@ final class ConnectorWatch {
   }
 
   private void compare(String name, Table before, Table now, long nanos) {
-    if (now.writes() == before.writes()) {
+    if (now.writes() <= before.writes()) { // The count falls when the statistics are reset.
       return;
     }
     Balance balance =

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 
 /** Keeps a topic's first probe from consumers that it could crash. */
 final class OtherConsumers {
@@ -28,10 +29,27 @@ final class OtherConsumers {
 
   private OtherConsumers() {}
 
-  /** Throws if a group that our user may describe reads a topic that shows no earlier probe. */
+  /**
+   * Throws if a topic shows no earlier probe, unless the brokers say that no group that our user
+   * may describe reads it.
+   */
   static void requireNoneNewToProbes(KafkaClients clients, List<TopicFacts> topics)
-      throws ExecutionException, InterruptedException, Refusal {
-    for (var read : groupsByTopic(clients.admin(), topics).entrySet()) {
+      throws InterruptedException, Refusal {
+    Map<String, String> groups;
+    try {
+      groups = groupsByTopic(clients.admin(), topics);
+    } catch (ExecutionException e) {
+      KafkaConsumer<byte[], byte[]> consumer = clients.newConsumer();
+      for (TopicFacts topic : topics) {
+        if (!hasHadProbes(consumer, new TopicPartition(topic.name(), 0))) {
+          throw new Refusal(
+              "cannot tell which consumer groups read %s (%s). If every consumer skips probes, set the feed's consumers_skip_probes"
+                  .formatted(topic.name(), Refusal.reasonFor(e)));
+        }
+      }
+      return;
+    }
+    for (var read : groups.entrySet()) {
       if (!hasHadProbes(clients.newConsumer(), new TopicPartition(read.getKey(), 0))) {
         throw new Refusal(
             "the consumer group %s reads %s, and would meet this feed's probes. Have it skip them, and then set the feed's consumers_skip_probes"
@@ -48,7 +66,7 @@ final class OtherConsumers {
     admin
         .listConsumerGroups(
             new org.apache.kafka.clients.admin.ListConsumerGroupsOptions().timeoutMs(WAIT_MILLIS))
-        .valid()
+        .all()
         .get()
         .forEach(group -> groups.put(group.groupId(), ours));
     var offsets =
@@ -56,18 +74,21 @@ final class OtherConsumers {
             groups, new ListConsumerGroupOffsetsOptions().timeoutMs(WAIT_MILLIS));
     Map<String, String> byTopic = new TreeMap<>();
     for (String group : groups.keySet()) {
-      offsets
-          .partitionsToOffsetAndMetadata(group)
-          .toCompletionStage()
-          .exceptionally(hidden -> Map.of())
-          .toCompletableFuture()
-          .get()
-          .forEach(
-              (partition, offset) -> {
-                if (offset != null) {
-                  byTopic.put(partition.topic(), group);
-                }
-              });
+      try {
+        offsets
+            .partitionsToOffsetAndMetadata(group)
+            .get()
+            .forEach(
+                (partition, offset) -> {
+                  if (offset != null) {
+                    byTopic.put(partition.topic(), group);
+                  }
+                });
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof GroupAuthorizationException)) {
+          throw e;
+        }
+      }
     }
     return byTopic;
   }

@@ -1,5 +1,6 @@
 package io.tailblame.sources.kafka;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectorWatchTest {
   private final ConnectorWatch watch = new ConnectorWatch();
@@ -63,6 +65,48 @@ class ConnectorWatchTest {
 
     see(600, 9, 0, 2);
     assertThatThrownBy(() -> watch.takeProbe(700, 1)).hasMessageContaining("no event came");
+  }
+
+  /** A changed primary key is two events, and one counted write. */
+  private void changeKeysAndRestart(int keys) {
+    for (int order = 1; order <= 2 * keys; order++) {
+      watch.takeEvent(new DebeziumFormat.RowEvent(5, "t", order, List.of(), null), 250);
+    }
+    see(260, 7, 0, keys);
+    see(300, 9, 0, keys);
+  }
+
+  @Test
+  void writesWithNoEventsDoNotKeepSpareEventsAlive() {
+    changeKeysAndRestart(500);
+    for (int second = 1; second <= 13; second++) {
+      see(SECONDS.toNanos(second), 9, 0, 500 + second);
+    }
+
+    assertThatThrownBy(() -> watch.takeProbe(ProbeTable.stamp(SECONDS.toNanos(14), false), 1))
+        .hasMessageContaining("no event came");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "for 12 s, a spare event looks like one whose write is yet to be counted",
+      withExceptions = AssertionError.class)
+  void aKeyThatChangedJustBeforeTheRestartExcusesNoWrite() {
+    changeKeysAndRestart(1);
+    see(400, 9, 0, 2);
+
+    assertThatThrownBy(() -> watch.takeProbe(500, 1)).hasMessageContaining("no event came");
+  }
+
+  @Test
+  void aResetOfTheStatisticsExcusesNoWrite() {
+    see(230, 7, 0, 500);
+    see(SECONDS.toNanos(20), 7, 0, 0);
+    see(SECONDS.toNanos(21), 9, 0, 0);
+    see(SECONDS.toNanos(22), 9, 0, 1);
+
+    assertThatThrownBy(() -> watch.takeProbe(ProbeTable.stamp(SECONDS.toNanos(23), false), 1))
+        .hasMessageContaining("no event came");
   }
 
   @Test
