@@ -78,6 +78,7 @@
 | [changing-keys-hoard-space](changing-keys-hoard-space.md) | A slow backend whose keys change more often than they are read takes space that cannot help it |
 | [chart-refuses-usual-pod-labels](chart-refuses-usual-pod-labels.md) | The chart could not be installed with an app's usual labels |
 | [chart-status-finds-no-controller](chart-status-finds-no-controller.md) | `status` found no controller in the chart's fleet |
+| [clean-restart-after-drops-empties-cell](clean-restart-after-drops-empties-cell.md) | A clean restart after many drops refetched the cell's entries |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
 | [clearing-caches-exhausts-heap](clearing-caches-exhausts-heap.md) | Clearing small annotated caches filled a Spring app's heap |
 | [client-certificates-share-values](client-certificates-share-values.md) | A source with another client certificate kept the old tenant's values |
@@ -132,6 +133,7 @@
 | [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
 | [dns-blip-outlasts](dns-blip-outlasts.md) | One failed name lookup kept a recovered backend down |
 | [dns-outage-fails-verified-mysql](dns-outage-fails-verified-mysql.md) | With verify-full, a DNS outage failed every MySQL lookup |
+| [downtime-makes-kept-drops-later](downtime-makes-kept-drops-later.md) | A stop made a server's kept drops look later |
 | [drop-fails-peers-reads](drop-fails-peers-reads.md) | A drop on one server made plain reads time out on the others |
 | [drop-misses-other-servers](drop-misses-other-servers.md) | A drop left the old value on the other servers |
 | [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
@@ -576,6 +578,7 @@
 | [setup-fails-prepared-writes](setup-fails-prepared-writes.md) | Running MySQL's set-up again failed prepared writes |
 | [setup-starves-under-steady-writers](setup-starves-under-steady-writers.md) | The set-up never got its locks while transactions of 0.3 s overlapped |
 | [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
+| [shedding-test-races-a-callback-thread](shedding-test-races-a-callback-thread.md) | A test of deadlines raced the thread that completes a lookup |
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
 | [short-batch-gives-not-found](short-batch-gives-not-found.md) | A batch that was cut short gave "not found" for keys that exist |
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
@@ -654,6 +657,7 @@
 | [switchover-seal-breaks-replication](switchover-seal-breaks-replication.md) | After a switchover, the feed wrote to the demoted primary |
 | [sync-callers-queue-singly](sync-callers-queue-singly.md) | Callers with sync = true loaded one after another |
 | [tag-empties-password](tag-empties-password.md) | An unquoted password that starts with `!` was read as empty |
+| [temporary-table-stops-kafka-feed](temporary-table-stops-kafka-feed.md) | Emptying a temporary table stops a Kafka feed over MySQL |
 | [tenant-session-fails-writes](tenant-session-fails-writes.md) | An app that picked its tenant on the connection could not write |
 | [tenants-drop-each-others-slots](tenants-drop-each-others-slots.md) | Backends that differed only in their user dropped each other's slots |
 | [term-during-start](term-during-start.md) | SIGTERM during a start destroyed the kept cache |
@@ -710,6 +714,7 @@
 | [wildcard-is-prefetched](wildcard-is-prefetched.md) | A group's wildcard was prefetched as a key |
 | [witness-overrules-error](witness-overrules-error.md) | A witness on a healthy shard overruled a reply's error |
 | [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
+| [word-in-a-key-fails-absent-keys](word-in-a-key-fails-absent-keys.md) | A word in a key failed a batch's absent keys |
 | [word-in-a-write-drops-entries](word-in-a-write-drops-entries.md) | A word in any write's text emptied a MySQL backend |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |

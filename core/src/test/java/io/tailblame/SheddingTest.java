@@ -121,8 +121,13 @@ class SheddingTest {
       page.send();
       CompletableFuture<?> second = page.get(hung, "second");
 
+      long endNanos = System.nanoTime() + SECONDS.toNanos(1);
       page.ready().get(1, SECONDS);
 
+      // Another thread may be completing one. Unlike a wait, asking ends no overdue lookup.
+      while (!(first.isDone() && second.isDone()) && System.nanoTime() < endNanos) {
+        MILLISECONDS.sleep(1);
+      }
       assertThat(List.of(first, second)).allMatch(CompletableFuture::isCompletedExceptionally);
     }
   }
