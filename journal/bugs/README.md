@@ -278,6 +278,7 @@
 | [kafka-records-named-no-real-key](kafka-records-named-no-real-key.md) | Some Kafka records named no real key, in silence |
 | [kafka-restore-reuses-positions](kafka-restore-reuses-positions.md) | A restored Kafka used a server's position again |
 | [kept-cache-handle-is-never-evicted](kept-cache-handle-is-never-evicted.md) | A cache that was taken in a constructor got no evictions |
+| [key-excuses-real-error](key-excuses-real-error.md) | A key that resembles an error's message excused that error |
 | [key-lookup-before-flush-rolls-write-back](key-lookup-before-flush-rolls-write-back.md) | A key that was worked out before JPA's flush rolled the write back |
 | [key-reshapes-header](key-reshapes-header.md) | A key could override the fixed text of a header |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
@@ -329,6 +330,7 @@
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
+| [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |
 | [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
@@ -509,6 +511,7 @@
 | [refused-packed-values-stall-server](refused-packed-values-stall-server.md) | An oversized `MGET` of compressed values held up other clients |
 | [refused-query-floods-logins](refused-query-floods-logins.md) | A broken query cost a login for each batch |
 | [refused-tls-client-held](refused-tls-client-held.md) | A TLS client past the limit was taken for a slow reader |
+| [refused-write-empties-cache](refused-write-empties-cache.md) | A refused write cost a whole cache its hits |
 | [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
 | [relay-down-reads-old-primary](relay-down-reads-old-primary.md) | With the relay down, servers read an old primary |
 | [relay-follows-other-feed-url](relay-follows-other-feed-url.md) | A relay with another feed URL renewed a server's entries |
@@ -594,6 +597,7 @@
 | [silent-shard-fails-other-shards](silent-shard-fails-other-shards.md) | One frozen Redis Cluster primary failed the other primaries' lookups |
 | [skewed-service-clocks-fail-lookups](skewed-service-clocks-fail-lookups.md) | Instances whose clocks differed were taken for a cache |
 | [skipped-cache-file-revives-drops](skipped-cache-file-revives-drops.md) | A cache file that one run skipped brought dropped values back |
+| [skipped-loader-writes-null](skipped-loader-writes-null.md) | The injected manager never calls a CacheLoader |
 | [slot-left-on-demoted-primary](slot-left-on-demoted-primary.md) | A switchover left a slot on the old primary |
 | [slot-move-drops-all-entries](slot-move-drops-all-entries.md) | Moving one slot of a Redis Cluster drops every entry |
 | [slow-annotated-load-is-repeated](slow-annotated-load-is-repeated.md) | Every miss repeated a load that took over 0.5 s |
@@ -626,6 +630,7 @@
 | [stand-in-breaks-native-cast](stand-in-breaks-native-cast.md) | A cast of a stand-in's native cache rolled a write back |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
 | [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
+| [startup-write-loses-generated-key](startup-write-loses-generated-key.md) | A write at start-up evicts nothing under the app's own KeyGenerator |
 | [startup-write-never-evicts](startup-write-never-evicts.md) | A write during start-up evicted nothing |
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |

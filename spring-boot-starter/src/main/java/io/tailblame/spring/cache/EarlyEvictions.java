@@ -62,12 +62,14 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
     if (operations.isEmpty()) {
       return call.proceed();
     }
-    List<CacheOperation> first = operations.stream().filter(EarlyEvictions::isFirst).toList();
-    List<CacheOperation> last = operations.stream().filter(it -> !isFirst(it)).toList();
-    List<Eviction> before = evaluate(call, first, Evaluation::withNoResult);
+    List<Resolved> first =
+        operations.stream().filter(EarlyEvictions::isFirst).map(it -> resolve(call, it)).toList();
+    List<Resolved> last =
+        operations.stream().filter(it -> !isFirst(it)).map(it -> resolve(call, it)).toList();
+    List<Eviction> before = evaluate(first, Evaluation::withNoResult);
     CallEvictions evictions = CallScope.of(call).evictions;
     if (isActualTransactionActive()) {
-      evictions.willEvict(() -> both(before, evaluate(call, last, Evaluation::midway)));
+      evictions.willEvict(() -> both(before, evaluate(last, Evaluation::midway)));
     }
     Object result;
     try {
@@ -75,11 +77,11 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
     } catch (Throwable thrown) {
       // Spring evicts nothing after an exception, though it commits after a checked one.
       evictions.announce(
-          both(before, evaluate(call, last, Evaluation::withNoResult)), /* onlyAtCommit= */ true);
+          both(before, evaluate(last, Evaluation::withNoResult)), /* onlyAtCommit= */ true);
       throw thrown;
     }
     evictions.announce(
-        both(before, evaluate(call, last, each -> each.with(result, /* ifItApplies= */ true))),
+        both(before, evaluate(last, each -> each.with(result, /* ifItApplies= */ true))),
         /* onlyAtCommit= */ false);
     return result;
   }
@@ -105,18 +107,27 @@ final class EarlyEvictions extends CacheAspectSupport implements MethodIntercept
         .toList();
   }
 
-  private List<Eviction> evaluate(
-      MethodInvocation call,
-      List<CacheOperation> operations,
-      Function<Evaluation, List<Eviction>> how) {
+  /** An annotation, with no evaluation if its caches could not be found. */
+  private record Resolved(CacheOperation operation, @Nullable Evaluation evaluation) {}
+
+  /** Like Spring, it asks the app's resolver only before the method, which may delete its data. */
+  private Resolved resolve(MethodInvocation call, CacheOperation operation) {
+    try {
+      var metadata = getCacheOperationMetadata(operation, call.getMethod(), typeOf(call));
+      return new Resolved(operation, new Evaluation(metadata, call));
+    } catch (RuntimeException noCaches) {
+      return new Resolved(operation, null);
+    }
+  }
+
+  private List<Eviction> evaluate(List<Resolved> all, Function<Evaluation, List<Eviction>> how) {
     List<Eviction> evictions = new ArrayList<>();
-    for (CacheOperation operation : operations) {
+    for (Resolved each : all) {
       try {
-        var metadata = getCacheOperationMetadata(operation, call.getMethod(), typeOf(call));
-        evictions.addAll(how.apply(new Evaluation(metadata, call)));
+        evictions.addAll(how.apply(requireNonNull(each.evaluation())));
       } catch (RuntimeException noCaches) {
         // Once the app has started, Spring's own interceptor meets and reports the same.
-        caches.clearAtStart(operation.getCacheNames());
+        caches.clearAtStart(each.operation().getCacheNames());
       }
     }
     return evictions;
