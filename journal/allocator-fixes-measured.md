@@ -28,4 +28,4 @@ The test's first form asked for that after three minutes, with equally popular k
 The shadow cache moved the same way, so we take that for the store's own inertia. With skewed keys the gap is 9 points after three minutes, and 3 after seven.
 
 Weeks of random input left every number finite on 24 seeds. On 8 of them, another check failed, and it is not in the test: five minutes after a costly backend's keys had become few, it could still hold up to two thirds of the cache.
-The likely cause is that it no longer missed, and a key sample ages only by its own backend's misses. That is not fixed.
+That was [traced and shortened later](bugs/slow-backend-keeps-unread-keys.md).

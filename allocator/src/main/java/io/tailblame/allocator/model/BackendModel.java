@@ -263,6 +263,7 @@ public final class BackendModel implements Inheritable {
     double saved = now - fetchRatioAt(2 * homeBytes + 0.01 * fleet.capacityBytes());
     double curable = homes.curableAt(homeBytes + fleet.idleBytes());
     moreSpace.learn(now, Math.max(0, Math.min(saved, curable)), lookups, seconds);
+    moreSpace.learnOfKeys(homes.unseen(), homes.seenBytes(), homeBytes + fleet.idleBytes());
   }
 
   private void learnBlame(

@@ -96,10 +96,15 @@ public final class MissCurve implements Inheritable {
    * Only the sums are inherited, so a successor must complete the curve even if it learns nothing.
    */
   void fitIfInherited(BackendObservation backend) {
-    if (Arrays.stream(bytes).sum() == 0) {
+    if (seenBytes() == 0) {
       System.arraycopy(backend.get(bytesSeries), 0, bytes, 0, CLASSES);
       fitDensities();
     }
+  }
+
+  /** Returns the bytes of all the keys that the mean server remembers. */
+  double seenBytes() {
+    return Arrays.stream(bytes).sum();
   }
 
   /** Returns the misses for each lookup that no size would cure. */

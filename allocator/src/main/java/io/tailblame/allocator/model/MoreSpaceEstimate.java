@@ -15,9 +15,15 @@ public final class MoreSpaceEstimate {
    */
   private static final double LEAST_GAIN = 0.001;
 
+  private static final double MANY_UNSEEN = 0.05;
+
+  /** A sample's bytes can be short of the store's by this factor. */
+  private static final double NEARLY = 0.8;
+
   private final Average fetched = new Average();
   private final Average saved = new Average();
   private boolean matters;
+  private boolean early;
 
   /** Takes the fetches for each lookup, and those that twice the space would save. */
   void learn(double fetchRatio, double savedRatio, double lookups, double seconds) {
@@ -28,6 +34,23 @@ public final class MoreSpaceEstimate {
     fetched.add(fetchRatio, lookups, kept);
     saved.add(savedRatio, lookups, kept);
     matters = saved.get() >= (matters ? LEAST_GAIN / 2 : LEAST_GAIN);
+  }
+
+  /**
+   * Takes the first sightings for each lookup, the bytes of the keys seen so far, and the bytes
+   * that the backend has room for.
+   */
+  void learnOfKeys(double unseenRatio, double seenBytes, double roomBytes) {
+    early =
+        unseenRatio > MANY_UNSEEN && seenBytes > NEARLY * roomBytes && seenBytes < 2 * roomBytes;
+  }
+
+  /**
+   * Returns whether new keys have just filled its space. Too few have yet been pushed out to show
+   * whether they will be read again.
+   */
+  public boolean isEarly() {
+    return early;
   }
 
   /** Returns a part from 0 to 1. */

@@ -33,11 +33,12 @@ public record Decision(
   /**
    * What a backend would fetch with other space.
    *
-   * @param cutAtTwiceTheSpace the part of its fetches that twice its space would save
+   * @param cutAtTwiceTheSpace the part of its fetches that twice its space would save, or null if
+   *     it is too early to tell
    * @param sharedRatio its fetches for each lookup under one shared cache, refetches aside, or null
    *     if no server has measured that
    */
-  public record FetchForecast(double cutAtTwiceTheSpace, @Nullable Double sharedRatio) {}
+  public record FetchForecast(@Nullable Double cutAtTwiceTheSpace, @Nullable Double sharedRatio) {}
 
   public Decision {
     moves = List.copyOf(moves);

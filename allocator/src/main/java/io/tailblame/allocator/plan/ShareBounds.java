@@ -43,6 +43,9 @@ final class ShareBounds {
   /** More space, or prefetching, is of no use if it would cut fetches by less than this part. */
   private static final double NEGLIGIBLE_CUT = 0.01;
 
+  /** A backend that fetches for a smaller part of its lookups is weighed as if it had this one. */
+  private static final double LEAST_FETCH_RATIO = 1e-3;
+
   /** The operator is told that twice the space helps if it would cut fetches by this part. */
   private static final double LEAST_HELP = 0.05;
 
@@ -136,7 +139,7 @@ final class ShareBounds {
 
   /** Returns the harm of one more fetch a second. */
   double missCost() {
-    double ratio = Math.max(1e-3, fetchRatio(held));
+    double ratio = Math.max(LEAST_FETCH_RATIO, fetchRatio(held));
     double now = harm.at(ratio);
     double steepest = 0;
     for (double multiple : NEARBY) {
@@ -207,10 +210,11 @@ final class ShareBounds {
     if (model.homes().isBlank() || model.homes().lacksItsHotKeys()) {
       return rule.ceiling();
     }
-    double enough = fetchRatio(1) * (1 + NEGLIGIBLE_CUT);
+    double fewest = fetchRatio(1);
+    double enough = fewest + NEGLIGIBLE_CUT * Math.max(LEAST_FETCH_RATIO, fewest);
     // The curve is the mean server's, and a smaller or busier one needs a larger part of its cache.
     double useful = smallestWith(enough, 0, 1) * Math.max(1, model.skew() / SKEW_WITHIN_SLACK);
-    int homes = pooled ? Redundancy.needed(1 / Math.max(1e-6, enough)) : 1;
+    int homes = pooled ? Redundancy.needed(1 / Math.max(1e-6, fewest)) : 1;
     return Math.min(rule.ceiling(), (SLACK + homes - 1) * useful + SLACK_OF_CACHE + copies);
   }
 
@@ -237,13 +241,18 @@ final class ShareBounds {
   }
 
   Decision.FetchForecast forecast() {
-    double cut = model.moreSpace().matters() ? model.moreSpace().cut() : 0;
-    return new Decision.FetchForecast(cut, model.measuredSharedFetchRatio());
+    boolean known = cutThatMatters() >= LEAST_HELP || !model.moreSpace().isEarly();
+    return new Decision.FetchForecast(
+        known ? cutThatMatters() : null, model.measuredSharedFetchRatio());
+  }
+
+  private double cutThatMatters() {
+    return model.moreSpace().matters() ? model.moreSpace().cut() : 0;
   }
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
   boolean isBeyondHelp() {
-    return isBlamed() && model.moreSpace().cut() < LEAST_HELP;
+    return isBlamed() && model.moreSpace().cut() < LEAST_HELP && !model.moreSpace().isEarly();
   }
 
   /** Says why its share moves from one size to another, or stays. */
@@ -265,7 +274,7 @@ final class ShareBounds {
           + "for now, more space will not help, since its misses are of new or changed keys"
           + (prefetched ? ", so servers fetch new ones as the feed names them" : "");
     }
-    if (to > from && forecast().cutAtTwiceTheSpace() < LEAST_HELP) {
+    if (to > from && cutThatMatters() < LEAST_HELP) {
       return standing + "for now, more space saves next to none of its fetches";
     }
     double other = fetchRatio(Math.max(0, held + (to > from ? 0.01 : -0.01)));

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,6 +103,21 @@ class DisturbanceTest {
     fleet.run(120);
 
     assertThat(reviews.held()).as("all its keys take 0.6").isGreaterThan(0.55);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 25", "100, 70", "400, 70"})
+  void aSlowBackendThatHasStoppedMissingGivesUpTheSpaceOfKeysThatAreNoLongerRead(
+      int readSeconds, int stockMillis) {
+    var fleet = new StoreFleet();
+    Backend reviews = fleet.add("reviews", 80);
+    reviews.keys = 2500;
+    Backend stock = fleet.add("stock", stockMillis);
+    fleet.run(readSeconds);
+    reviews.keys = 100;
+    fleet.run(480);
+
+    assertThat(stock.held()).as("all its keys take 0.72").isGreaterThan(0.7);
   }
 
   @Test

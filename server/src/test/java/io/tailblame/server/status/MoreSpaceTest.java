@@ -3,6 +3,8 @@ package io.tailblame.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +50,22 @@ class MoreSpaceTest {
           .filteredOn(move -> status.backends().get(move.backend()).moreSpace().equals("no"))
           .noneMatch(move -> move.reason().contains("cuts its fetches"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 6000, 20000})
+  void aCacheThatHasJustFilledDoesNotSayThatMoreSpaceWouldNotHelp(int keys) {
+    var fleet = new VirtualFleet(1 << 20, "reviews");
+    fleet.backend("reviews").keys = keys;
+    fleet.run(5);
+    List<String> onceFull =
+        Stream.generate(() -> fleet.run(1).backends().get("reviews"))
+            .limit(60)
+            .filter(backend -> backend.heldBytes() > 0.95 * (1 << 20))
+            .map(BackendStatus::moreSpace)
+            .toList();
+
+    assertThat(onceFull).doesNotContain("no").last().asString().startsWith("yes");
   }
 
   private static BackendStatus run(long cacheBytes, int keys, int seconds) {
