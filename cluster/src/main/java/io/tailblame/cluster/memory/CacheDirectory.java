@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailblame.data.Key;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.DirectoryStream;
@@ -90,9 +89,22 @@ final class CacheDirectory {
     }
   }
 
-  Path policyFileOf(CacheMemory.Owner owner) {
-    String fleet = Long.toHexString(Key.of(owner.fleet()).hash());
-    return directory.resolve(fileNameOf(owner.id()) + POLICY_MARK + fleet);
+  /** Returns a server's policy file, which it renames if the fleet has changed since the save. */
+  Path claimPolicyFile(CacheMemory.Owner owner) throws IOException {
+    String start = fileNameOf(owner.id()) + POLICY_MARK;
+    String fleet = PolicyNames.of(owner);
+    Path own = directory.resolve(start + fleet);
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*[0-9a-f]")) {
+      for (Path path : paths) {
+        String name = path.getFileName().toString();
+        if (name.startsWith(start)
+            && PolicyNames.areOfOneFleet(name.substring(start.length()), fleet)
+            && !Files.exists(own)) {
+          Files.move(path, own);
+        }
+      }
+    }
+    return own;
   }
 
   /** Deletes the policies of servers that are long gone. */

@@ -41,18 +41,25 @@ public final class CacheMemory implements AutoCloseable {
    * The server that a cache belongs to.
    *
    * @param id names the file
-   * @param fleet tells it from a server of another fleet that has the same id
-   * @param unnamedFleet what that was before the fleet had a name
+   * @param fleetName tells it from a server of another fleet that has the same id, or is empty
+   * @param controllers do that for a fleet with no name
    */
-  public record Owner(String id, String fleet, String unnamedFleet) {
-    public Owner(String id, String fleet) {
-      this(id, fleet, fleet);
+  public record Owner(String id, String fleetName, List<String> controllers) {
+    public Owner(String id, String fleetName) {
+      this(id, fleetName, List.of());
     }
 
-    /** A fleet with no name is known by its controllers. */
     public static Owner of(String id, String fleetName, List<Address> controllers) {
-      String unnamed = controllers.stream().map(Address::toString).sorted().toList().toString();
-      return new Owner(id, fleetName.isEmpty() ? unnamed : fleetName, unnamed);
+      return new Owner(
+          id, fleetName, controllers.stream().map(Address::toString).sorted().toList());
+    }
+
+    String fleet() {
+      return fleetName.isEmpty() ? unnamedFleet() : fleetName;
+    }
+
+    String unnamedFleet() {
+      return controllers.toString();
     }
   }
 
@@ -81,8 +88,8 @@ public final class CacheMemory implements AutoCloseable {
     } else {
       try {
         var directory = new CacheDirectory(Path.of(chosen));
-        policyFile = directory.policyFileOf(owner);
-        return attach(directory, owner, capacityBytes);
+        policyFile = directory.claimPolicyFile(owner);
+        return attach(directory, owner, capacityBytes, policyFile);
       } catch (IOException e) {
         LOG.warn(
             "The cache starts empty and will not outlive this process, since the shared memory in"
@@ -100,8 +107,8 @@ public final class CacheMemory implements AutoCloseable {
     return named == null || named.equals(OFF) ? DEFAULT_PLACE : named;
   }
 
-  private static CacheMemory attach(CacheDirectory directory, Owner owner, long wantedBytes)
-      throws IOException {
+  private static CacheMemory attach(
+      CacheDirectory directory, Owner owner, long wantedBytes, Path policyFile) throws IOException {
     Trailer trailer = Trailer.of(owner.id() + " " + owner.fleet());
     SharedFile file = directory.lock(owner.id());
     try {
@@ -125,7 +132,7 @@ public final class CacheMemory implements AutoCloseable {
       }
       ArenaStore empty = ArenaStore.over(mapping.chunks(), capacityBytes);
       ArenaStore store = layout == null ? empty : restore(empty, layout, file);
-      return new CacheMemory(store, new Attachment(file, trailer), directory.policyFileOf(owner));
+      return new CacheMemory(store, new Attachment(file, trailer), policyFile);
     } catch (IOException | RuntimeException e) {
       try (file) {
         Files.deleteIfExists(file.path);

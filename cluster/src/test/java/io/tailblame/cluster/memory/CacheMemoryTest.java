@@ -37,8 +37,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class CacheMemoryTest {
@@ -122,9 +122,6 @@ class CacheMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the policy's file is named by the fleet, with no fallback to its unnamed identity",
-      withExceptions = AssertionError.class)
   void aServerKeepsItsPolicyWhenItsFleetTakesAName() throws IOException {
     try (CacheMemory unnamed =
         CacheMemory.open(place.toString(), Owner.of("a", "", List.of()), CAPACITY_BYTES)) {
@@ -135,6 +132,32 @@ class CacheMemoryTest {
     try (CacheMemory named =
         CacheMemory.open(place.toString(), Owner.of("a", "shop", List.of()), CAPACITY_BYTES)) {
       assertThat(named.policyFile()).hasContent("policy 1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', c1, '', c1 c2, true",
+    "'', c1 c2, '', c2 c3, true",
+    "shop, c1, '', c1, true",
+    "shop, c1, shop, c2, true",
+    "'', c1, '', c2, false",
+    "'', c1, shop, c2, false",
+    "shop, c1, staging, c1, false"
+  })
+  void aPolicyFollowsItsFleetAndNoOther(
+      String name, String controllers, String nextName, String nextControllers, boolean kept)
+      throws IOException {
+    Files.writeString(policyFileIn(name, controllers), "policy 1");
+
+    assertThat(Files.exists(policyFileIn(nextName, nextControllers))).isEqualTo(kept);
+  }
+
+  private Path policyFileIn(String fleet, String hosts) {
+    var controllers = Stream.of(hosts.split(" ")).map(host -> Address.parse(host + ":7100"));
+    Owner owner = Owner.of("a", fleet, controllers.toList());
+    try (CacheMemory memory = CacheMemory.open(place.toString(), owner, CAPACITY_BYTES)) {
+      return requireNonNull(memory.policyFile());
     }
   }
 
@@ -216,7 +239,7 @@ class CacheMemoryTest {
   @Test
   void aNamesakeInAnotherFleetStartsEmpty() {
     stopCleanly("a");
-    Owner namesake = new Owner("a", "staging");
+    Owner namesake = Owner.of("a", "staging", List.of(Address.parse("staging:7100")));
     try (CacheMemory memory = CacheMemory.open(place.toString(), namesake, CAPACITY_BYTES)) {
       assertThat(inherited(memory.store())).isZero();
     }
