@@ -6,4 +6,4 @@
 
 **Fix.** Each check reads the file. The test is `FleetWatcherTest.aLostSecretFileFailsTheCheckThoughAnotherBackendHasReadIt`.
 
-**Cost.** Edits wait until the file is back.
+**Cost.** Other edits waited until the file was back, [until that was mended](lost-file-blocks-edits.md).

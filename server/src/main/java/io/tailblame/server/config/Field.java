@@ -1,6 +1,8 @@
 package io.tailblame.server.config;
 
 import io.tailblame.plugin.Setting;
+import io.tailblame.sources.support.Secret;
+import io.tailblame.sources.support.Shared;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -36,6 +39,8 @@ public final class Field implements Setting {
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d[\\d_]{0,30}\\.?\\d{0,30}|\\.\\d{1,30})([eE][+-]?\\d{1,2})?");
 
+  private static final Shared<Supplier<String>> SECRET_FILES = new Shared<>();
+
   /** The value of a variable that is not known yet. It will do for a password or a secret. */
   static final String STAND_IN = "a-variable-that-is-not-set";
 
@@ -54,9 +59,14 @@ public final class Field implements Setting {
    * A file's text.
    *
    * @param inPlace whether it was written over the file before it, and so may be unfinished
+   * @param spoiled is told if a file that this process has been reading can no longer be used
    */
   record Origin(
-      String file, String text, boolean inPlace, @Nullable Map<String, String> environment) {
+      String file,
+      String text,
+      boolean inPlace,
+      @Nullable Map<String, String> environment,
+      Consumer<ConfigException> spoiled) {
     ConfigException error(int line, String path, String problem) {
       return new ConfigException(
           file + ":" + line + ": " + (path.isEmpty() ? "" : path + ": ") + problem);
@@ -159,13 +169,35 @@ public final class Field implements Setting {
 
   SecretText secretText() {
     if (secret == null) {
-      secret =
-          new SecretText(
-              secretParts(
-                  path ->
-                      build(() -> SecretText.inFile(Path.of(origin.file()).resolveSibling(path)))));
+      secret = new SecretText(secretParts(this::secretInFile));
     }
     return secret;
+  }
+
+  private Supplier<String> secretInFile(String typedPath) {
+    Path file = build(() -> Path.of(origin.file()).resolveSibling(typedPath));
+    return follow(SECRET_FILES, List.of(file), () -> Secret.inFile(file));
+  }
+
+  /**
+   * Returns the one reader of some files, however many fields and edits name them. It tries them as
+   * the next start would. If that fails, a reader that is at work still has their last good value.
+   */
+  <T> T follow(Shared<T> readers, List<Path> files, Supplier<T> newReader) {
+    List<Path> key = files.stream().map(Path::toAbsolutePath).toList();
+    try {
+      T reader = build(newReader);
+      return readers.get(key, () -> reader);
+    } catch (ConfigException e) {
+      T atWork =
+          readers.get(
+              key,
+              () -> {
+                throw e;
+              });
+      origin.spoiled().accept(e);
+      return atWork;
+    }
   }
 
   @Override

@@ -6,11 +6,13 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
 import io.tailblame.sources.support.Reread;
+import io.tailblame.sources.support.Shared;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public record Fleet(
     Field top) {
   private static final long MIN_CACHE_BYTES = 8L << 20;
   private static final int MAX_BACKENDS = 256;
+  private static final Shared<Supplier<Tls>> TLS_FILES = new Shared<>();
 
   /** Reads a fleet file. Each backend's {@code source} section is checked when it is first used. */
   public static Fleet read(Path file) {
@@ -40,11 +43,11 @@ public record Fleet(
   }
 
   static Fleet parse(Path file, byte[] content, Map<String, String> environment) {
-    return read(Yaml.parse(file.toString(), content, false, environment), file);
+    return read(Yaml.parse(file.toString(), content, false, environment));
   }
 
-  static Fleet read(Field top, Path file) {
-    return top.read(unused -> from(top, file));
+  static Fleet read(Field top) {
+    return top.read(Fleet::from);
   }
 
   /** Parses a server's capacity, for the file and for the flag that overrides it. */
@@ -93,7 +96,7 @@ public record Fleet(
         .toList();
   }
 
-  private static Fleet from(Field top, Path file) {
+  private static Fleet from(Field top) {
     top.get("version").or("1").choice(List.of("1"));
     Map<String, List<Address>> cells = new LinkedHashMap<>();
     top.get("cells").entries().forEach((name, members) -> cells.put(name, addresses(members)));
@@ -105,8 +108,8 @@ public record Fleet(
         top.get("observe_only").or("false").flag(),
         pool,
         top.get("pacing").or("true").flag(),
-        security(top, file),
-        top.get("tls").ifPresent(tls -> pem(tls.get("trust"), file)),
+        security(top),
+        top.get("tls").ifPresent(tls -> tls.get("trust").file()),
         addresses(top.get("controllers")),
         addresses(top.get("relays")),
         cells,
@@ -139,7 +142,7 @@ public record Fleet(
     return list.list().stream().map(item -> item.parse(Address::parse)).toList();
   }
 
-  private static Security security(Field top, Path file) {
+  private static Security security(Field top) {
     Field secret = top.get("secret");
     Security security = Security.NONE;
     if (secret.present()) {
@@ -157,17 +160,18 @@ public record Fleet(
     if (!tls.present()) {
       return security;
     }
-    Path certificate = pem(tls.get("certificate"), file);
-    Path key = pem(tls.get("key"), file);
-    Path trust = pem(tls.get("trust"), file);
-    List<Path> files = List.of(certificate, key, trust);
-    var latest =
-        tls.build(() -> Reread.of(files, contents -> Tls.fromPem(certificate, key, trust)));
-    return security.withTls(Tls.following(latest));
+    List<Field> fields = Stream.of("certificate", "key", "trust").map(tls::get).toList();
+    List<Path> files = fields.stream().filter(Field::present).map(Field::file).toList();
+    return security.withTls(Tls.following(tls.follow(TLS_FILES, files, () -> readTls(fields))));
   }
 
-  private static Path pem(Field field, Path file) {
-    Path path = field.parse(file::resolveSibling);
+  private static Supplier<Tls> readTls(List<Field> fields) {
+    List<Path> files = fields.stream().map(Fleet::pem).toList();
+    return Reread.of(files, contents -> Tls.fromPem(files.get(0), files.get(1), files.get(2)));
+  }
+
+  private static Path pem(Field field) {
+    Path path = field.file();
     if (!Files.isReadable(path)) {
       throw field.error("cannot read " + path + "; give the path of a PEM file");
     }

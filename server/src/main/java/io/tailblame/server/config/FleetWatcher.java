@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -110,17 +111,22 @@ public final class FleetWatcher implements AutoCloseable {
       return;
     }
     boolean inPlace = Objects.equals(key, appliedFrom);
-    Field top = Yaml.parse(file.toString(), seen, inPlace, System.getenv());
+    List<ConfigException> spoiled = new ArrayList<>();
+    Field top = Yaml.parse(file.toString(), seen, inPlace, System.getenv(), spoiled::add);
     List<String> unset = top.unsetVariables().toList();
     Fleet atRestart = unset.isEmpty() ? null : readWithStandIns(unset);
     NewVariables waiting = new NewVariables(readsSources);
     waiting.takeOutOf(top, inForce.top());
-    Fleet edited = Fleet.read(top, file);
+    Fleet edited = Fleet.read(top);
     apply.accept(edited);
     inForce = edited;
     appliedFrom = key;
     problem = problemAtRestart(atRestart == null ? edited : atRestart, checkStart);
     LOG.info("Applied an edit of {}", file);
+    for (ConfigException each : spoiled) {
+      problem = "The next start will refuse the file: " + each.getMessage();
+      LOG.error("{}", problem);
+    }
     for (String field : first.changesNeedingRestart(edited)) {
       LOG.warn("The change to '{}' takes effect at the next restart", field);
     }
@@ -141,7 +147,8 @@ public final class FleetWatcher implements AutoCloseable {
     Map<String, String> environment = new HashMap<>(System.getenv());
     variables.forEach(variable -> environment.put(variable, Field.STAND_IN));
     try {
-      Fleet fleet = Fleet.parse(file, seen, environment);
+      Fleet fleet =
+          Fleet.read(Yaml.parse(file.toString(), seen, false, environment, spoiled -> {}));
       if (readsSources) {
         fleet.backends().values().forEach(backend -> check(backend, fleet));
       }

@@ -1,15 +1,10 @@
 package io.tailblame.server.config;
 
-import io.tailblame.sources.support.Secret;
-import io.tailblame.sources.support.Shared;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** The value of a field that holds a secret, as it is now. Any thread may call it. */
 final class SecretText implements Supplier<String> {
-  private static final Shared<Supplier<String>> FILES = new Shared<>();
-
   /** The parts of the text, what each of them last gave, and those put together. */
   private record Joined(List<Supplier<String>> parts, List<String> texts, String whole) {
     static Joined of(List<Supplier<String>> parts) {
@@ -31,12 +26,6 @@ final class SecretText implements Supplier<String> {
 
   SecretText(List<Supplier<String>> parts) {
     joined = Joined.of(parts);
-  }
-
-  /** Returns the part that a file gives. However many fields name the file, it has one reader. */
-  static Supplier<String> inFile(Path file) {
-    Supplier<String> readNow = Secret.inFile(file); // It throws, as the next start would.
-    return FILES.get(file.toAbsolutePath(), () -> readNow);
   }
 
   /** Returns the same instance until the text changes, since a source asks for each request. */

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,23 @@ public final class Yaml {
   /** Parses a file. With an environment, {@code ${NAME}} in a value stands for that variable. */
   static Field parse(
       String name, byte[] content, boolean inPlace, @Nullable Map<String, String> environment) {
+    return parse(
+        name,
+        content,
+        inPlace,
+        environment,
+        spoiled -> {
+          throw spoiled;
+        });
+  }
+
+  /** See {@link Field.Origin}. */
+  static Field parse(
+      String name,
+      byte[] content,
+      boolean inPlace,
+      @Nullable Map<String, String> environment,
+      Consumer<ConfigException> spoiled) {
     if (content.length > MAX_FILE_BYTES) {
       throw new ConfigException(name + ": the file is over the limit of 1MB");
     }
@@ -93,7 +111,8 @@ public final class Yaml {
       StringWriter text = new StringWriter();
       new UnicodeReader(new ByteArrayInputStream(content)).transferTo(text);
       try (YAMLParser parser = FACTORY.createParser(text.toString())) {
-        return new Yaml(new Field.Origin(name, text.toString(), inPlace, environment), parser)
+        return new Yaml(
+                new Field.Origin(name, text.toString(), inPlace, environment, spoiled), parser)
             .document();
       }
     } catch (IOException e) {

@@ -205,6 +205,35 @@ class FleetWatcherTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"cert.pem", "password"})
+  void aLostFileIsNamedAndHoldsUpNoOtherEdit(String lost) throws Exception {
+    Programs.certify(directory);
+    Files.writeString(directory.resolve("password"), "made-up");
+    String text =
+        FILE
+            + "- {name: b, type: redis, source: {url: 'redis://h', password: '${file:password}'}}\n"
+            + "tls: {certificate: cert.pem, key: key.pem, trust: cert.pem}\n";
+    Path file = Files.writeString(directory.resolve("fleet.yaml"), text);
+    try (FleetWatcher watcher = new FleetWatcher(file, true)) {
+      List<Long> goals = new ArrayList<>();
+      Consumer<Fleet> apply =
+          fleet -> {
+            fleet.backends().values().forEach(BackendConfig::connector);
+            goals.add(fleet.goalNanos());
+          };
+      apply.accept(watcher.first());
+      Files.delete(directory.resolve(lost));
+
+      Files.writeString(file, text + "goal: 1s\n");
+      watcher.poll(apply, fleet -> {});
+      watcher.poll(apply, fleet -> {});
+
+      assertThat(goals).containsExactly(150_000_000L, 1_000_000_000L);
+      assertThat(watcher.problem()).contains("next start will refuse", lost);
+    }
+  }
+
   @Test
   void aControllerNeedsNoVariableOfAFeed() throws IOException {
     FleetWatcher controller = watcher(false);

@@ -2,7 +2,6 @@ package io.tailblame.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.Path;
 import java.util.Map;
 
 /** Fleet files, as a watcher gives them. */
@@ -18,6 +17,6 @@ public final class Fleets {
   }
 
   private static Fleet read(String text, boolean inPlace) {
-    return Fleet.read(Yaml.parse("f", text.getBytes(UTF_8), inPlace, Map.of()), Path.of("f"));
+    return Fleet.read(Yaml.parse("f", text.getBytes(UTF_8), inPlace, Map.of()));
   }
 }
