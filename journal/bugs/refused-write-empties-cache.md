@@ -6,4 +6,10 @@
 
 **Cause.** The exception skips the release of the hold, and an unknown key evicts the whole cache before the rollback is known.
 
-**Fix.** None has been tried, and there is no test yet. Releasing in `finally` would be wrong if the write had committed.
+**Fix.** A hold commits with its write or not at all, and is no longer sent after a rollback. An eviction that depends on a commit drops nothing before it.
+
+**Weighed, not built.** Releasing the hold in `finally` is wrong if the commit threw and yet took effect.
+
+**Cost.** None. If such a method throws and something has committed, the whole cache is still evicted, since nobody gives the key.
+
+**Test.** `UnknownKeysTest.aWriteThatIsRefusedAtItsCommitSendsNothing` and `aWriteThatRollsBackLeavesItsOwnInstancesEntries`.

@@ -6,4 +6,8 @@
 
 **Cause.** The key is left to Spring, whose interceptor does nothing until all beans are made.
 
-**Fix.** None has been tried, and there is no test yet. Until then, such a key could evict the whole cache.
+**Fix.** A key is left to Spring only if its interceptor was seen to resolve that call's caches. Otherwise the write evicts the whole cache, in its own transaction.
+
+**Cost.** Each such write at start-up empties the cache on every instance.
+
+**Test.** `UnknownKeysTest.aWriteAsTheAppStartsEvictsEveryKey`.

@@ -54,6 +54,10 @@ final class AppCaches implements AutoCloseable {
     }
   }
 
+  Set<String> served() {
+    return served;
+  }
+
   boolean isServed(String name) {
     return served.contains(name);
   }

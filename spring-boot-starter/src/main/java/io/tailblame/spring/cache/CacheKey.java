@@ -10,6 +10,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Currency;
 import java.util.List;
@@ -109,7 +110,17 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
     return '{' + (group.isEmpty() ? "_" : tidy(group)) + '}';
   }
 
-  private static boolean isPlain(@Nullable Object part) {
+  /** Returns whether a key can be spelt with no call of the app's code, such as its own list's. */
+  static boolean isMadeOfPlain(@Nullable Object key) {
+    if (key == null || isPlain(key)) {
+      return true;
+    }
+    boolean mayBeApps = key instanceof List && key.getClass() != ArrayList.class;
+    List<?> parts = mayBeApps ? null : partsOf(key);
+    return parts != null && parts.stream().allMatch(CacheKey::isMadeOfPlain);
+  }
+
+  static boolean isPlain(@Nullable Object part) {
     return part != null
         && (part instanceof Enum
             || SPELT.contains(part.getClass())

@@ -96,10 +96,9 @@ public class CacheableAutoConfiguration {
   @Bean
   @Lazy(false)
   Takeover tailblameTakeover(CacheInterceptor springs, ConfigurableListableBeanFactory beans) {
-    Takeover takeover =
-        new Takeover(
-            beans.getBean(MANAGER, TailblameCacheManager.class), springs.getCacheResolver());
-    springs.setCacheResolver(takeover::resolve);
+    Takeover takeover = new Takeover(beans.getBean(MANAGER, TailblameCacheManager.class), springs);
+    springs.setCacheResolver(call -> takeover.noting(takeover.resolve(call)));
+    springs.setBeanFactory(takeover.noting(beans));
     tellJCache(beans, "cacheManager", takeover.asManager());
     return takeover;
   }
@@ -163,12 +162,11 @@ public class CacheableAutoConfiguration {
     return new ServedCaches(beans);
   }
 
-  /** Spring Boot's own configuration looks for beans of its superclass. */
   @Bean(autowireCandidate = false)
   @Role(ROLE_INFRASTRUCTURE)
   static EarlyEvictions tailblameEarlyEvictions(
-      CacheInterceptor springs, CacheOperationSource annotations, ServedCaches caches) {
-    return new EarlyEvictions(springs, annotations, caches);
+      CacheOperationSource annotations, ServedCaches caches) {
+    return new EarlyEvictions(annotations, caches);
   }
 
   @Bean

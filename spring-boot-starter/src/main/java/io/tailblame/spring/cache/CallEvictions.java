@@ -6,36 +6,72 @@ import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The evictions of one call of an annotated method. It belongs to the call's thread. */
+/**
+ * The evictions of one call of an annotated method. It belongs to the call's thread.
+ *
+ * <p>Each commit during the call carries them, with one of {@link Holds} in place of any that is in
+ * doubt. Spring's interceptor settles the doubt when it evicts. If it never does, as after an
+ * exception, all that was in doubt is evicted, unless nothing commits.
+ */
 final class CallEvictions {
   /** A load that begins this soon after a change is never renewed, so a repeat needs no row. */
   private static final long SAME_CHANGE_NANOS = MILLISECONDS.toNanos(250);
 
-  /** The name of the call in each of its {@link Holds}. */
+  /** The name of the call in each of its holds. */
   private final Map<TailblameCache, String> holds = new HashMap<>();
 
+  private final List<Eviction> heard = new ArrayList<>();
+  private @Nullable Set<TailblameCache> given;
   private Supplier<List<Eviction>> evictions = List::of;
+  private List<Eviction> doubts = List.of();
   private List<Eviction> announced = List.of();
   private long announcedNanos;
-  private boolean awaitsSpring;
 
-  /** Says what the method would evict if it ended now. */
-  void willEvict(Supplier<List<Eviction>> soFar) {
-    evictions = soFar;
+  /** Whether a write may have committed while an eviction was in doubt. */
+  private boolean mayHaveWritten;
+
+  /** Says that Spring's interceptor has been given its caches, of which these are tailblame's. */
+  void noteGiven(Collection<TailblameCache> caches) {
+    if (given == null) {
+      given = new LinkedHashSet<>();
+    }
+    given.addAll(caches);
   }
 
-  /** Returns what it has evicted, or will. A hold stands for each key that is still unknown. */
+  /** Returns null if Spring's interceptor is not at work in this call. */
+  @Nullable Collection<TailblameCache> given() {
+    return given;
+  }
+
+  /** Notes an eviction by Spring's interceptor, and returns whether it still needs a row. */
+  boolean hear(Eviction eviction) {
+    heard.add(eviction);
+    return !announced.contains(eviction)
+        || Clock.SYSTEM.nanos() - announcedNanos >= SAME_CHANGE_NANOS;
+  }
+
+  List<Eviction> heard() {
+    return heard;
+  }
+
+  /** Says that the method begins, and what it would evict if it ended at any time. */
+  void willEvict(Supplier<List<Eviction>> soFar) {
+    // A method may run for long, and one needless eviction costs less than a long hold.
+    evictions =
+        () -> soFar.get().stream().map(it -> it.isUnknown() ? it : it.forCertain()).toList();
+  }
+
+  /** Returns what a commit must carry now. */
   List<Eviction> soFar() {
-    Supplier<List<Eviction>> own = evictions;
-    evictions = List::of; // A key's expression may commit a transaction too.
-    List<Eviction> found = own.get();
-    evictions = own;
-    return found.stream().map(it -> it.isUnknown() ? holdOf(it.cache()) : it).toList();
+    return evictions.get().stream().map(it -> it.isInDoubt() ? holdOf(it.cache()) : it).toList();
   }
 
   private Eviction holdOf(TailblameCache cache) {
@@ -43,48 +79,56 @@ final class CallEvictions {
         cache, Holds.HOLD + holds.computeIfAbsent(cache, first -> UUID.randomUUID().toString()));
   }
 
-  /** Announces the method's evictions, which Spring's own interceptor will make again. */
-  void announce(List<Eviction> found, boolean onlyAtCommit) {
-    List<Eviction> made = new ArrayList<>();
-    for (Eviction each : found) {
-      if (each.change().equals(Eviction.LEFT_TO_SPRING)) {
-        awaitsSpring = true;
-        made.add(holdOf(each.cache()));
-      } else {
-        made.add(each.isUnknown() ? each.ofWholeCache() : each);
+  /** Says that the method has ended, and announces the evictions that are certain. */
+  void announce(List<Eviction> found, boolean threw) {
+    List<Eviction> certain = found.stream().filter(it -> !it.isInDoubt()).toList();
+    boolean onlyAtCommit = threw && !mayHaveWritten;
+    if (!TransactionEvictions.isOpen() && !threw) {
+      mayHaveWritten = true;
+    }
+    evictions = () -> found;
+    doubts = found.stream().filter(Eviction::isInDoubt).toList();
+    announced = certain;
+    announcedNanos = Clock.SYSTEM.nanos();
+    certain.forEach(eviction -> TransactionEvictions.announce(eviction, onlyAtCommit));
+    if (given == null || doubts.isEmpty()) {
+      settle(/* springHasEvicted= */ false);
+    }
+  }
+
+  /** Ends the doubts and their holds, since Spring's interceptor will do no more. */
+  void settle(boolean springHasEvicted) {
+    for (Eviction doubt : doubts) {
+      boolean commitIsToCome = TransactionEvictions.isOpen();
+      if (!springHasEvicted && (mayHaveWritten || commitIsToCome)) {
+        TransactionEvictions.announce(doubt.forCertain(), /* onlyAtCommit= */ !mayHaveWritten);
+      } else if (commitIsToCome
+          && heard.stream().noneMatch(it -> it.cache().equals(doubt.cache()))) {
+        // A decorator may be keeping Spring's eviction until after the commit.
+        TransactionEvictions.announce(holdOf(doubt.cache()), /* onlyAtCommit= */ true);
       }
     }
-    if (!awaitsSpring) {
-      made.addAll(releases());
+    // A commit that threw may have taken effect. Its hold then did too, and must run out.
+    if (springHasEvicted || mayHaveWritten) {
+      holds.forEach(
+          (cache, call) ->
+              TransactionEvictions.sendAtEnd(new Eviction(cache, Holds.RELEASE + call)));
     }
-    evictions = () -> made;
-    announced = onlyAtCommit ? List.of() : made;
-    announcedNanos = Clock.SYSTEM.nanos();
-    made.forEach(eviction -> TransactionEvictions.announce(eviction, onlyAtCommit));
+    holds.clear();
+    doubts = List.of();
+    evictions = () -> announced;
   }
 
-  /** Says that Spring's interceptor has made its own evictions. */
-  void noteSpringsEnd() {
-    if (awaitsSpring) {
-      releases().forEach(it -> TransactionEvictions.announce(it, /* onlyAtCommit= */ false));
-    }
-  }
-
-  private List<Eviction> releases() {
-    return holds.entrySet().stream()
-        .map(it -> new Eviction(it.getKey(), Holds.RELEASE + it.getValue()))
-        .toList();
+  /** A statement may commit by itself while a transaction is suspended. */
+  void noteSuspension() {
+    mayHaveWritten |= !holds.isEmpty();
   }
 
   /** Other instances see a row only at its commit, however long that took. */
   void noteCommitOf(Collection<Eviction> rows) {
+    mayHaveWritten |= !holds.isEmpty();
     if (rows.containsAll(announced)) {
       announcedNanos = Clock.SYSTEM.nanos();
     }
-  }
-
-  boolean hasJustAnnounced(Eviction eviction) {
-    return announced.contains(eviction)
-        && Clock.SYSTEM.nanos() - announcedNanos < SAME_CHANGE_NANOS;
   }
 }

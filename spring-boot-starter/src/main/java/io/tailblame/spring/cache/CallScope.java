@@ -81,9 +81,14 @@ final class CallScope {
       CallScope scope = known != null && hasScope ? known : new CallScope(call);
       Step marked =
           () -> scope.at(Place.INTERCEPTOR, () -> springs.invoke(new Onward(call, scope)));
-      Object result = hasScope ? marked.run() : scope.run(marked);
-      scope.evictions.noteSpringsEnd();
-      return result;
+      boolean returned = false;
+      try {
+        Object result = hasScope ? marked.run() : scope.run(marked);
+        returned = true;
+        return result;
+      } finally {
+        scope.evictions.settle(/* springHasEvicted= */ returned);
+      }
     };
   }
 

@@ -2,11 +2,11 @@ package io.tailblame.spring.cache;
 
 /** A change to one cache: a {@link CacheKey#change}, every key, or one of {@link Holds}. */
 record Eviction(TailblameCache cache, String change) {
-  /** Stands for a key that cannot be worked out yet. It is never sent. */
-  static final String UNKNOWN = "";
+  /** Begins a change that may prove too wide, or needless. Such a change is never sent. */
+  private static final String DOUBT = "~";
 
-  /** Stands for a key that only Spring's own interceptor will work out. It is never sent. */
-  static final String LEFT_TO_SPRING = "~";
+  /** Stands for a key that cannot be worked out yet. */
+  static final String UNKNOWN = DOUBT + CacheKey.EVERY_KEY;
 
   /** Returns how a cache's rows in the change table begin. */
   static String prefixOf(String cacheName) {
@@ -23,6 +23,22 @@ record Eviction(TailblameCache cache, String change) {
 
   boolean isUnknown() {
     return change.equals(UNKNOWN);
+  }
+
+  boolean isInDoubt() {
+    return change.startsWith(DOUBT);
+  }
+
+  Eviction inDoubt() {
+    return isInDoubt() ? this : new Eviction(cache, DOUBT + change);
+  }
+
+  Eviction forCertain() {
+    return isInDoubt() ? new Eviction(cache, change.substring(DOUBT.length())) : this;
+  }
+
+  boolean isHold() {
+    return change.startsWith(Holds.HOLD);
   }
 
   void dropHere() {

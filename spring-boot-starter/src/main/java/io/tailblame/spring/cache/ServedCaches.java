@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -10,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.springframework.beans.BeansException;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.cache.Cache;
+import org.springframework.cache.interceptor.CacheOperation;
 import org.springframework.cache.interceptor.CacheOperationInvocationContext;
 import org.springframework.cache.support.NoOpCache;
 
@@ -27,6 +29,7 @@ final class ServedCaches {
 
   // Guarded by this object's lock.
   private final Set<String> toClear = new HashSet<>();
+  private boolean clearsAll;
 
   ServedCaches(BeanFactory beans) {
     this.beans = beans;
@@ -48,35 +51,48 @@ final class ServedCaches {
     }
   }
 
-  Collection<? extends Cache> resolve(CacheOperationInvocationContext<?> call) {
-    Takeover known = takeover;
-    if (known == null) {
-      throw new IllegalStateException("the caches are not made yet");
-    }
-    return known.resolve(call);
-  }
-
   /** JCache's interceptor is at work even while the app starts. */
   Collection<? extends Cache> resolveForJCache(CacheOperationInvocationContext<?> call) {
     openEarly();
-    if (takeover != null) {
-      return resolve(call);
+    Takeover known = takeover;
+    if (known != null) {
+      return known.resolve(call);
     }
     clearAtStart(call.getOperation().getCacheNames());
     return call.getOperation().getCacheNames().stream().map(NoOpCache::new).toList();
   }
 
-  /** Returns the backend of a cache that an annotation was given, if it has one yet. */
-  @Nullable TailblameCache backendOf(Cache cache) {
+  /**
+   * Returns an annotation's caches while Spring's interceptor resolves none. Only a resolver could
+   * say which are meant by an annotation with no names, so all are cleared at the start.
+   */
+  List<TailblameCache> namedBy(CacheOperation operation) {
     Takeover known = takeover;
-    CachePart part = known == null ? null : known.caches().recognise(cache);
-    return part == null ? null : part.whole();
+    Set<String> names = operation.getCacheNames();
+    boolean isServed =
+        operation.getCacheManager().isEmpty() && operation.getCacheResolver().isEmpty();
+    if (((known == null || !isServed || names.isEmpty()) && clearAtStart(names)) || known == null) {
+      return List.of();
+    }
+    return (names.isEmpty() ? known.caches().served() : names)
+        .stream()
+            .filter(name -> isServed || known.caches().isServed(name))
+            .map(known.manager()::backendOf)
+            .toList();
   }
 
-  synchronized void clearAtStart(Collection<String> names) {
+  boolean hasUsualKeyGenerator() {
+    Takeover known = takeover;
+    return known != null && known.hasUsualKeyGenerator;
+  }
+
+  /** Returns false if it is too late for that. */
+  private synchronized boolean clearAtStart(Collection<String> names) {
     if (!started) {
       toClear.addAll(names);
+      clearsAll |= names.isEmpty();
     }
+    return !started;
   }
 
   /** Starts the manager, once all the app's beans are made. */
@@ -86,8 +102,9 @@ final class ServedCaches {
     manager.start(survey, made.oldManagers());
     synchronized (this) {
       started = true;
-      toClear.retainAll(survey.cacheNames());
-      toClear.forEach(name -> manager.backendOf(name).announce(CacheKey.EVERY_KEY));
+      survey.cacheNames().stream()
+          .filter(name -> clearsAll || toClear.contains(name))
+          .forEach(name -> manager.backendOf(name).announce(CacheKey.EVERY_KEY));
     }
   }
 }

@@ -332,7 +332,7 @@ final class TailblameCache {
   void announce(String change) {
     Eviction eviction = new Eviction(this, change);
     CallScope scope = CallScope.ofAnnotation();
-    if (scope != null && scope.evictions.hasJustAnnounced(eviction)) {
+    if (scope != null && !scope.evictions.hear(eviction)) {
       eviction.dropHere();
     } else {
       TransactionEvictions.announce(eviction, /* onlyAtCommit= */ false);

@@ -56,6 +56,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   private final Set<Eviction> all = new LinkedHashSet<>();
   private final Set<Eviction> evenAtRollback = new LinkedHashSet<>();
   private final Set<Eviction> unsent = new LinkedHashSet<>();
+  private final List<Eviction> last = new ArrayList<>();
   private final Suspension suspension = new Suspension(TransactionEvictions::queue);
   private Phase phase = Phase.OPEN;
   private boolean hasListener;
@@ -63,15 +64,31 @@ final class TransactionEvictions implements TransactionSynchronization {
 
   /** Makes an eviction known: here at once, and to other instances through the change table. */
   static void announce(Eviction eviction, boolean onlyAtCommit) {
-    eviction.dropHere();
     TransactionEvictions transaction = hook();
     if (transaction != null && transaction.phase != Phase.COMMITTED) {
       transaction.add(eviction, onlyAtCommit);
     } else {
+      eviction.dropHere();
       // A hook that runs after a commit can still write on its connection, which commits later.
       var unused = insert(List.of(eviction), Phase.COMMITTED);
       queue(List.of(eviction));
     }
+  }
+
+  /** Has a row sent after all those of the thread's transaction, however that ends. */
+  static void sendAtEnd(Eviction row) {
+    TransactionEvictions transaction = hook();
+    if (transaction != null) {
+      transaction.last.add(row);
+    } else {
+      queue(List.of(row));
+    }
+  }
+
+  /** Returns whether the thread's transaction is yet to commit. That commit will then be seen. */
+  static boolean isOpen() {
+    TransactionEvictions transaction = hook();
+    return transaction != null && transaction.phase != Phase.COMMITTED;
   }
 
   /** Returns whether the thread's transaction has evicted from a cache, and so must not read it. */
@@ -104,6 +121,7 @@ final class TransactionEvictions implements TransactionSynchronization {
     caches.add(eviction.cache());
     all.add(eviction);
     if (!onlyAtCommit) {
+      eviction.dropHere();
       evenAtRollback.add(eviction);
     }
     unsent.add(eviction);
@@ -166,6 +184,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   public void suspend() {
     wasSuspended = true;
     List<Eviction> open = ofOpenCalls();
+    CallScope.openCalls().forEach(CallEvictions::noteSuspension);
     all.addAll(open);
     unsent.addAll(open);
     suspension.begin(open);
@@ -198,12 +217,13 @@ final class TransactionEvictions implements TransactionSynchronization {
   @Override
   public void afterCompletion(int status) {
     suspension.cancel();
-    all.forEach(Eviction::dropHere);
+    Set<Eviction> owed = status == STATUS_ROLLED_BACK && !wasSuspended ? evenAtRollback : all;
+    owed.forEach(Eviction::dropHere);
+    // A hold that was inserted has shared the write's fate, whatever that was.
     queue(
-        switch (status) {
-          case STATUS_COMMITTED -> unsent;
-          case STATUS_ROLLED_BACK -> wasSuspended ? all : evenAtRollback;
-          default -> all;
-        });
+        owed.stream()
+            .filter(it -> unsent.contains(it) || (status != STATUS_COMMITTED && !it.isHold()))
+            .toList());
+    queue(last);
   }
 }

@@ -39,7 +39,7 @@ import org.springframework.transaction.support.TransactionSynchronization;
 @TestInstance(PER_CLASS)
 class BesideCaffeineTest {
   /** Keeps each eviction and its transaction, which the change table does only for a while. */
-  private static final String HISTORY =
+  static final String HISTORY =
       """
       CREATE TABLE history (key text, xid xid8);
       CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS
@@ -205,19 +205,7 @@ class BesideCaffeineTest {
                           shop.insert(id);
                           ((ConnectionHolder) getResource(shop.source())).setTimeoutInMillis(-1);
                         })));
-    writes.add(
-        new Write(
-            "gets its key at the commit",
-            true,
-            (shop, id) ->
-                shop.sales()
-                    .create(
-                        () -> {
-                          Long[] key = {null};
-                          shop.insert(id);
-                          Hook.BEFORE_COMPLETION.add(() -> key[0] = id);
-                          return key;
-                        })));
+    writes.add(LATE_KEY);
     writes.add(
         inMethod(
             "fails after a write outside its transaction",
@@ -247,6 +235,20 @@ class BesideCaffeineTest {
           "has no transaction",
           false,
           (shop, id) -> shop.sales().writeLoosely(id, () -> shop.insert(id)));
+
+  private static final Write LATE_KEY =
+      new Write(
+          "gets its key at the commit",
+          false,
+          (shop, id) ->
+              shop.sales()
+                  .create(
+                      () -> {
+                        Long[] key = {null};
+                        shop.insert(id);
+                        Hook.BEFORE_COMPLETION.add(() -> key[0] = id);
+                        return key;
+                      }));
 
   private record Outcome(Class<?> thrown, int rows) {}
 
@@ -284,6 +286,14 @@ class BesideCaffeineTest {
     } else {
       eventually().until(() -> lastSaleIsEvicted(false));
     }
+  }
+
+  @Test
+  void aWriteThatGetsItsKeyAtTheCommitCommitsWithAHold() {
+    compare(LATE_KEY, onPostgres);
+
+    assertThat(postgres.sql("SELECT key FROM history JOIN sales USING (xid) WHERE id = " + lastId))
+        .startsWith("sales::" + Holds.HOLD);
   }
 
   @Test

@@ -1,0 +1,89 @@
+package io.tailblame.spring.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.aopalliance.intercept.MethodInterceptor;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.aop.framework.ProxyFactory;
+
+class PlainExpressionsTest {
+  record Owner(String name) {}
+
+  public static class Product {
+    public String sku = "a7";
+    public int doubled = 2;
+    long number = 7;
+    boolean live = true;
+    Owner owner = new Owner("ann");
+
+    public long getId() {
+      return number;
+    }
+
+    public boolean isLive() {
+      return live;
+    }
+
+    public Owner getOwner() {
+      return owner;
+    }
+
+    public int getDoubled() {
+      return 2 * doubled;
+    }
+  }
+
+  interface Service {
+    Object save(long id, Product product, Object proxy, String... tags);
+  }
+
+  private static Object valueOf(String expression) {
+    MethodInterceptor evaluate = call -> PlainExpressions.with(call, null).valueOf(expression);
+    ProxyFactory service = new ProxyFactory((Service) (id, product, proxy, tags) -> null);
+    service.addAdvice(evaluate);
+    return ((Service) service.getProxy())
+        .save(1, new Product(), new ProxyFactory(new Product()).getProxy(), "new");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'all'; all
+          "#p0"; 1
+          "#p1.id"; 7
+          "#p1.sku + '-' + #a0"; a7-1
+          {#p0, #p1.owner.name}; [1, ann]
+          !#p1.live or #p0 > 1; false
+          "#p1 != null and #result == null"; true
+          "#result?.id ?: #p0"; 1
+          """)
+  void anExpressionOfFieldsAndPlainValuesIsKnown(String expression, String value) {
+    assertThat(valueOf(expression)).hasToString(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#p1.doubled",
+        "#p1.number",
+        "#p1.getId()",
+        "#p1['doubled']",
+        "#p2.id",
+        "#p3",
+        "'of ' + #p1",
+        "#p1 == #p2",
+        "#root == null",
+        "target",
+        "@owners.first",
+        "T(Math).PI",
+        "new String('a')"
+      })
+  void anExpressionThatMayRunTheAppsCodeIsUnknown(String expression) {
+    assertThat(valueOf(expression)).isNull();
+  }
+}
