@@ -4,8 +4,8 @@
 
 **Cause.** PostgreSQL counted the second write 10 s late, when the feed had forgotten its event.
 
-**Fix.** Recent events are set against later counts.
+**Tried and failed.** Setting recent events against later counts. That could [excuse a write that was left out](spare-events-hide-uncaptured-table.md).
 
-**Cost.** A change of a primary key gives two events, so it can [excuse a write that is left out](spare-events-hide-uncaptured-table.md).
+**Fix.** The feed no longer reads the statistics. With `captures_publication`, a restart costs nothing. Without it, [every restart now resets the feed](debezium-settings-hide-writes.md), since the connector may have left a table out.
 
-**Test.** `ConnectorWatchTest.aWriteWhoseEventCameBeforeTheRestartMayBeCountedAfterIt`.
+**Test.** `DebeziumTest.aConnectorThatIsKilledAndSendsEventsTwiceCostsNoReset`.

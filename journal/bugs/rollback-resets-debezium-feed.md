@@ -4,8 +4,6 @@
 
 **Cause.** The [check for a table that is left out](debezium-settings-hide-writes.md) used counts that include rows which were rolled back.
 
-**Fix.** The count of changes since the last `ANALYZE`, which only a commit raises, must have changed too.
+**Fix.** At first, a count that only a commit raises had to change too. The feed now reads no statistics at all.
 
-**Cost.** None. A rollback that is counted in the same round as an `ANALYZE` can still reset the feed.
-
-**Test.** `ConnectorWatchTest.aWriteThatWasRolledBackNeedsNoEvent`.
+**Test.** None, since that check is gone.

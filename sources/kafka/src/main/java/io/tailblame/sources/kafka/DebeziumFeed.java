@@ -33,6 +33,7 @@ public final class DebeziumFeed {
   private final SortedMap<String, KeyPattern> watched = new TreeMap<>();
   private @Nullable Supplier<String> password;
   private @Nullable String publication;
+  private boolean capturesPublication;
 
   private DebeziumFeed(KafkaCluster cluster, String prefix, String url, String user) {
     this.cluster = cluster;
@@ -72,6 +73,17 @@ public final class DebeziumFeed {
    */
   public DebeziumFeed publication(String name) {
     publication = name;
+    return this;
+  }
+
+  /**
+   * Gives your word that the connector captures every table of its publication, as it does with
+   * {@code publication.autocreate.mode=filtered} or with no list of tables. Without this, each
+   * restart of the connector drops the entries, and the feed starts only once each watched table
+   * has been written.
+   */
+  public DebeziumFeed capturesPublication() {
+    capturesPublication = true;
     return this;
   }
 
@@ -123,6 +135,9 @@ public final class DebeziumFeed {
     }
     SortedMap<String, KeyPattern> tables = new TreeMap<>(watched);
     return new DebeziumPipeline(
-        prefix, tables, new ProbeTable(url, user, password, tables, publication));
+        prefix,
+        tables,
+        new ProbeTable(url, user, password, tables, publication),
+        capturesPublication);
   }
 }

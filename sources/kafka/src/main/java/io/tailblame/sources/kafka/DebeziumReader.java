@@ -15,6 +15,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -54,7 +55,7 @@ final class DebeziumReader implements TopicReader {
   private record Views(
       DatabaseView first, long firstNanos, DatabaseView latest, long latestNanos) {}
 
-  final ConnectorWatch connector = new ConnectorWatch();
+  final ConnectorWatch connector;
   private final DebeziumPipeline pipeline;
   private final List<TopicFacts> topics;
   private final String identity;
@@ -74,6 +75,7 @@ final class DebeziumReader implements TopicReader {
   private long lastBeat = -1;
   private int probesHeldUp;
   private long firstBackNanos = Long.MAX_VALUE;
+  private long lastBackNanos = Probes.NEVER;
   private long provenNanos = Probes.NEVER;
 
   DebeziumReader(DebeziumPipeline pipeline, List<TopicFacts> topics, String reason, Clock clock) {
@@ -81,6 +83,8 @@ final class DebeziumReader implements TopicReader {
     this.topics = topics;
     this.reason = reason;
     this.clock = clock;
+    connector =
+        new ConnectorWatch(pipeline.capturesPublication() ? Set.of() : pipeline.watched().keySet());
     identity =
         topics.stream().map(topic -> topic.id() + "/" + topic.partitionCount()).toList()
             + " "
@@ -166,7 +170,7 @@ final class DebeziumReader implements TopicReader {
   }
 
   private void takeRow(RowEvent event) throws LostChanges {
-    connector.takeEvent(event, clock.nanos());
+    connector.takeEvent(event);
     pending.add(event, clock.nanos(), unpublished);
     if (clock.nanos() - sentNanos(event.beat()) < PROMPT_NANOS) {
       probesHeldUp++;
@@ -218,8 +222,12 @@ final class DebeziumReader implements TopicReader {
     probesHeldUp = 0;
     pending.takeStraysBefore(sentNanos, unpublished);
     publish(place);
-    firstBackNanos = Math.min(firstBackNanos, clock.nanos());
-    if (log.head() == null && canStart(seen) && isPastBacklog(sentNanos)) {
+    lastBackNanos = clock.nanos();
+    firstBackNanos = Math.min(firstBackNanos, lastBackNanos);
+    if (log.head() == null
+        && connector.capturesAll()
+        && canStart(seen)
+        && isPastBacklog(sentNanos)) {
       long epoch = Key.of(identity + seen.first().history()).hash();
       log.restartAt(new Position(epoch, places.placeOf(place.offset())), reason);
     }
@@ -262,6 +270,11 @@ final class DebeziumReader implements TopicReader {
     }
     if (!seen.latest().hasEndedAllBefore(seen.first().probeXid())) {
       return "it waits for the end of the write transactions that were open as it started";
+    }
+    Set<String> unproven = connector.unprovenTables();
+    if (!unproven.isEmpty() && clock.nanos() - lastBackNanos < PROMPT_NANOS) {
+      return "nothing shows that the running connector captures %s. Write a row there, and check table.include.list. For a table that is seldom written, see the feed's captures_publication"
+          .formatted(String.join(" and ", unproven));
     }
     if (next == null) {
       return "no probe is coming back. Check that the connector is running, has provide.transaction.metadata=true, and captures "

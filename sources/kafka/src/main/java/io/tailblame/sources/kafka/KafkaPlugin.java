@@ -84,6 +84,9 @@ public final class KafkaPlugin implements FeedPlugin {
     }
     tables.forEach((table, key) -> key.parse(text -> changes.watch(table, text)));
     feed.find("publication").ifPresent(name -> changes.publication(name.text()));
+    if (feed.get("captures_publication").or("false").flag()) {
+      changes.capturesPublication();
+    }
     return changes;
   }
 

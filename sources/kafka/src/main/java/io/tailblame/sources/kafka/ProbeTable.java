@@ -60,17 +60,11 @@ final class ProbeTable {
   /** Two inserts, two deletes, an update that changes nothing, and the probe itself. */
   static final int TRIAL_EVENTS = 6;
 
-  /** Before version 15, each reading of the statistics has the server write them to a file. */
-  private static final String STATISTICS =
+  private static final String LOGS_OLD_ROWS =
       """
-      WITH RECURSIVE parts(name, id) AS (SELECT name, to_regclass(name)::oid FROM unnest(?::text[]) name
-        UNION SELECT name, inhrelid FROM pg_inherits JOIN parts ON inhparent = id)
-      SELECT replace(name, '"', ''), sum(CASE WHEN current_setting('server_version_num')::int >= 150000
-          THEN pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_updated(id) + pg_stat_get_tuples_deleted(id) END),
-        sum(CASE WHEN current_setting('server_version_num')::int >= 150000 THEN hashtext((pg_stat_get_mod_since_analyze(id),
-          pg_stat_get_analyze_count(id), pg_stat_get_autoanalyze_count(id))::text) END),
-        bool_or((SELECT relreplident = 'f' FROM pg_class WHERE oid = id))
-      FROM parts GROUP BY name
+      WITH RECURSIVE parts(id) AS (SELECT to_regclass(name)::oid FROM unnest(?::text[]) name
+        UNION SELECT inhrelid FROM pg_inherits JOIN parts ON inhparent = id)
+      SELECT FROM pg_class WHERE oid = ANY(ARRAY(TABLE parts)) AND relreplident = 'f' LIMIT 1
       """;
 
   /** A crash resets the statistics. A publication's tables and schemas each depend on it. */
@@ -135,6 +129,9 @@ final class ProbeTable {
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
       UNION ALL SELECT format('has a key in the virtual column %I, which is not logged', attname)
         FROM keys WHERE attgenerated = 'v'
+      UNION ALL SELECT format('has a key in the generated column %I, which is not published. Spell the key from the columns behind it, or on PostgreSQL 18 set the publication''s publish_generated_columns', attname)
+        FROM keys, carriers JOIN pg_publication p ON pubname = name
+        WHERE attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' IS DISTINCT FROM 's'
       UNION ALL SELECT format('has rows in %s, which is unlogged or foreign, so its writes give no events', oid::regclass)
         FROM pg_class WHERE oid = ANY(ARRAY(TABLE parts)) AND (relpersistence <> 'p' OR relkind = 'f')
       UNION ALL SELECT 'may have updates that the connector skips. Run the SQL that ''tailblame sql'' prints again, so that the feed can test that'
@@ -252,16 +249,10 @@ final class ProbeTable {
     }
   }
 
-  Map<String, ConnectorWatch.Table> statistics(Connection connection) throws SQLException {
-    try (PreparedStatement query = prepare(connection, STATISTICS)) {
+  boolean logsOldRows(Connection connection) throws SQLException {
+    try (PreparedStatement query = prepare(connection, LOGS_OLD_ROWS)) {
       query.setObject(1, watched.keySet().stream().map(ProbeTable::quoted).toArray(String[]::new));
-      Map<String, ConnectorWatch.Table> tables = new HashMap<>();
-      for (ResultSet row = rows(query); row.next(); ) {
-        tables.put(
-            row.getString(1),
-            new ConnectorWatch.Table(row.getLong(2), row.getLong(3), row.getBoolean(4)));
-      }
-      return tables;
+      return rows(query).next();
     }
   }
 

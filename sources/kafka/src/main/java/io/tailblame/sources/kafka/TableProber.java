@@ -12,6 +12,7 @@ final class TableProber implements TopicReader.Prober {
   private final DebeziumReader reader;
   private @Nullable Connection connection;
   private String checkedHistory = "";
+  private boolean logsOldRows;
 
   TableProber(ProbeTable table, DebeziumReader reader) {
     this.table = table;
@@ -31,9 +32,10 @@ final class TableProber implements TopicReader.Prober {
     DatabaseView view = table.view(connection, probeXid);
     if (!view.history().equals(checkedHistory)) {
       table.check(connection);
+      logsOldRows = table.logsOldRows(connection);
       checkedHistory = view.history();
     }
-    reader.connector.see(view, table.statistics(connection), Clock.SYSTEM.nanos());
+    reader.connector.see(view, logsOldRows, Clock.SYSTEM.nanos());
     reader.see(view);
   }
 

@@ -240,6 +240,7 @@ class DebeziumSimulationTest {
     String url = "jdbc:postgresql://127.0.0.1:1/" + UUID.randomUUID();
     return DebeziumFeed.of(KafkaCluster.at("127.0.0.1:1"), "s", url, "u")
         .watch("t", "id")
+        .capturesPublication()
         .pipeline();
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.FeedContract;
 import io.tailblame.sources.testkit.FeedReader;
@@ -14,6 +15,7 @@ import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterEach;
@@ -33,7 +35,8 @@ class DebeziumTest implements FeedContract {
   private static DebeziumFeed settings() {
     return DebeziumFeed.of(KAFKA.cluster(), "shop", DATABASE.url(), "cache")
         .watch("products", "id")
-        .watch("public.prices", "$sku:$currency");
+        .watch("public.prices", "$sku:$currency")
+        .capturesPublication();
   }
 
   @BeforeAll
@@ -203,8 +206,7 @@ class DebeziumTest implements FeedContract {
   @CsvSource({
     "skip.messages.without.change=true, skip.messages.without.change",
     "skipped.operations=d, skipped.operations",
-    "skipped.operations=c, skipped.operations",
-    "table.exclude.list=public.products, table.include.list"
+    "skipped.operations=c, skipped.operations"
   })
   void aConnectorThatIsEditedToLeaveWritesOutStopsTheFeed(String setting, String reason)
       throws Exception {
@@ -225,6 +227,39 @@ class DebeziumTest implements FeedContract {
   }
 
   @Test
+  void noWriteIsMissedOnceItsTableIsTakenOffTheConnectorsList() throws Exception {
+    try (OpenFeed wary =
+            DebeziumFeed.of(KAFKA.cluster(), "shop", DATABASE.url(), "cache")
+                .watch("products", "id")
+                .openFeed();
+        Connection busy = DATABASE.connect()) {
+      writeUntilItVouches(wary);
+      FeedReader reader = FeedReader.caughtUp(wary);
+      ScratchDebezium.reconfigure(connect, DATABASE, "table.exclude.list=public.products");
+      try {
+        // A session that is never idle adds nothing to PostgreSQL's statistics.
+        Jdbc.execute(busy, "BEGIN; INSERT INTO products VALUES (901); COMMIT AND CHAIN");
+        assertStopsVouching(wary, reader.position());
+        FeedReader.awaitRefusal(wary, "running connector captures public.products");
+      } finally {
+        ScratchDebezium.reconfigure(connect, DATABASE, "");
+      }
+      writeUntilItVouches(wary);
+
+      assertThat(reader.catchUp()).contains(FeedReader.EVERYTHING);
+    }
+  }
+
+  private void writeUntilItVouches(OpenFeed wary) {
+    eventually()
+        .until(
+            () -> {
+              write("902", "proof");
+              return !wary.changesSince(null).isCompletedExceptionally();
+            });
+  }
+
+  @Test
   void nothingIsVouchedForOnceTheAddressHasLeftThePrimary() throws IOException {
     try (Forwarder address = new Forwarder(DATABASE);
         OpenFeed moved =
@@ -234,6 +269,7 @@ class DebeziumTest implements FeedContract {
                     "jdbc:postgresql://127.0.0.1:" + address.port() + "/postgres",
                     "cache")
                 .watch("products", "id")
+                .capturesPublication()
                 .openFeed()) {
       FeedReader reader = FeedReader.caughtUp(moved);
       address.moveTo(Child.freePort());

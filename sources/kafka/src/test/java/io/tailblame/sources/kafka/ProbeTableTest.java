@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProbeTableTest {
   @AutoClose private static final ScratchPostgres DATABASE = new ScratchPostgres();
@@ -64,6 +63,7 @@ class ProbeTableTest {
           """
           id   | DROP TABLE "Items" | does not exist
           code | SELECT 1 | has no column code
+          code | ALTER TABLE "Items" ADD code text GENERATED ALWAYS AS (lower(sku)) STORED, REPLICA IDENTITY FULL; ALTER TABLE low REPLICA IDENTITY FULL | generated column code
           day  | SELECT 1 | may spell otherwise
           sku  | ALTER TABLE "Items" REPLICA IDENTITY FULL | ALTER TABLE low REPLICA IDENTITY FULL
           id   | ALTER PUBLICATION p DROP TABLE "Items" | is not published whole
@@ -193,19 +193,5 @@ class ProbeTableTest {
     DATABASE.sql(migration);
 
     assertThat(history(feed)).isNotEqualTo(before);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a session that is never idle adds nothing to the statistics",
-      withExceptions = AssertionError.class)
-  void aWriteIsCountedAsSoonAsItCommits() throws Exception {
-    ProbeTable table = watching("id").pipeline().probeTable();
-    try (Connection feed = table.connect();
-        Connection writer = DATABASE.connect()) {
-      var before = table.statistics(feed);
-      Jdbc.execute(writer, "BEGIN; INSERT INTO low VALUES (1); COMMIT AND CHAIN");
-      assertThat(table.statistics(feed)).isNotEqualTo(before);
-    }
   }
 }
