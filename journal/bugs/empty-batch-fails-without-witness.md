@@ -11,3 +11,6 @@ Found by an independent, model-run test of [the proof of absence](grpc-zero-stat
 **Test.** `AbsentKeysTest.aRegionWithNoKeyThatCouldBeAWitnessFailsNoLookup`.
 
 **Cost.** An outage that says `"status": "ok"`, and has no word for an error, gives "not found" while it lasts.
+
+**Since then** a status of success excuses [only words for absence](unknown-words-give-not-found.md), and a message that starts with "No". The usual sentences, such as "No results found", need no status: `AbsentKeysTest.aUsualWayToSayThatThereAreNoItemsNeedsNoWitness`.
+Two cures for other sentences were rejected, since each gives a false "not found". Any plural after "No" also fits "No servers". Learning the message of an empty reply that a witness then confirms would learn an outage's message as the outage ends.

@@ -6,4 +6,8 @@
 
 **Cause.** `ReplySigns.without` ignores case and punctuation when it looks for a repeated key.
 
-**Fix.** None has been tried, and there is no test yet. It could require the key's exact spelling.
+**Fix.** `Echoes` takes a key out only where it stands whole, exactly as it was sent or URL-encoded. A message that is spelt just like a key still [differs from full replies](unknown-words-give-not-found.md), so it fails too.
+
+**Cost.** If a reply repeats `The-Terror` in lower case, that batch's absent keys fail.
+
+**Test.** Two new cases of `AbsentKeysTest.aKeyHidesNoErrorOfTheServicesOwn` failed without the fix.

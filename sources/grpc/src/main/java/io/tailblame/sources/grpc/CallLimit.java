@@ -18,7 +18,7 @@ final class CallLimit {
   /** Starts one call. */
   @FunctionalInterface
   interface Call {
-    CompletableFuture<byte[]> start() throws Refusal;
+    CompletableFuture<Instance.Reply> start() throws Refusal;
   }
 
   private final Executor loop;
@@ -31,11 +31,11 @@ final class CallLimit {
   }
 
   /** Starts the call once there is room for it, and returns its reply. */
-  CompletableFuture<byte[]> run(Call call) {
+  CompletableFuture<Instance.Reply> run(Call call) {
     return takeTurn().thenCompose(turn -> start(call)).whenComplete((reply, failure) -> passTurn());
   }
 
-  private static CompletableFuture<byte[]> start(Call call) {
+  private static CompletableFuture<Instance.Reply> start(Call call) {
     try {
       return call.start();
     } catch (Refusal e) {

@@ -91,7 +91,7 @@ final class GrpcChannel implements AutoCloseable {
    * Sends one message, and returns the reply. It fails as {@link UnaryCall} describes, perhaps
    * inside a {@code CompletionException}.
    */
-  CompletableFuture<byte[]> call(
+  CompletableFuture<Instance.Reply> call(
       MethodDescriptor<byte[], byte[]> method,
       byte[] request,
       long timeoutMillis,
@@ -121,7 +121,7 @@ final class GrpcChannel implements AutoCloseable {
       this.span = span;
     }
 
-    CompletableFuture<byte[]> sendWithToken(
+    CompletableFuture<Instance.Reply> sendWithToken(
         CompletableFuture<AccessTokens.Token> awaited, boolean mayRetry) {
       return awaited.thenCompose(
           token -> {
@@ -137,7 +137,7 @@ final class GrpcChannel implements AutoCloseable {
           });
     }
 
-    CompletableFuture<byte[]> send(UnaryCall call, AccessTokens.@Nullable Token token) {
+    CompletableFuture<Instance.Reply> send(UnaryCall call, AccessTokens.@Nullable Token token) {
       Metadata metadata = new Metadata();
       if (span != null) {
         metadata.put(TRACE_PARENT, span.toString());

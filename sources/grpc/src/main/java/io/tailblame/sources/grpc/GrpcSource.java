@@ -138,7 +138,7 @@ final class GrpcSource implements OpenSource {
       }
     }
 
-    private void end(KeyList list, byte[] reply, @Nullable Throwable failure) {
+    private void end(KeyList list, Instance.Reply reply, @Nullable Throwable failure) {
       if (failure != null) {
         endWith(
             list,
@@ -147,7 +147,7 @@ final class GrpcSource implements OpenSource {
       }
       try {
         boolean keptWhole = bound.splitter() == null && bound.printer() == null;
-        reader.run(keptWhole ? 0 : reply.length, () -> read(list, reply));
+        reader.run(keptWhole ? 0 : reply.message().length, () -> read(list, reply));
       } catch (Refusal e) {
         endWith(list, e);
       }
@@ -177,19 +177,27 @@ final class GrpcSource implements OpenSource {
       }
     }
 
-    private void read(KeyList list, byte[] reply) {
+    private void read(KeyList list, Instance.Reply reply) {
       ProtoSplitter splitter = bound.splitter();
+      if (splitter == null) {
+        give(list.keys().get(0), Value.wrap(reply.message()), /* renewable= */ true);
+      } else {
+        readBatch(list, reply, splitter);
+      }
+      open.ended();
+    }
+
+    private void readBatch(KeyList list, Instance.Reply reply, ProtoSplitter splitter) {
+      boolean looksWell = false;
       try {
-        if (splitter == null) {
-          give(list.keys().get(0), Value.wrap(reply), /* renewable= */ true);
-        } else {
-          ReplySigns signs = new ReplySigns();
-          matcher.match(list, splitter.split(reply, signs), signs, this::give).forEach(this::send);
-        }
+        ReplySigns signs = new ReplySigns();
+        List<ItemMatcher.ReplyItem> items = splitter.split(reply.message(), signs);
+        looksWell = matcher.looksWell(items, signs);
+        matcher.match(list, items, signs, this::give).forEach(this::send);
       } catch (Refusal e) {
         fail(list, e);
       }
-      open.ended();
+      reply.sender().noteReply(looksWell);
     }
 
     private void give(WantedKey key, Value message, boolean renewable) {

@@ -25,9 +25,14 @@ final class Instance {
 
   private static final long FAILURES_COUNT_NANOS = SECONDS.toNanos(1);
 
+  /** A call's one message, and its sender. */
+  @SuppressWarnings("ArrayRecordComponent") // Replies are never compared.
+  record Reply(byte[] message, Instance sender) {}
+
   private final Supplier<ManagedChannel> opener;
   private final AtomicInteger calls = new AtomicInteger();
   private final AtomicInteger failuresInARow = new AtomicInteger();
+  private final AtomicInteger badRepliesInARow = new AtomicInteger();
   private volatile long failuresCountUntilNanos;
   private volatile ManagedChannel channel;
   private volatile boolean lastCallWasCutOff;
@@ -51,25 +56,38 @@ final class Instance {
           case IDLE, CONNECTING -> 1;
           default -> 2;
         };
-    int failures = Clock.SYSTEM.nanos() < failuresCountUntilNanos ? failuresInARow.get() : 0;
+    int failures =
+        Clock.SYSTEM.nanos() < failuresCountUntilNanos
+            ? failuresInARow.get() + badRepliesInARow.get()
+            : 0;
     return (unready << Integer.SIZE) + calls.get() + failures;
   }
 
-  CompletableFuture<byte[]> call(Function<ManagedChannel, CompletableFuture<byte[]>> start) {
+  CompletableFuture<Reply> call(Function<ManagedChannel, CompletableFuture<byte[]>> start) {
     calls.incrementAndGet();
     return start
         .apply(channel)
         .whenComplete(
             (reply, failure) -> {
-              if (failure == null || failure instanceof UnaryCall.NoSuchKey) {
-                failuresInARow.set(0);
-              } else {
-                failuresCountUntilNanos = Clock.SYSTEM.nanos() + FAILURES_COUNT_NANOS;
-                failuresInARow.incrementAndGet();
-              }
+              count(failuresInARow, failure == null || failure instanceof UnaryCall.NoSuchKey);
               calls.decrementAndGet();
               lastCallWasCutOff = failure instanceof UnaryCall.CutOff;
-            });
+            })
+        .thenApply(message -> new Reply(message, this));
+  }
+
+  /** Notes whether the reply to a batch was well, or had an error inside it. */
+  void noteReply(boolean looksWell) {
+    count(badRepliesInARow, looksWell);
+  }
+
+  private void count(AtomicInteger run, boolean endsRun) {
+    if (endsRun) {
+      run.set(0);
+    } else {
+      failuresCountUntilNanos = Clock.SYSTEM.nanos() + FAILURES_COUNT_NANOS;
+      run.incrementAndGet();
+    }
   }
 
   /** Connects, or reconnects if it is time. Takes what closes a connection that is out of use. */

@@ -77,7 +77,7 @@ final class Instances implements AutoCloseable {
   }
 
   /** Starts a call at the connected instance that has the fewest under way. */
-  CompletableFuture<byte[]> call(
+  CompletableFuture<Instance.Reply> call(
       Deadline deadline, Function<ManagedChannel, CompletableFuture<byte[]>> start) {
     return firstLook
         .copy()
@@ -85,7 +85,7 @@ final class Instances implements AutoCloseable {
         .thenCompose(looked -> callLeastLoaded(start));
   }
 
-  private CompletableFuture<byte[]> callLeastLoaded(
+  private CompletableFuture<Instance.Reply> callLeastLoaded(
       Function<ManagedChannel, CompletableFuture<byte[]>> start) {
     List<Instance> inTurn = new ArrayList<>(all);
     if (inTurn.isEmpty()) {

@@ -63,7 +63,7 @@ final class ServerReflection {
     }
     return channel
         .call(method, request.toByteArray(), TIMEOUT_MILLIS, null)
-        .thenCompose(reply -> read(reply, name));
+        .thenCompose(reply -> read(reply.message(), name));
   }
 
   private CompletableFuture<ProtoFiles> read(byte[] reply, String name) {

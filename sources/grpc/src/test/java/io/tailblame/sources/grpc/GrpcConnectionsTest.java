@@ -254,6 +254,32 @@ class GrpcConnectionsTest {
   }
 
   @Test
+  void anInstanceThatFailsInsideSuccessfulRepliesIsPassedOver() throws IOException {
+    InetAddress other = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+    backend
+        .method("shop.Prices/BatchGet")
+        .request("{\"skus\": [\"{key...}\"]}")
+        .items("prices")
+        .keyField("sku")
+        .descriptorSet(PriceServer.DESCRIPTOR_SET);
+    try (PriceServer ill = new PriceServer(new InetSocketAddress(other, port), builder -> builder);
+        OpenSource source = backend.openSource(host -> new InetAddress[] {LOOPBACK, other})) {
+      server.replyWith(PriceServer.message("Page", "{'prices':[{'sku':'a'}]}"));
+      ill.replyWith(PriceServer.message("Page", "{'errors':['no database']}"));
+      eventually()
+          .until(
+              () ->
+                  !fetch(source).isEmpty()
+                      && !ill.requests.isEmpty()
+                      && !server.requests.isEmpty());
+
+      assertThat(Stream.generate(() -> fetch(source)).limit(100))
+          .filteredOn(outcome -> outcome.startsWith("failed: "))
+          .hasSizeLessThan(20);
+    }
+  }
+
+  @Test
   void aConnectionStaysInUseWhileItsSuccessorCannotOpen() throws IOException {
     try (Forwarder full = new Forwarder(port);
         OpenSource source = at("grpc://127.0.0.1:" + full.port()).openSource()) {

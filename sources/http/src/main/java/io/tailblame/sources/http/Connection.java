@@ -118,6 +118,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return socket.to();
   }
 
+  void noteOutcome(boolean succeeded) {
+    pool.noteOutcome(destination(), succeeded);
+  }
+
   boolean isOpen() {
     return channel.isActive();
   }
@@ -214,9 +218,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean interim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       stage = interim ? Stage.INTERIM : Stage.BODY;
       reusable = HttpUtil.isKeepAlive(head);
-      if (!interim) {
-        pool.noteOutcome(destination(), head.status().code() < 400 || head.status().code() == 404);
-      }
       if (!hasHadResponse) {
         hasHadResponse = true;
         destination().isProxy = Proxies.mayCache(head.headers());
@@ -383,9 +384,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     Exchange last = exchange;
     exchange = null;
-    if (last != null && !heard) {
-      pool.noteOutcome(destination(), /* succeeded= */ false);
-    }
     channel.close();
     pool.forget(this);
     if (last != null && stage == Stage.READ) {

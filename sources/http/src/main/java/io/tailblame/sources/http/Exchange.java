@@ -67,6 +67,11 @@ abstract class Exchange {
 
   abstract void onEnd() throws Refusal;
 
+  /** Returns whether a response that was not refused speaks well of its sender. */
+  boolean showsServiceWorking() {
+    return true;
+  }
+
   abstract void onFailure(Refusal refusal, boolean lost);
 
   /** Gives back the memory that the response took. It may be called more than once. */
@@ -141,6 +146,7 @@ abstract class Exchange {
       if (!ended) {
         onEnd();
         ended = true;
+        carrier().noteOutcome(showsServiceWorking());
       }
     } catch (Refusal e) {
       fail(e);
@@ -153,6 +159,9 @@ abstract class Exchange {
     if (!ended) {
       ended = true;
       release();
+      if (carrier != null) {
+        carrier.noteOutcome(/* succeeded= */ false);
+      }
       Refusal refusal =
           failure instanceof Refusal own ? own : new Refusal(Fault.UNREACHED, reasonFor(failure));
       onFailure(refusal, carrier != null && (gatewayTimedOut || !(failure instanceof Refusal)));

@@ -143,6 +143,11 @@ abstract class FetchExchange extends Exchange {
   }
 
   @Override
+  boolean showsServiceWorking() {
+    return replacement == null;
+  }
+
+  @Override
   final void onFailure(Refusal refusal, boolean lost) {
     if (lost) {
       fetch.open.noteLoss(Refusal.reasonFor(refusal));

@@ -32,6 +32,7 @@ final class JsonBatchExchange extends FetchExchange {
   private boolean needsNonce;
 
   private boolean hasList;
+  private boolean looksWell;
 
   /** Whether it is dated, and the feed spells the parts that these keys share as we do. */
   private boolean feedCovers;
@@ -73,7 +74,7 @@ final class JsonBatchExchange extends FetchExchange {
     }
     Codings.NONE.require(response);
     if (response.headers().getAll("link").stream().anyMatch(NEXT_PAGE.asPredicate())) {
-      signs.noteOpaque("next");
+      signs.noteOpaque("next", "");
     }
     response.headers().getAll(Protocol.KEY_HEADER).forEach(replies.spellings()::noteEscaped);
     feedCovers = !fetch.hasFeed() || replies.spellings().confirm(asked.sent().get(0));
@@ -99,6 +100,7 @@ final class JsonBatchExchange extends FetchExchange {
     List<ReplyItem> items =
         hasList ? replies.splitter().split(body.array(), body.length(), signs) : List.of();
     boolean foundAny = items.stream().anyMatch(item -> item.value().found());
+    looksWell = replies.matcher().looksWell(items, signs);
     if (needsNonce) {
       fetch.send(again(foundAny ? Nonce.ON_TRIAL : Nonce.ADDED));
       return;
@@ -111,6 +113,11 @@ final class JsonBatchExchange extends FetchExchange {
     for (KeyList next : replies.matcher().match(asked, items, signs, this::give)) {
       fetch.send(new JsonBatchExchange(fetch, url, next, url.usualNonce(), replies));
     }
+  }
+
+  @Override
+  boolean showsServiceWorking() {
+    return looksWell;
   }
 
   @Override

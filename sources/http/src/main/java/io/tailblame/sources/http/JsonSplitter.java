@@ -112,8 +112,8 @@ final class JsonSplitter {
         for (int index = 0; in.nextToken() != JsonToken.END_ARRAY; index++) {
           if (rest.matchesElement(index)) {
             descend(rest.tail());
-          } else if (saysAnything()) {
-            signs.noteOpaque("");
+          } else {
+            readOpaque("");
           }
         }
       } else {
@@ -149,24 +149,28 @@ final class JsonSplitter {
       if (in.currentToken().isScalarValue()) {
         return !in.hasToken(JsonToken.VALUE_NULL) && signs.noteScalar(name, in.getText());
       }
-      boolean says = saysAnything();
-      if (says) {
-        signs.noteOpaque(name);
-      }
-      return says;
+      return readOpaque(name);
     }
 
-    /** Returns whether a value holds more than nulls, falses, zeroes and empty strings. */
-    private boolean saysAnything() throws IOException {
-      boolean says = false;
+    /** Notes a value that holds more than nulls, falses, zeroes and empty strings, if it does. */
+    private boolean readOpaque(String name) throws IOException {
+      StringBuilder words = new StringBuilder();
       int depth = 0;
       for (JsonToken token = in.currentToken(); ; token = in.nextToken()) {
-        says |= token.isScalarValue() && !NOTHING.contains(in.getText());
+        if (token.isScalarValue()
+            && words.length() < ReplySigns.MAX_TEXT_CHARS
+            && !NOTHING.contains(in.getText())) {
+          words.append(in.getText()).append(' ');
+        }
         depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
         if (depth == 0) {
-          return says;
+          break;
         }
       }
+      if (!words.isEmpty()) {
+        signs.noteOpaque(name, words.toString());
+      }
+      return !words.isEmpty();
     }
 
     private void readItems() throws IOException, Refusal {

@@ -278,7 +278,14 @@ class AbsentKeysTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"the-terror,error", "the-terror,error at the-terror", "error,error", "r,error"})
+  @CsvSource({
+    "the-terror,error",
+    "the-terror,error at the-terror",
+    "error,error",
+    "r,error",
+    "service-unavailable,Service unavailable",
+    "service-unavailable,service-unavailable"
+  })
   void aKeyHidesNoErrorOfTheServicesOwn(String key, String result) {
     replies = ids -> "{'result':'" + (ids.contains(key) ? result : "fine") + "'," + rows(ids) + "}";
     fetch("a");
@@ -302,14 +309,178 @@ class AbsentKeysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a list of skipped keys differs from a list of missing keys only in its meaning",
-      withExceptions = AssertionError.class)
   void aShardsFailureInUnknownWordsIsNoAbsence() {
     fetch("a");
     replies = ids -> "{" + (ids.contains("b") ? "'skipped':['b']," : "") + rows(ids) + "}";
 
     assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'status':'ok','skipped':[]  | 'status':'ok','skipped':['b']
+          'status':'ok','note':'fine' | 'status':'ok','note':'Teil 2 antwortet nicht'
+          'health':'green'            | 'health':'yellow'
+          'shards':{'down':0}         | 'shards':{'down':1}
+          'warnings':[]               | 'warnings':['shard 2 failed: host not found']
+          """)
+  void aMemberThatComesOnlyWithAnAbsentKeyFailsItInAnyWords(String well, String partly) {
+    replies = ids -> "{" + (ids.contains("b") ? partly : well) + "," + rows(ids) + "}";
+
+    assertThat(fetch("a", "b").get(1)).as("with no full reply yet").startsWith("failed: ");
+    assertThat(fetch("b").get(0)).startsWith("failed: ");
+    assertThat(fetch("a", "c").get(1)).endsWith(NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'missing':[]              | 'missing':['b']
+          'notFound':{}             | 'notFound':{'b':true}
+          'warnings':[]             | 'warnings':[{'id':'b','why':'No such product'}]
+          'message':'All is well'   | 'message':'Some products do not exist'
+          'requested':#,'served':#  | 'requested':#,'served':1
+          'took':0,'cached':true    | 'took':2,'cached':false
+          'self':'/prices?ids=@'    | 'self':'/prices?ids=@'
+          """)
+  void aMemberThatAnAbsentKeyExplainsFailsNothing(String full, String lacking) {
+    replies =
+        ids ->
+            "{%s,%s}"
+                .formatted(ids.contains("b") ? lacking : full, rows(ids))
+                .replace("#", String.valueOf(ids.size()))
+                .replace("@", String.join("%2C", ids));
+    fetch("a");
+    fetch("a");
+
+    assertThat(fetch("a", "b").get(1)).endsWith(NOT_FOUND);
+    assertThat(asked).containsExactly("a", "a", "a,b", "b");
+    assertThat(fetch("b").get(0)).endsWith(NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'failed_shards':1",
+        "'degraded':true",
+        "'warning':'%s has failed'",
+        "'shards':[{'status':'OK'},{'status':'FAILED'}]"
+      })
+  void aUsualWordForAnErrorIsNotLearnedThoughFullRepliesHaveIt(String report) {
+    replies = ids -> "{" + report.replace("%s", "shard ".repeat(30)) + "," + rows(ids) + "}";
+    fetch("a");
+
+    assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
+  }
+
+  @Test
+  void noAbsenceIsRenewedBesideAMemberThatOnlyLaterFullRepliesHave() {
+    fetch("a");
+    replies = ids -> "{'skipping':true," + rows(ids) + "}";
+    fetch("a");
+
+    assertThat(fetch("b")).doesNotContain(NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member that full replies have too may be a new release's",
+      withExceptions = AssertionError.class)
+  void aShardsFailureInUnknownWordsIsNoAbsenceThoughEveryReplyReportsIt() {
+    fetch("a");
+    replies = ids -> "{'skipping':true," + rows(ids) + "}";
+
+    assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'errcode':0,'errmsg':'ok'              | 'errcode':7,'errmsg':'ok'
+          'errorCode':'OK'                       | 'errorCode':'BUSY'
+          'error':{'code':0,'message':'success'} | 'error':{'code':0,'message':'busy'}
+          """)
+  void aMemberForErrorsMaySayThatThereIsNone(String well, String down) {
+    replies = ids -> "{" + well + "," + rows(ids) + "}";
+    assertThat(fetch("a", "b").get(1)).endsWith(NOT_FOUND);
+
+    replies = ids -> "{" + down + "," + rows(ids) + "}";
+    assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
+  }
+
+  @Test
+  void aWordInAListThatComesWithAnItemIsNoError() {
+    replies =
+        ids -> "{'included':[" + (ids.contains("a") ? "'The Terror'" : "") + "]," + rows(ids) + "}";
+
+    assertThat(fetch("a", "b").get(1)).endsWith(NOT_FOUND);
+    assertThat(fetch("b").get(0)).endsWith(NOT_FOUND);
+  }
+
+  @Test
+  void aCursorOfAnUnknownNameFailsNoKeyBeyondItsPage() {
+    existing.add("c");
+    replies =
+        ids -> {
+          List<String> found = ids.stream().filter(existing::contains).toList();
+          return "{" + (found.size() > 1 ? "'after':'x'," + rows(List.of("a")) : rows(ids)) + "}";
+        };
+    fetch("a");
+
+    assertThat(fetch("a", "b", "c"))
+        .extracting(outcome -> outcome.replace(UNPROVED, NOT_FOUND))
+        .containsExactly("1", NOT_FOUND, "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'message':'No results'",
+        "'message':'No matching records were found.'",
+        "'status':'ok','message':'No offers'"
+      })
+  void aUsualWayToSayThatThereAreNoItemsNeedsNoWitness(String none) {
+    fetch("a");
+    replies = ids -> "{" + none + ",'rows':[]}";
+
+    assertThat(fetch("a").get(0)).endsWith(NOT_FOUND);
+  }
+
+  @Test
+  void atASlowServiceAKeyThatWasAbsentIsSettledWithoutWaitingForItsNeighbours() {
+    replies =
+        ids -> {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(600));
+          return "{" + rows(ids) + "}";
+        };
+    Outcomes.of("a", "b").allowing(Duration.ofSeconds(1)).from(source);
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    replies = ids -> !ids.contains("a") || released.join() ? "{" + rows(ids) + "}" : "500";
+    asked.clear();
+    Outcomes page = Outcomes.of("a", "b");
+    try {
+      source.fetch(page);
+      eventually().untilAsserted(() -> assertThat(asked).containsExactlyInAnyOrder("a", "b"));
+    } finally {
+      released.complete(true);
+    }
+
+    assertThat(page.await()).containsExactly("1", NOT_FOUND);
+    assertThat(asked).hasSize(2);
+    existing.add("b");
+    assertThat(fetch("a", "b")).containsOnly("1");
+    assertThat(fetch("a", "b")).containsOnly("1");
+    assertThat(asked).endsWith("a,b");
   }
 
   @Test

@@ -122,6 +122,31 @@ class AddressesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"error\":\"no database\"}", "<html>Starting</html>"})
+  void anAddressThatFailsInsideSuccessfulRepliesIsPassedOver(String page) throws IOException {
+    InetAddress[] both = {loopback(1), loopback(2)};
+    try (Service well = new Service();
+        Service ill = new Service(new InetSocketAddress(both[1], well.port()), null);
+        OpenSource source =
+            HttpBackend.at("http://shop:" + well.port() + "/k/{key...}")
+                .items("rows")
+                .maxKeys(1)
+                .connections(8)
+                .openSource(() -> Dialer.resolvingWith(host -> both), new Allowance())) {
+      well.on(
+          "/k/",
+          exchange -> {
+            LockSupport.parkNanos(MILLISECONDS.toNanos(20));
+            reply(exchange, 200, "{\"rows\":{\"" + Service.key(exchange) + "\":1}}");
+          });
+      ill.on("/k/", exchange -> reply(exchange, 200, page));
+      String[] keys = IntStream.range(0, 400).mapToObj(i -> "k" + i).toArray(String[]::new);
+
+      assertThat(Outcomes.of(keys).from(source)).filteredOn("1"::equals).hasSizeGreaterThan(320);
+    }
+  }
+
   @Test
   void aSilentFirstAddressFailsNoFetch() throws IOException {
     InetAddress[] both = {loopback(2), loopback(1)};

@@ -34,17 +34,23 @@ final class Absences {
 
   private final ReplyHabits habits;
   private final KnownKeys known;
+  private final SlowAbsences slow;
   private final Predicate<List<WantedKey>> fitOneRequest;
 
-  Absences(ReplyHabits habits, KnownKeys known, Predicate<List<WantedKey>> fitOneRequest) {
+  Absences(
+      ReplyHabits habits,
+      KnownKeys known,
+      SlowAbsences slow,
+      Predicate<List<WantedKey>> fitOneRequest) {
     this.habits = habits;
     this.known = known;
+    this.slow = slow;
     this.fitOneRequest = fitOneRequest;
   }
 
   /** Takes keys that a reply lacks, though it has a value for another. */
   List<KeyList> besideValues(KeyList absent, BatchReply reply, Answers answers) {
-    if (habits.likeness(reply.signs()) == Likeness.OTHER_STATUS && !reply.signs().showsFailure()) {
+    if (!reply.signs().showsFailure() && (blames(absent, reply) || habits.cannotJudge(reply))) {
       Loan loan = known.lend(absent.keys().get(0), 1, witness -> true);
       if (loan != null) {
         return List.of(new KeyList(absent.keys(), absent.trail, loan, reply));
@@ -53,22 +59,34 @@ final class Absences {
     return judge(absent, reply, answers);
   }
 
-  /** Does the same, once no more can be learned of the reply's status. */
+  /** Does the same, once no more can be learned of how a success looks. */
   List<KeyList> judge(KeyList absent, BatchReply reply, Answers answers) {
-    Likeness likeness = habits.likeness(reply.signs());
-    if (likeness == Likeness.OTHER_STATUS) {
+    if (blames(absent, reply)) {
       return fail(absent, reply);
     }
+    Likeness likeness = habits.likeness(reply.signs());
     Trail before = absent.trail;
-    if (before.hadRoom()) {
+    if (before.hadRoom() && (likeness != Likeness.UNEXPLAINED || before.lookedWell())) {
       return notFound(absent, likeness == Likeness.SAME, answers);
     }
     Company company = companyIn(reply, before, likeness);
-    return inShortLists(absent.keys(), new Trail(company, false, 0));
+    return inShortLists(absent.keys(), new Trail(company, false, 0, false));
+  }
+
+  /**
+   * A new field may be a cursor, or go with an item. So it must come with and without a witness.
+   */
+  private boolean blames(KeyList absent, BatchReply reply) {
+    Likeness likeness = habits.likeness(reply.signs());
+    return likeness == Likeness.OTHER_STATUS
+        || (likeness == Likeness.UNEXPLAINED
+            && absent.trail.hadRoom()
+            && absent.trail.witnesses() > 0
+            && !absent.trail.lookedWell());
   }
 
   private Company companyIn(BatchReply reply, Trail before, Likeness likeness) {
-    if (habits.cuts()) {
+    if (habits.cuts() || likeness == Likeness.UNEXPLAINED) {
       return Company.CUT_PAGE;
     }
     if (likeness != Likeness.SAME) {
@@ -85,23 +103,29 @@ final class Absences {
     if (reply.signs().showsFailure()) {
       return fail(absent, reply);
     }
+    Likeness likeness = habits.likeness(reply.signs());
     Trail before = absent.trail;
     Trail trail =
         new Trail(
             before.company(),
             before.hadRoom() || (reply.items() == 0 && reply.asked() <= habits.keysAnswered()),
-            before.witnesses());
-    Likeness likeness = habits.likeness(reply.signs());
+            before.witnesses(),
+            likeness.looksWell());
     boolean isPlain = likeness == Likeness.SAME;
     Item first = absent.keys().get(0).item();
     boolean needsNoProof = isPlain && !first.batch().mayBeRenewed();
+    // A key that may earn renewal needs the company of keys that exist.
+    boolean mayEarnRenewal = isPlain && !needsNoProof;
+    if (reply.items() == 0 && likeness.looksWell() && !mayEarnRenewal && !hasSpareTime(first)) {
+      absent.keys().forEach(slow::add);
+    }
     if (trail.hadRoom() && trail.showsServiceWorking()) {
       boolean isProved =
           trail.company() == Company.WITNESS || (trail.company() == Company.SHORT_PAGE && isPlain);
       return notFound(absent, isProved || needsNoProof, answers);
     }
-    boolean looksWell = isPlain || likeness == Likeness.SAME_BUT_FOR_NOISE;
-    if (!looksWell || (isPlain && !needsNoProof && hasSpareTime(first))) {
+    boolean looksWell = likeness.looksWell();
+    if (!looksWell || (mayEarnRenewal && hasSpareTime(first))) {
       List<KeyList> witnessed = withWitness(absent.keys(), trail);
       if (!witnessed.isEmpty()) {
         return witnessed;
@@ -128,7 +152,8 @@ final class Absences {
     if (loan == null) {
       return List.of();
     }
-    Trail next = new Trail(trail.company(), trail.hadRoom(), trail.witnesses() + 1);
+    Trail next =
+        new Trail(trail.company(), trail.hadRoom(), trail.witnesses() + 1, trail.lookedWell());
     KeyList list = new KeyList(keys, next, loan, null);
     boolean wouldBeCut = habits.cuts() && keys.size() >= habits.keysAnswered();
     if (!wouldBeCut && fitOneRequest.test(list.sent())) {

@@ -49,14 +49,14 @@ public final class ItemMatcher {
 
   private final KeyPlaces places;
   private final ReplyHabits habits = new ReplyHabits();
-
+  private final SlowAbsences slow = new SlowAbsences();
   private final KnownKeys known;
   private final Absences absences;
 
   public ItemMatcher(KeyPlaces places, Predicate<List<WantedKey>> fitOneRequest) {
     this.places = places;
     known = new KnownKeys(places);
-    absences = new Absences(habits, known, fitOneRequest);
+    absences = new Absences(habits, known, slow, fitOneRequest);
   }
 
   public static Refusal tooManyItems() {
@@ -67,14 +67,20 @@ public final class ItemMatcher {
   /** Sends the first request for these keys. A key that another request has borrowed goes later. */
   public void begin(List<WantedKey> keys, OpenRequests open, Consumer<KeyList> send) {
     List<WantedKey> free = new ArrayList<>();
+    List<WantedKey> apart = new ArrayList<>();
     Map<CompletableFuture<?>, List<WantedKey>> waiting = new HashMap<>();
     for (WantedKey key : keys) {
       Loan loan = known.claim(key);
-      (loan == null ? free : waiting.computeIfAbsent(loan.ended(), it -> new ArrayList<>()))
-          .add(key);
+      if (loan == null) {
+        (slow.contains(key) ? apart : free).add(key);
+      } else {
+        waiting.computeIfAbsent(loan.ended(), it -> new ArrayList<>()).add(key);
+      }
     }
-    if (!free.isEmpty()) {
-      send.accept(new KeyList(free, Trail.START));
+    for (List<WantedKey> list : List.of(free, apart)) {
+      if (!list.isEmpty()) {
+        send.accept(new KeyList(list, Trail.START));
+      }
     }
     waiting.forEach(
         (loanEnded, lent) -> {
@@ -117,6 +123,7 @@ public final class ItemMatcher {
         key.item().fail("the reply has different items for this key; key_field must be unique");
       } else if (own.get(0).value().found()) {
         known.add(key);
+        slow.remove(key);
         answers.give(key, own.get(0).value(), /* renewable= */ true);
       } else {
         nulls.add(key);
@@ -138,9 +145,16 @@ public final class ItemMatcher {
     } else {
       next.addAll(pursue(new KeyList(absent, trail), reply, answers));
     }
-    Trail ofNulls = new Trail(trail.company(), /* hadRoom= */ true, trail.witnesses());
+    Trail ofNulls =
+        new Trail(trail.company(), /* hadRoom= */ true, trail.witnesses(), trail.lookedWell());
     next.addAll(pursue(new KeyList(nulls, ofNulls), reply, answers));
     return next;
+  }
+
+  /** Returns whether a reply shows that the instance which sent it is working. */
+  public boolean looksWell(List<ReplyItem> items, ReplySigns signs) {
+    return items.stream().anyMatch(item -> item.value().found())
+        || habits.likeness(signs).looksWell();
   }
 
   private List<KeyList> pursue(KeyList absent, BatchReply reply, Answers answers) {

@@ -11,7 +11,7 @@ public final class KeyList {
   enum Company {
     /** There has been no such reply. */
     NONE,
-    /** Items from a service that cuts its replies short, which show nothing. */
+    /** Items that show nothing, since the service cuts its replies short, or may have this once. */
     CUT_PAGE,
     /** Items, in a reply that may have been full or had an unusual field. */
     DOUBTFUL_PAGE,
@@ -26,9 +26,10 @@ public final class KeyList {
    *
    * @param hadRoom whether they were missing from a reply that cannot have been cut short
    * @param witnesses how many witnesses have gone with them
+   * @param lookedWell whether their last reply with no value looked like a success
    */
-  record Trail(Company company, boolean hadRoom, int witnesses) {
-    static final Trail START = new Trail(Company.NONE, false, 0);
+  record Trail(Company company, boolean hadRoom, int witnesses, boolean lookedWell) {
+    static final Trail START = new Trail(Company.NONE, false, 0, false);
 
     boolean showsServiceWorking() {
       return company != Company.NONE && company != Company.CUT_PAGE;
@@ -38,7 +39,7 @@ public final class KeyList {
   final Trail trail;
   final Loan loan;
 
-  /** A reply that is judged once the witnesses alone have shown the status of a success. */
+  /** A reply that is judged once the witnesses alone have shown how a success looks. */
   final @Nullable BatchReply unjudged;
 
   private final List<WantedKey> keys;

@@ -2,7 +2,6 @@ package io.tailblame.sources.templates;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import io.tailblame.sources.templates.ReplySigns.Field;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -28,8 +27,15 @@ final class ReplyHabits {
     SAME,
     /** It differs only where successes may differ too, as in a request's id. */
     SAME_BUT_FOR_NOISE,
+    /** A field has changed, as it may when keys do not exist. */
     OTHER_FIELD,
-    OTHER_STATUS
+    /** A field has changed, and may say in any words that keys could not be read. */
+    UNEXPLAINED,
+    OTHER_STATUS;
+
+    boolean looksWell() {
+      return this == SAME || this == SAME_BUT_FOR_NOISE;
+    }
   }
 
   /** What successes have had in one field. */
@@ -38,11 +44,16 @@ final class ReplyHabits {
     long replies;
     boolean isStatus;
     boolean saidSuccess;
+    boolean repeatedKeys;
 
     /** A number that has come only once may be an id or a time. */
     boolean isSteady() {
-      return words.size() == 1
-          && (replies > 1 || words.getFirst().chars().noneMatch(c -> c >= '1' && c <= '9'));
+      return words.size() == 1 && !repeatedKeys && (replies > 1 || !hasNumber());
+    }
+
+    /** Returns whether it had a number other than zero, which may have counted keys. */
+    boolean hasNumber() {
+      return words.getFirst().chars().anyMatch(c -> c >= '1' && c <= '9');
     }
   }
 
@@ -100,11 +111,21 @@ final class ReplyHabits {
     habit.replies++;
     habit.isStatus = field.isStatus();
     habit.saidSuccess |= field.saysSuccess();
+    habit.repeatedKeys |= field.repeatsKeys();
     habit.words.remove(field.word());
     habit.words.addLast(field.word());
     if (habit.words.size() > MAX_WORDS) {
       habit.words.removeFirst();
     }
+  }
+
+  /** Returns whether there has been no success yet, with which to compare this reply's fields. */
+  synchronized boolean cannotJudge(BatchReply reply) {
+    // A field that has the number of items counts them, but a 1 may as well count failures.
+    String count = reply.items() > 1 ? String.valueOf(reply.items()) : "";
+    return successes == 0
+        && reply.signs().fields().values().stream()
+            .anyMatch(it -> !it.isUsual() && !it.suitsAbsence() && !it.word().equals(count));
   }
 
   synchronized Likeness likeness(ReplySigns signs) {
@@ -113,7 +134,10 @@ final class ReplyHabits {
     }
     Stream.Builder<Likeness> all = Stream.builder();
     all.add(signs.isWhole() ? Likeness.SAME : Likeness.SAME_BUT_FOR_NOISE);
-    signs.fields().forEach((place, field) -> all.add(compare(field, byPlace.get(place))));
+    boolean saysSuccess = signs.fields().values().stream().anyMatch(Field::saysSuccess);
+    signs
+        .fields()
+        .forEach((place, field) -> all.add(compare(field, byPlace.get(place), saysSuccess)));
     byPlace.forEach(
         (place, habit) -> {
           // Protobuf's JSON leaves out a status of zero.
@@ -121,20 +145,21 @@ final class ReplyHabits {
             all.add(Likeness.OTHER_STATUS);
           }
         });
-    Likeness worst = all.build().max(Comparator.naturalOrder()).orElseThrow();
-    boolean saysSuccess = signs.fields().values().stream().anyMatch(Field::saysSuccess);
-    return worst == Likeness.OTHER_FIELD && saysSuccess ? Likeness.SAME_BUT_FOR_NOISE : worst;
+    return all.build().max(Comparator.naturalOrder()).orElseThrow();
   }
 
-  private Likeness compare(Field field, @Nullable Habit habit) {
+  private Likeness compare(Field field, @Nullable Habit habit, boolean replySaysSuccess) {
+    if (field.isAlarming()) {
+      // A list may hold what goes with the items, in any words.
+      return field.isOpaque() ? Likeness.UNEXPLAINED : Likeness.OTHER_STATUS;
+    }
     if (habit != null && habit.words.contains(field.word())) {
       if (field.isUsual() || habit.words.size() == 1) {
-        return field.isOpaque() ? Likeness.SAME_BUT_FOR_NOISE : Likeness.SAME;
+        // Any other field may be an outage's report, which full replies can have too.
+        boolean isKnown = field.isUsual() || field.isStatus() || field.word().equals("0");
+        return isKnown ? Likeness.SAME : Likeness.SAME_BUT_FOR_NOISE;
       }
       return habit.saidSuccess ? Likeness.OTHER_STATUS : Likeness.SAME_BUT_FOR_NOISE;
-    }
-    if (field.isAlarming()) {
-      return Likeness.OTHER_STATUS;
     }
     if (field.isStatus()) {
       if (field.isUsual() && habit == null) {
@@ -147,6 +172,16 @@ final class ReplyHabits {
     }
     boolean hasChanged = habit == null ? successes > 0 : habit.isSteady();
     boolean mayCountItems = field.word().equals("0");
-    return hasChanged && !mayCountItems ? Likeness.OTHER_FIELD : Likeness.SAME_BUT_FOR_NOISE;
+    if (!hasChanged || mayCountItems) {
+      return Likeness.SAME_BUT_FOR_NOISE;
+    }
+    boolean isExplained =
+        field.suitsAbsence()
+            || (habit != null && habit.hasNumber())
+            || (replySaysSuccess && field.startsWithNo());
+    if (!isExplained) {
+      return Likeness.UNEXPLAINED;
+    }
+    return replySaysSuccess ? Likeness.SAME_BUT_FOR_NOISE : Likeness.OTHER_FIELD;
   }
 }

@@ -1,15 +1,25 @@
 package io.tailblame.sources.templates;
 
+import static io.tailblame.sources.templates.UsualWords.ALL_WELL;
+import static io.tailblame.sources.templates.UsualWords.BAD_STATUS;
+import static io.tailblame.sources.templates.UsualWords.COUNT;
+import static io.tailblame.sources.templates.UsualWords.ERRORS;
+import static io.tailblame.sources.templates.UsualWords.GOOD_STATUS;
+import static io.tailblame.sources.templates.UsualWords.MORE;
+import static io.tailblame.sources.templates.UsualWords.NO;
+import static io.tailblame.sources.templates.UsualWords.NO_ERROR;
+import static io.tailblame.sources.templates.UsualWords.NO_ITEMS;
+import static io.tailblame.sources.templates.UsualWords.ONLY_ALARMING;
+import static io.tailblame.sources.templates.UsualWords.STATUS;
+import static io.tailblame.sources.templates.UsualWords.SUCCESS;
+import static io.tailblame.sources.templates.UsualWords.plain;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,76 +28,17 @@ import org.jspecify.annotations.Nullable;
  * told to it field by field, so they are judged alike. For one thread at a time.
  *
  * <p>Services agree on no names for these, so {@link ReplyHabits} compares them with those of the
- * service's own successes. The usual words are listed too, for an error that comes with a success
- * and for a service that has had none yet. They are compared in lower case, with only their letters
- * and digits.
+ * service's own successes. The {@link UsualWords} count too.
  */
 public final class ReplySigns {
-  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}0-9-]|-(?!\\d)");
-  private static final Pattern ERRORS =
-      Pattern.compile(
-          "err(or.*|msg|no|code)?|fail(ed|ure)?s?|timedout|incomplete.*|(is)?partial.*");
-  private static final Pattern SUCCESS = Pattern.compile("(is)?(ok|success|complete)");
-  private static final Pattern MORE =
-      Pattern.compile(
-          "(odata)?next(page|cursor|token|link|url|uri|offset|marker)*|has(more|next).*|more"
-              + "|(is)?truncated|unprocessed.*|continuation.*");
-  private static final Pattern COUNT = Pattern.compile("total(count|size)?|count");
-  private static final Pattern STATUS = Pattern.compile("(status|result|ret)?code|status");
-  private static final Pattern GOOD_STATUS =
-      Pattern.compile(
-          "2\\d\\d|0+|true|(status|result|code)*"
-              + "(ok|succe.*|complete.?|done|empty|(zero|no)results?|(not)?found)");
-
-  private static final Pattern ALARMING =
-      Pattern.compile(".*((?<!no)error|fail|partial|unavailable|degraded).*");
-
-  /** A key that is only such a word cannot be told from the service's own report. */
-  private static final Pattern ONLY_ALARMING =
-      Pattern.compile("errors?|fail(ed|ure)?s?|partial|unavailable|degraded");
-
-  /** What a link may spell otherwise than the key does. A comma stays, to keep keys apart. */
-  private static final Pattern SPELLING = Pattern.compile("%\\p{XDigit}{2}|[^a-z0-9,]");
-
-  /** HTTP's and gRPC's codes of errors but "not found", negative numbers, and words for errors. */
-  private static final Pattern BAD_STATUS =
-      Pattern.compile("(?!404)[45]\\d\\d|[2-46-9]|1[0-6]|-\\d+|" + ALARMING.pattern());
-
-  /** An enum's first value, such as {@code ERROR_NONE}, may hold a word for an error too. */
-  private static final Pattern NO_ERROR =
-      Pattern.compile("no.*|.*(none|ok|success|unspecified|unset|unknown)");
+  /** No more of a field's text than this is read. */
+  public static final int MAX_TEXT_CHARS = 4096;
 
   private static final int MAX_FIELDS = 128;
-  private static final String OPAQUE = "[]";
 
-  /**
-   * The value of a field.
-   *
-   * @param isStatus whether it may be the reply's status, by its name or its type
-   * @param isUsual whether most services would mean no harm by it
-   * @param alarm its name and its whole value if either holds a word for an error, or else empty
-   */
-  record Field(String word, boolean isStatus, boolean isUsual, String alarm) {
-    Field(String word, boolean isStatus, boolean isUsual) {
-      this(word, isStatus, isUsual, "");
-    }
-
-    boolean isAlarming() {
-      return !alarm.isEmpty();
-    }
-
-    /** A zero is as often a failure. */
-    boolean saysSuccess() {
-      return isStatus && !word.equals("0") && isGood(word);
-    }
-
-    boolean isOpaque() {
-      return word.equals(OPAQUE);
-    }
-  }
-
-  /** A field that is made of others, and how many fields were filled before it. */
-  private record Parent(String name, int place, int filledBefore) {}
+  /** A field that is made of others, and how many fields of each kind came before it. */
+  private record Parent(
+      String name, String path, int place, int filledBefore, int reassuringBefore) {}
 
   private final Deque<Parent> parents = new ArrayDeque<>();
 
@@ -95,6 +46,7 @@ public final class ReplySigns {
   private final Map<Integer, Field> fields = new HashMap<>();
 
   private int filled;
+  private int reassuring;
   private boolean hasErrors;
   private boolean hasMore;
   private boolean hasBadStatus;
@@ -107,22 +59,25 @@ public final class ReplySigns {
     }
     String field = plain(name);
     String word = plain(text);
-    boolean isNo = word.equals("false") || word.equals("0");
-    if (STATUS.matcher(field).matches()) {
+    boolean isNo = NO.has(word);
+    if (STATUS.has(field)) {
       hasErrors |= word.equals("false");
       noteStatus(name, word);
-    } else if (SUCCESS.matcher(field).matches()) {
+    } else if (SUCCESS.has(field)) {
       hasErrors |= isNo;
       noteStatus(name, word.equals("1") ? "true" : word);
     } else {
-      boolean isKnown =
-          Stream.of(ERRORS, MORE, COUNT).anyMatch(names -> names.matcher(field).matches());
-      boolean isUsual = isKnown && (isNo || COUNT.matcher(field).matches());
-      boolean alarms = !isNo && (isAlarming(field) || isAlarming(word));
-      keep(name, new Field(word, false, isUsual, alarms ? name + "," + text : ""));
+      boolean isUsual =
+          COUNT.has(field)
+              || NO_ITEMS.has(word)
+              || (isNo && (ERRORS.has(field) || MORE.has(field)));
+      keep(name, text, word, /* isStatus= */ false, isUsual);
     }
-    if (!isNo) {
+    if (!ALL_WELL.has(word)) {
       noteFilled(name);
+    } else if (!isNo) {
+      reassuring++;
+      hasMore |= word.equals("200") && MORE.has(field);
     }
     return !isNo;
   }
@@ -136,55 +91,27 @@ public final class ReplySigns {
     String word = plain(value);
     boolean isUnset = value.equals(choices.get(0));
     boolean hasBetter = choices.stream().anyMatch(choice -> isGood(plain(choice)));
-    boolean mayBeHarmless = isUnset || !STATUS.matcher(plain(name)).matches();
-    boolean deniesError = isUnset && NO_ERROR.matcher(word).matches();
-    hasBadStatus |= !deniesError && BAD_STATUS.matcher(word).matches();
-    keep(name, new Field(word, true, isGood(word) || (mayBeHarmless && !hasBetter)));
+    boolean mayBeHarmless = isUnset || !STATUS.has(plain(name));
+    boolean deniesError = isUnset && NO_ERROR.has(word);
+    hasBadStatus |= !deniesError && BAD_STATUS.has(word);
+    keep(name, value, word, /* isStatus= */ true, isGood(word) || (mayBeHarmless && !hasBetter));
     if (!isUnset && !isGood(word)) {
       noteFilled(name);
     }
   }
 
   private void noteStatus(String name, String word) {
-    hasErrors |= ERRORS.matcher(word).matches();
-    hasBadStatus |= BAD_STATUS.matcher(word).matches();
-    keep(name, new Field(word, true, isGood(word)));
+    hasErrors |= ERRORS.has(word);
+    hasBadStatus |= BAD_STATUS.has(word);
+    keep(name, word, word, /* isStatus= */ true, isGood(word));
   }
 
-  private static boolean isAlarming(String word) {
-    return ALARMING.matcher(word).matches();
-  }
-
-  /**
-   * Takes no alarm at words that only repeat these parts of keys, as a link to the request does.
-   */
+  /** Takes no notice of words that only repeat these parts of keys. */
   void excuseWordsOf(Stream<String> parts) {
-    if (fields.values().stream().noneMatch(Field::isAlarming)) {
-      return;
+    if (fields.values().stream().anyMatch(Field::hasLetters)) {
+      Echoes echoes = new Echoes(parts.filter(part -> !ONLY_ALARMING.has(plain(part))));
+      fields.replaceAll((place, field) -> field.without(echoes));
     }
-    List<String> echoes =
-        parts
-            .map(ReplySigns::inAnySpelling)
-            .filter(part -> isAlarming(part) && !ONLY_ALARMING.matcher(part).matches())
-            .distinct()
-            .sorted(Comparator.comparingInt(String::length).reversed())
-            .toList();
-    fields.replaceAll((place, field) -> without(echoes, field));
-  }
-
-  private static Field without(List<String> echoes, Field field) {
-    String rest = inAnySpelling(field.alarm());
-    if (echoes.stream().noneMatch(rest::contains)) {
-      return field;
-    }
-    for (String echo : echoes) {
-      rest = rest.replace(echo, ",");
-    }
-    return isAlarming(rest) ? field : new Field(field.word(), field.isStatus(), field.isUsual());
-  }
-
-  private static String inAnySpelling(String text) {
-    return SPELLING.matcher(text.toLowerCase(Locale.ROOT).replace("%2c", ",")).replaceAll("");
   }
 
   /** Forgets the fields that only repeat this part of the request, such as its locale. */
@@ -194,12 +121,14 @@ public final class ReplySigns {
   }
 
   private static boolean isGood(String word) {
-    return GOOD_STATUS.matcher(word).matches();
+    return GOOD_STATUS.has(word);
   }
 
-  private void keep(String name, Field field) {
-    if (fields.size() < (field.isStatus() ? 2 * MAX_FIELDS : MAX_FIELDS)) {
-      fields.put(placeOf(name), field);
+  private void keep(String name, String text, String word, boolean isStatus, boolean isUsual) {
+    if (fields.size() < (isStatus ? 2 * MAX_FIELDS : MAX_FIELDS)) {
+      String path = parents.isEmpty() ? "" : parents.element().path();
+      String start = text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS));
+      fields.put(placeOf(name), new Field(path, name, start, word, isStatus, isUsual, false));
     }
   }
 
@@ -208,15 +137,16 @@ public final class ReplySigns {
     missingList = reason;
   }
 
-  /** Notes a field that holds something which is not looked into, such as a list. */
-  public void noteOpaque(String name) {
-    keep(name, new Field(OPAQUE, false, false, isAlarming(plain(name)) ? name : ""));
+  /** Notes a field that holds something which is not compared, such as a list, and its words. */
+  public void noteOpaque(String name, String text) {
+    keep(name, text, Field.OPAQUE, /* isStatus= */ false, /* isUsual= */ false);
     noteFilled(name);
   }
 
   /** Starts a field that is made of the fields which are noted until {@link #leave}. */
   public void enter(String name) {
-    parents.push(new Parent(name, placeOf(name), filled));
+    String path = plain(parents.isEmpty() ? name : parents.element().path() + name);
+    parents.push(new Parent(name, path, placeOf(name), filled, reassuring));
   }
 
   /** Ends such a field. Returns whether it holds more than falses, zeroes and empty strings. */
@@ -226,7 +156,7 @@ public final class ReplySigns {
     if (isFilled) {
       noteFilled(left.name());
     }
-    return isFilled;
+    return isFilled || reassuring > left.reassuringBefore();
   }
 
   private int placeOf(String name) {
@@ -236,13 +166,8 @@ public final class ReplySigns {
   private void noteFilled(String name) {
     filled++;
     String field = plain(name);
-    hasErrors |= ERRORS.matcher(field).matches();
-    hasMore |= MORE.matcher(field).matches();
-  }
-
-  private static String plain(String text) {
-    String start = text.substring(0, Math.min(text.length(), 100));
-    return PUNCTUATION.matcher(start.toLowerCase(Locale.ROOT)).replaceAll("");
+    hasErrors |= ERRORS.has(field);
+    hasMore |= MORE.has(field);
   }
 
   boolean hasErrors() {
@@ -278,6 +203,8 @@ public final class ReplySigns {
       return "the reply reports an error, and has no item for this key";
     }
     return requireNonNullElse(
-        missingList, "the reply has no item for this key, and a field that may be an error's");
+        missingList,
+        "the reply has no item for this key, and a field that may be an error's; if that field"
+            + " only lists keys that do not exist, name it missing or not_found");
   }
 }
