@@ -134,6 +134,21 @@ Seeds 201 to 240 were then run once, with all twelve kinds. The two mends gave 2
 **A budget still swings when many servers share under 100 misses a second.** In `SLOWDOWN` with seed 107, 40 servers shared a budget of 5. Each may send a whole fetch on a fraction of one, so 20 to 40 stayed in flight, and waits stayed over a second.
 The controller took that for a backend with no queue, and ended the budget. 87% of misses failed, where the excess was 53%. With seed 231, 40% failed for an excess of 15%. Both are tests that are expected to fail.
 
+Seven cures were tried later, each on seeds 101 to 140 of every kind. None helped overall, so none was kept. The figures are the percentage of misses that failed.
+
+| change | seed 107 | seed 231 | mean of `SLOWDOWN` | mean of `FEED_RESET` |
+| --- | --- | --- | --- | --- |
+| None | 87 | 40 | 49.3 | 40.8 |
+| A server's first fetch can leave a full debt | 80 | 60 | 49.5 | 40.7 |
+| And debts can be 2.5 times as deep | 85 | 42 | 50.2 | 43.2 |
+| The controller holds a budget while twice as much is in flight, and answers are late | 84 | 40 | 49.1 | 40.3 |
+| It holds it however quick they are | 92 | 40 | 49.3 | 40.3 |
+| That, with the deep debts | 95 | 40 | 50.4 | 43.2 |
+| That, with less slack for a budget under a half | 85 | 42 | 49.4 | 40.6 |
+| That, with both less slack and deeper debts | 97 | 60 | 50.3 | 42.5 |
+
+Forty servers fall into debt together, and come out together. So a deeper debt only lengthens the swing. Giving whole fetches to a few servers in turn was not tried, since a policy has one budget for all.
+
 ## Three smaller decisions
 
 **`max_fetches` and lost fetches.** Two tests could not both pass, because a gateway's 502 and a broken connection were reported alike. [They now differ](bugs/lost-fetches-pass-the-cap.md).

@@ -4,7 +4,7 @@
 
 **Cause.** A new secret field counts as a change of source.
 
-**Fix.** A backend that has only gained secrets is opened again at once. One that has lost a secret still waits for a restart, since half of a file looks like that.
+**Fix.** A backend that has only gained secrets is opened again at once. Losing a secret was [mended later](added-header-cannot-be-undone.md).
 
 **Tests.** `RotationTest.aFirstPasswordNeedsNoRestart` and `FleetWatcherTest.aFirstPasswordIsAChangeOfSecretsAlone`.
 

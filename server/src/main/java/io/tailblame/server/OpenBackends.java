@@ -8,6 +8,7 @@ import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,7 @@ final class OpenBackends implements AutoCloseable {
   /** A backend of the file, checked in full. */
   record Plan(BackendConfig config, Connector connector, FeedRoute route) {
     boolean opensLike(Plan other) {
-      return route == other.route
-          && config.hasSourceOf(other.config)
-          && config.secrets().covers(other.config.secrets());
+      return route == other.route && config.hasSourceOf(other.config);
     }
 
     boolean readsLike(Plan other) {
@@ -51,6 +50,7 @@ final class OpenBackends implements AutoCloseable {
   private final Node node;
   private final Opener opener;
   private final Map<String, Open> open = new LinkedHashMap<>();
+  private final Map<String, BackendSecrets> firstSecrets = new HashMap<>();
 
   OpenBackends(Node node, Opener opener) {
     this.node = node;
@@ -83,9 +83,10 @@ final class OpenBackends implements AutoCloseable {
       Plan plan = plans.get(name);
       if (plan == null) {
         open.remove(name);
+        firstSecrets.remove(name);
         each.resources().close();
         LOG.info("Closed backend {}", name);
-      } else if (plan.opensLike(each.plan())) {
+      } else if (plan.opensLike(each.plan()) && !mayLackSecrets(plan)) {
         takeSecrets(each, plan);
       } else if (wasHalfWritten(each, plan)) {
         LOG.info("The text of backend {} has grown, so it starts afresh from that", name);
@@ -99,10 +100,19 @@ final class OpenBackends implements AutoCloseable {
         .forEach(plan -> open(plan, opener));
   }
 
+  /** Half of a file can lack a secret. But one that an edit has added can always be taken back. */
+  private boolean mayLackSecrets(Plan plan) {
+    BackendSecrets secrets = plan.config().secrets();
+    return plan.config().mayBeUnfinished()
+        && !secrets.covers(firstSecrets.getOrDefault(plan.config().name(), secrets));
+  }
+
   private void takeSecrets(Open was, Plan now) {
     String name = now.config().name();
     BackendSecrets edited = now.config().secrets();
-    if (!was.secrets().covers(edited) || !was.secrets().inDataset().equals(edited.inDataset())) {
+    if (!was.secrets().covers(edited)
+        || !edited.covers(was.secrets())
+        || !was.secrets().inDataset().equals(edited.inDataset())) {
       LOG.info("The new secret of {} may select other data, so it starts afresh", name);
       reopen(was, now);
       return;
@@ -139,6 +149,7 @@ final class OpenBackends implements AutoCloseable {
       resources.close();
       throw e;
     }
+    firstSecrets.putIfAbsent(name, plan.config().secrets());
     open.put(name, new Open(plan, plan.config().secrets(), resources, node.scheduler().nanos()));
   }
 

@@ -15,6 +15,9 @@ class OpenBackendsTest {
   private static final String FIRST =
       "cache: 8MB\nbackends:\n- name: a\n  type: shelf\n  source:\n    label: a\n";
   private static final String LONGER = FIRST + "    offers: none\n";
+  private static final String WEB =
+      "cache: 8MB\nbackends:\n- name: a\n  type: http\n  source:\n    url: http://a/{key}\n";
+  private static final String HEADER = "    headers: {Tenant: one}\n";
   private static final String NEXT = "- {name: b, type: shelf, source: {label: b}}\n";
 
   private final List<String> opened = new ArrayList<>();
@@ -66,16 +69,34 @@ class OpenBackendsTest {
 
   @Test
   void anOlderBackendKeepsItsEntriesIfItStillReadsTheSameData() {
-    String web =
-        "cache: 8MB\nbackends:\n- name: a\n  type: http\n  source:\n    url: http://a/{key}\n";
-    edit(Duration.ZERO, Fleets.writtenInPlace(web));
-    edit(Duration.ofSeconds(5), Fleets.writtenInPlace(web + "    connections: 8\n"));
+    edit(Duration.ZERO, Fleets.writtenInPlace(WEB));
+    edit(Duration.ofSeconds(5), Fleets.writtenInPlace(WEB + "    connections: 8\n"));
     assertThat(opened).as("a new one may lack its password").containsExactly("a", "a");
 
     edit(
         Duration.ofMinutes(2),
-        Fleets.writtenInPlace(web + "    connections: 8\n    cache_buster: never\n"));
+        Fleets.writtenInPlace(WEB + "    connections: 8\n    cache_buster: never\n"));
     assertThat(opened).containsExactly("a", "a");
+  }
+
+  @Test
+  void aHeaderThatAnEditAddedCanBeRenamedAndTakenBack() {
+    edit(Duration.ZERO, Fleets.renamed(WEB));
+    for (String end : List.of(HEADER, HEADER.replace("Tenant", "Shop"), "")) {
+      edit(Duration.ofMinutes(2), Fleets.writtenInPlace(WEB + end));
+    }
+
+    assertThat(opened).hasSize(4);
+  }
+
+  @Test
+  void onlyAWholeFileTakesAwayAHeaderThatABackendStartedWith() {
+    edit(Duration.ZERO, Fleets.renamed(WEB + HEADER));
+    edit(Duration.ofMinutes(2), Fleets.writtenInPlace(WEB));
+    assertThat(opened).hasSize(1);
+
+    edit(Duration.ofMinutes(2), Fleets.renamed(WEB));
+    assertThat(opened).hasSize(2);
   }
 
   @Test

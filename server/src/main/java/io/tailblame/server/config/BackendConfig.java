@@ -103,6 +103,11 @@ public final class BackendConfig {
             .allMatch(field -> item.get(field).plain().equals(other.item.get(field).plain()));
   }
 
+  /** Returns whether its file was written over the one before, and not renamed into place. */
+  public boolean mayBeUnfinished() {
+    return item.wasWrittenInPlace();
+  }
+
   /**
    * Returns whether the other's file may have ended part of the way through this backend's text.
    */

@@ -461,6 +461,10 @@ public final class Field implements Setting {
     return midLine || origin.inPlace() || (soon && other.origin.inPlace());
   }
 
+  boolean wasWrittenInPlace() {
+    return origin.inPlace();
+  }
+
   /** Returns the file's text, from this field's line to the end. */
   private String restOfFile() {
     String[] parts = origin.text().split("\n", line);
