@@ -21,3 +21,6 @@ let a hung backend hold four times as much. `RandomTrouble` gave the same result
 `keysWhoseConnectionsKeepBreakingCostOtherKeysNothing` shows the cost, and is expected to fail.
 
 **A 502 and promise 5.** The promise once assumed that a backend stops work at a 502. It need not, since the key stays barred for its lifetime. What a 502 frees is only its place in `max_fetches`. A gateway sends the same 502 for a shard that refused the connection and for one that works on, so keeping the place would bring back [the starved keys](gateway-errors-starve-good-keys.md). `aBackendThatWorksOnAfterA502GetsNoMoreThanMaxFetches` is expected to fail.
+
+**A late 502.** Some gateways answer 502 when they tire of waiting, and that is when a backend does work on. So a 502 that takes over 200 ms, and over twice the usual fetch, now keeps its place as a 504 does.
+The test is `aGatewayThatGives502WhenItTiresOfWaitingGetsNoMoreThanMaxFetches`. A quick 502 still frees its place. Keeping it would make a service's restart of 0.3 s fail lookups for 2 s more.

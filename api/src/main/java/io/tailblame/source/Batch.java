@@ -54,6 +54,14 @@ public interface Batch {
   }
 
   /**
+   * Returns whether it follows a fetch, here or on a peer, that has failed or is overdue. There is
+   * no time for a third, so a source that has a choice should read its primary.
+   */
+  default boolean isRetry() {
+    return false;
+  }
+
+  /**
    * Returns a copy of this server's entry for a key, however old, or null. A source that can ask
    * its backend whether those bytes are still current may then answer with them.
    */

@@ -50,6 +50,11 @@ public abstract class ForwardingBatch implements Batch {
   }
 
   @Override
+  public boolean isRetry() {
+    return batch.isRetry();
+  }
+
+  @Override
   public @Nullable TraceParent traceParent() {
     return batch.traceParent();
   }

@@ -24,6 +24,11 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public boolean hasFallback() {
+    return inner.hasFallback();
+  }
+
+  @Override
   public void fetch(Batch batch) {
     inner.fetch(batch);
   }

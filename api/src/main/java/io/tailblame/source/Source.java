@@ -80,6 +80,14 @@ public interface Source {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Returns whether a {@linkplain Batch#isRetry retry} may go to a machine that other fetches
+   * avoid, such as a primary. Retries are then made even while no server's fetches are answered.
+   */
+  default boolean hasFallback() {
+    return false;
+  }
+
   /** Returns whether it comes from {@link #pairedWith}. */
   default boolean isPaired() {
     return false;

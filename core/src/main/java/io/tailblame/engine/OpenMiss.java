@@ -171,9 +171,12 @@ final class OpenMiss extends Search implements Miss {
 
   @Override
   public void fail(Failure why) {
+    if (state != OPEN || awaitsRetryAfter(why)) {
+      return;
+    }
     Kind kind =
         switch (why.kind()) {
-          case BACKEND, BACKEND_BUSY, UNREACHED -> Kind.BACKEND;
+          case BACKEND, LOST, BACKEND_BUSY, UNREACHED -> Kind.BACKEND;
           case OVERLOADED -> Kind.OVERLOADED;
           case REFUSED -> Kind.REFUSED;
         };

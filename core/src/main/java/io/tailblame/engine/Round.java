@@ -45,6 +45,7 @@ public final class Round {
   private long lostNanos;
   private boolean shed;
   private volatile long cutOffNanos = Long.MAX_VALUE;
+  private volatile long retriedUpToNanos = Long.MIN_VALUE;
 
   /** The gate's count that it is in while it waits. */
   private @Nullable AtomicInteger atGate;
@@ -273,9 +274,20 @@ public final class Round {
     return Math.min(miss.expiresNanos, cutOffNanos);
   }
 
+  /** Returns when a miss may need a retry at a peer, unless that has been seen to. */
+  private long retryNanos(OpenMiss miss) {
+    long nanos = miss.overdueNanos();
+    return nanos <= retriedUpToNanos || miss.ended() || miss.backend.pooled.pool() == null
+        ? Long.MAX_VALUE
+        : nanos;
+  }
+
   /** One timer serves all its misses. */
   private void scheduleDeadline() {
     long firstNanos = firstExpiryNanos();
+    for (int i = 0; i < misses.size(); i++) {
+      firstNanos = Math.min(firstNanos, retryNanos(misses.get(i)));
+    }
     if (firstNanos != Long.MAX_VALUE) {
       timer = scheduler.schedule(Math.max(0, firstNanos - scheduler.nanos()), this::deadlineCame);
       if (!waiting()) {
@@ -293,6 +305,13 @@ public final class Round {
 
   private void deadlineCame() {
     var unused = failOverdue();
+    long nowNanos = scheduler.nanos();
+    for (OpenMiss miss : misses) {
+      if (retryNanos(miss) <= nowNanos) {
+        miss.retryIfStuckHere();
+      }
+    }
+    retriedUpToNanos = nowNanos;
     scheduleDeadline();
   }
 

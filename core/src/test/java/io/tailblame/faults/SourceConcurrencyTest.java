@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,10 +143,60 @@ class SourceConcurrencyTest {
 
   @Test
   @ExpectedToFail(
-      value = "a 502 frees its place, or one dead shard would fail the others' keys",
+      value = "a quick 502 frees its place, or one dead shard would fail the others' keys",
       withExceptions = AssertionError.class)
   void aBackendThatWorksOnAfterA502GetsNoMoreThanMaxFetches() {
     assertDeadKeysKeepToMaxFetches(this::gateway);
+  }
+
+  @Test
+  void aGatewayThatGives502WhenItTiresOfWaitingGetsNoMoreThanMaxFetches() {
+    assertDeadKeysKeepToMaxFetches(
+        batch -> {
+          answerLiveKeys(batch);
+          cell.time.after(300 * MS, () -> batch.failAll(Fault.GATEWAY, "the gateway gave up"));
+        });
+  }
+
+  @Test
+  void loadsThatIgnoreTheirCancelKeepTheirPlacesUntilTheyReturn() {
+    CompletableFuture<Void> returned = new CompletableFuture<>();
+    Server server = startWithEightPlacesAndDeafLoads(returned);
+
+    sendDeadKeys(server, "dead", 200);
+    assertThat(keysSent).as("one more looks for a sign of life").isEqualTo(8 + 1);
+
+    returned.complete(null);
+    cell.time.pass(SECOND);
+    assertThat(server.read(prices, "k").content).isEqualTo("v0");
+  }
+
+  @Test
+  void loadsOnDeadSocketsGiveUpOneSetOfPlacesOnceALaterLoadReturns() {
+    Server server = startWithEightPlacesAndDeafLoads(new CompletableFuture<>());
+    sendDeadKeys(server, "dead", 8);
+    assertThat(server.read(prices, "k").content).isEqualTo("v0");
+
+    sendDeadKeys(server, "dead again", 200);
+
+    assertThat(keysSent).isEqualTo(8 + 1 + 8);
+  }
+
+  private Server startWithEightPlacesAndDeafLoads(CompletableFuture<Void> returned) {
+    Source deaf =
+        batch -> {
+          batch.keepKeysUntil(returned);
+          answerLiveKeys(batch);
+        };
+    return cell.start("a", settings -> settings.withSource(deaf).withMaxFetches(8));
+  }
+
+  private void sendDeadKeys(Server server, String prefix, int count) {
+    for (int i = 0; i < count; i++) {
+      server.send(prices, prefix + i);
+      cell.time.pass(100 * MS);
+    }
+    cell.time.pass(4 * SECOND);
   }
 
   private void assertDeadKeysKeepToMaxFetches(Source source) {

@@ -67,6 +67,13 @@ final class BackendLimit {
 
   private int inFlight;
   private int openBatches;
+
+  /** Keys whose fetches were cancelled, and are known to be running still. */
+  private int overrun;
+
+  /** How many of those a later answer has overtaken, as if they were on dead sockets. */
+  private int overtaken;
+
   private long pauseEndsNanos = Long.MIN_VALUE;
 
   private double budget;
@@ -107,9 +114,20 @@ final class BackendLimit {
       double unused = budget + slack - reserve * fullSlack() - inFlight;
       room = unused > 0 ? Math.max(room, Math.max(together, Math.ceil(unused))) : room;
     }
-    return isPaused()
-        ? 0
-        : (int) Math.min(room, Math.min(settings.get().maxFetches() - inFlight, roomAtSource()));
+    return isPaused() ? 0 : (int) Math.min(room, Math.min(roomUnderCap(), roomAtSource()));
+  }
+
+  /** One key may go beyond a cap that is full of overrun fetches, or none could overtake them. */
+  private int roomUnderCap() {
+    return settings.get().maxFetches() - inFlight - Math.max(0, overrun - Math.max(1, overtaken));
+  }
+
+  void overrunBegan() {
+    overrun++;
+  }
+
+  void overrunEnded() {
+    overtaken = Math.min(overtaken, --overrun);
   }
 
   /** Returns whether under half the limit would be in use with this many more keys. */
@@ -185,6 +203,9 @@ final class BackendLimit {
   /** Moves the window by a value that has just been timed, and whose fetch has yet to end. */
   void answered(long sentNanos, boolean entriesWereLost, long nowNanos) {
     notPutOff();
+    if (overrun > overtaken) {
+      overtaken = Math.min(overrun, settings.get().maxFetches());
+    }
     double slowNanos = 2 * briefNanos();
     boolean slow = nowNanos - sentNanos >= slowNanos;
     if (!slow) {

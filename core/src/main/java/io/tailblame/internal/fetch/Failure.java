@@ -13,6 +13,8 @@ public record Failure(Kind kind, String reason, @Nullable Throwable cause) {
   public enum Kind {
     /** An error that says nothing about load. */
     BACKEND,
+    /** No answer will come, and this server may not fetch the key again yet. */
+    LOST,
     /** The backend had no room or time for the fetch. */
     BACKEND_BUSY,
     /** This server could not get to the backend. */

@@ -1,5 +1,7 @@
 package io.tailblame.internal.fetch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.fetch.Flight.Stage;
@@ -34,9 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fetcher {
   private static final int MAX_QUEUED = 16_384;
+  private static final double SLOWEST_REFUSAL_NANOS = (double) MILLISECONDS.toNanos(200);
   private static final Failure REMOVED = new Failure(Kind.REFUSED, "it has been removed");
   private static final Failure CUT_OFF =
-      new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off");
+      new Failure(Kind.LOST, "an earlier fetch of this key was cut off");
   private static final Failure STILL_RUNNING =
       new Failure(
           Kind.UNREACHED,
@@ -54,6 +57,7 @@ public final class Fetcher {
   final KeyHomes homes;
   final Clock clock;
 
+  private final boolean hasFallback;
   private final Refetcher refetcher;
   private final FetchTimes times = new FetchTimes();
   private final BackendLimit limit;
@@ -79,6 +83,7 @@ public final class Fetcher {
       Clock clock,
       long seed) {
     this.source = source;
+    this.hasFallback = source.hasFallback();
     this.limits = limits;
     this.freshness = freshness;
     this.refetcher = refetcher;
@@ -143,7 +148,7 @@ public final class Fetcher {
         dispatch.fail(waiter, STILL_RUNNING);
         return;
       }
-      flight.unbar();
+      lift(flight, dispatch);
     }
     boolean keepsItsPlace =
         flight.stage == Stage.QUEUED
@@ -180,14 +185,24 @@ public final class Fetcher {
         flight != null
             && flight.stage == Stage.SENT
             && health.mayYetAnswer(flight.sentNanos, deadlineNanos, nowNanos);
-    if (slowKey || peerAiling || !health.isAiling(nowNanos)) {
+    boolean hopeful = waiter.isRetry() ? mayServeRetry(nowNanos) : !health.isAiling(nowNanos);
+    if (slowKey || peerAiling || hopeful) {
       join(waiter, dispatch);
       return true;
     }
-    if (flight == null && health.takeTrial(deadlineNanos, nowNanos)) {
+    if (flight == null && !waiter.isRetry() && health.takeTrial(deadlineNanos, nowNanos)) {
       startInBackground(waiter.key, dispatch);
+      Flight trial = flights.get(waiter.key);
+      if (trial != null) {
+        trial.isTrial = true;
+      }
     }
     return false;
+  }
+
+  /** Returns whether a fetch here may succeed where another server's has not. */
+  public boolean mayServeRetry(long nowNanos) {
+    return !health.isAiling(nowNanos) || hasFallback;
   }
 
   /** Returns whether the key is being fetched, or is waiting to be. */
@@ -218,6 +233,23 @@ public final class Fetcher {
         outNanos < usualNanos ? usualNanos : Math.max(outNanos, limits.deadlineNanos() * 3 / 4);
     return flight.sentNanos + 2 * fetchNanos + fetchNanos / 20 > waiter.expiresNanos
         && nowNanos + Math.max(outNanos, usualNanos) < waiter.expiresNanos;
+  }
+
+  /** Returns whether the key's fetch has taken longer than this, though most take less. */
+  public synchronized boolean isUnusuallySlow(Key key, long nanos) {
+    Flight flight = flights.get(key);
+    return flight != null
+        && flight.stage == Stage.SENT
+        && clock.nanos() - flight.sentNanos > nanos
+        && times.medianNanos() < nanos;
+  }
+
+  /** Returns whether the backend is overloaded, or has asked not to get this key yet. */
+  public synchronized boolean isSparing(Key key) {
+    Flight flight = flights.get(key);
+    return limit.hasBudget()
+        || limit.isPaused()
+        || (flight != null && flight.stage == Stage.PUT_OFF);
   }
 
   /** Returns whether a new fetch would go at once and probably take less than this. */
@@ -293,6 +325,7 @@ public final class Fetcher {
         if (!flight.stillWanted(nowNanos) && flight.stage == Stage.QUEUED) {
           abandon(flight, dispatch);
         } else if (flight.bar.isOver(nowNanos)) {
+          lift(flight, dispatch);
           forget(flight, dispatch);
         }
       }
@@ -432,16 +465,25 @@ public final class Fetcher {
 
   /** Fails the waiters of a fetch that stays outstanding, and so keeps its place in the limit. */
   synchronized void fetchLost(Flight flight, String reason, Dispatch dispatch) {
-    failWaiters(flight, new Failure(Kind.BACKEND, reason), dispatch);
+    failWaiters(flight, new Failure(Kind.LOST, reason), dispatch);
     flight.stage = Stage.LOST;
   }
 
-  /** Ends a fetch that a gateway has failed. Its key stays barred until its lifetime ends. */
+  /**
+   * Ends a fetch that a gateway has failed. Its key stays barred until its lifetime ends. A quick
+   * failure is a refusal, and frees its place. After a slow one, the backend is probably at work.
+   */
   synchronized void fetchFailedAtGateway(
       SourceBatch batch, Flight flight, Failure failure, Dispatch dispatch) {
     failWaiters(flight, failure, dispatch);
-    flight.bar(Stage.LOST, batch.bar(clock.nanos()));
-    freePlace(flight, dispatch);
+    long nowNanos = clock.nanos();
+    flight.bar(Stage.LOST, batch.bar(nowNanos));
+    if (nowNanos - batch.beganNanos > Math.max(SLOWEST_REFUSAL_NANOS, 2 * times.usualNanos())) {
+      flight.batch = null;
+      flight.keepsPlace = true;
+    } else {
+      freePlace(flight, dispatch);
+    }
   }
 
   /** Ends a fetch whose backend has asked not to get the key again for a time. */
@@ -469,6 +511,7 @@ public final class Fetcher {
     } else {
       failWaiters(flight, STILL_RUNNING, dispatch);
       flight.bar(Stage.OVERRUN, bar);
+      limit.overrunBegan();
       freePlace(flight, dispatch);
     }
   }
@@ -477,6 +520,16 @@ public final class Fetcher {
   synchronized void endFetch(Flight flight, Dispatch dispatch) {
     freePlace(flight, dispatch);
     fetchAgainOrForget(flight, dispatch);
+  }
+
+  /** Ends a flight's bar, and gives back what the flight still held of the limit. */
+  private void lift(Flight flight, Dispatch dispatch) {
+    if (flight.stage == Stage.OVERRUN) {
+      limit.overrunEnded();
+    } else if (flight.keepsPlace) {
+      freePlace(flight, dispatch);
+    }
+    flight.unbar();
   }
 
   private void freePlace(Flight flight, Dispatch dispatch) {

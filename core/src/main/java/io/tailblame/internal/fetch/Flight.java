@@ -59,6 +59,12 @@ final class Flight {
   /** When its key may be fetched again, if it is barred and in no batch. */
   Bar bar = Bar.ENDLESS;
 
+  /** Whether it keeps its place in the limit until then. */
+  boolean keepsPlace;
+
+  /** Whether an ailing server is trying it. Its key's retry may join it, so it is sent as one. */
+  boolean isTrial;
+
   /** Its neighbours in a {@link FlightQueue}. */
   @Nullable Flight older;
 

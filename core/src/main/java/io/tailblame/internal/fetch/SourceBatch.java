@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Flights that went to their backend together. It lets each end once, whatever the source does. */
@@ -43,6 +44,7 @@ final class SourceBatch implements Batch {
   final long neededNanos;
 
   private final boolean hasFreshRead;
+  private final boolean isRetry;
   private final long lifetimeNanos;
   private final @Nullable Tracing tracing;
 
@@ -96,13 +98,23 @@ final class SourceBatch implements Batch {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-    this.hasFreshRead = neededNanos == beganNanos && anySkipsCaches(flights);
+    this.hasFreshRead = neededNanos == beganNanos && anyWaiter(flights, Waiter::skipsCaches);
+    this.isRetry = anyTrial(flights) || anyWaiter(flights, Waiter::isRetry);
   }
 
-  private static boolean anySkipsCaches(List<Flight> flights) {
+  private static boolean anyTrial(List<Flight> flights) {
+    for (Flight flight : flights) {
+      if (flight.isTrial) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean anyWaiter(List<Flight> flights, Predicate<Waiter> test) {
     for (Flight flight : flights) {
       for (Waiter waiter : flight.waiters) {
-        if (waiter.skipsCaches()) {
+        if (test.test(waiter)) {
           return true;
         }
       }
@@ -177,6 +189,11 @@ final class SourceBatch implements Batch {
   @Override
   public boolean hasFreshRead() {
     return hasFreshRead;
+  }
+
+  @Override
+  public boolean isRetry() {
+    return isRetry;
   }
 
   @Override
@@ -263,7 +280,8 @@ final class SourceBatch implements Batch {
   private void end(Flight flight, Fault fault, String reason, @Nullable Throwable cause) {
     Kind kind =
         switch (fault) {
-          case KEY, GATEWAY -> Kind.BACKEND;
+          case KEY -> Kind.BACKEND;
+          case GATEWAY -> Kind.LOST;
           case OVERLOAD -> Kind.BACKEND_BUSY;
           case UNREACHED -> Kind.UNREACHED;
         };

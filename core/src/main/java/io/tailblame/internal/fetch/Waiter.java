@@ -28,9 +28,14 @@ public abstract class Waiter {
     return false;
   }
 
+  /** Returns whether another server's fetch for the same lookup has failed or is overdue. */
+  public boolean isRetry() {
+    return false;
+  }
+
   /** Returns why it needs a fetch, or null if it is a plain miss, which the store can explain. */
   public @Nullable FetchCause cause() {
-    return skipsCaches() ? FetchCause.FRESH_READ : null;
+    return isRetry() ? FetchCause.RETRY : skipsCaches() ? FetchCause.FRESH_READ : null;
   }
 
   /** Returns the span of its page, if that is being traced. */

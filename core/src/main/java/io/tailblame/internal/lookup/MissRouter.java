@@ -1,7 +1,6 @@
 package io.tailblame.internal.lookup;
 
 import io.tailblame.internal.fetch.Dispatch;
-import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.peer.Pooling;
 import io.tailblame.internal.peer.Search;
@@ -36,10 +35,9 @@ public final class MissRouter {
    * @return whether it must sit out an earlier fetch here, so that a peer was asked as well
    */
   public boolean direct(PooledBackend backend, Search search) {
-    Fetcher fetcher = backend.fetcher();
     Pooling through = backend.pool();
-    boolean stuck = fetcher.isStuck(search);
-    fetcher.join(search, dispatch);
+    boolean stuck = backend.fetcher().isStuck(search);
+    search.fetchHere(dispatch);
     if (stuck && through != null) {
       through.askSecond(search);
     }

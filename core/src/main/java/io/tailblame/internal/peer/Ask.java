@@ -132,6 +132,7 @@ final class Ask {
         !search.asksOtherCells(),
         !ZstdCompressor.AVAILABLE,
         search.isAskerAiling(sentNanos),
+        search.isRetry(),
         search.traceParent());
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Fetcher;
 import java.util.List;
 import java.util.function.Function;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each part of that list ends early at this server, or this cell. A place that declines or is
  * silent has cost the backend nothing, so the miss moves to the next, where the rest of the fleet's
  * misses of the key meet it again. A place whose fetch fails or is overdue has cost a fetch
- * already. The miss then skips to the backend, once, if the {@link RetryBudget} allows. Whichever
- * place first gives a value that is fresh enough ends the miss, even one that it has left.
+ * already. The miss then gets one {@link Retry}, if the {@link RetryBudget} allows: here after a
+ * peer's fetch, and at the key's next home after a fetch here. Whichever place first gives a value
+ * that is fresh enough ends the miss, even one that it has left.
  */
 final class MissPath implements Setback.Listener {
   final PeerClient client;
@@ -55,11 +57,15 @@ final class MissPath implements Setback.Listener {
       return;
     }
     search.fetchHere(dispatch);
+    // At a slow backend, there would be no time for a retry once that fetch is overdue.
+    if (search.pooled.fetcher().health().isAiling(nowNanos - search.pooled.deadlineNanos())) {
+      retryAtPeer(search, nowNanos, dispatch);
+    }
   }
 
   @Override
   public void after(Setback setback, Search search, Peer peer, long nowNanos, Dispatch dispatch) {
-    if (search.skipsCaches()) {
+    if (search.skipsCaches() && !search.isRetry()) {
       freshReads.after(setback, search, peer, nowNanos);
       return;
     }
@@ -72,23 +78,36 @@ final class MissPath implements Setback.Listener {
       case SILENT, DECLINED -> {
         search.bypassed();
         search.leave(peer.name);
-        if (here.isFetchingFor(search)) {
+        // A peer that declines a retry is ailing too, so the trouble is probably the backend's.
+        if (search.isRetry() ? setback == Setback.DECLINED : here.isFetchingFor(search)) {
           search.fetchHere(dispatch);
         } else {
           seek(search, nowNanos, dispatch);
         }
       }
       case FAILED -> {
-        if (!retry(search, nowNanos, dispatch)) {
-          dispatch.fail(search, requireNonNull(search.homesError));
+        Failure error = requireNonNull(search.firstError);
+        if (!retry(Retry.here(search), nowNanos, dispatch)) {
+          dispatch.fail(search, error);
         }
       }
       case OVERDUE -> {
         // If fetches are slow here too, the trouble is the backend's, and more would add to it.
-        if (!here.health().isAiling(nowNanos) && here.answersWithin(search.quickNanos())) {
-          var unused = retry(search, nowNanos, dispatch);
+        if (here.mayServeRetry(nowNanos) && here.answersWithin(search.quickNanos())) {
+          var unused = retry(Retry.here(search), nowNanos, dispatch);
         }
       }
+    }
+  }
+
+  /** Has another home fetch for a search that this server's own fetch may not serve. */
+  void retryAtPeer(Search search, long nowNanos, Dispatch dispatch) {
+    if (search.isOptional() || search.pooled.fetcher().isSparing(search.key)) {
+      return;
+    }
+    Retry retry = Retry.atPeerOf(cell.self, search);
+    if (search.waiting(nowNanos) && cell.homeOf(retry.key, retry.tried()) != null) {
+      var unused = retry(retry, nowNanos, dispatch);
     }
   }
 
@@ -111,14 +130,16 @@ final class MissPath implements Setback.Listener {
     return home;
   }
 
-  /** Returns whether the search is now waiting for a retry. */
-  private static boolean retry(Search search, long nowNanos, Dispatch dispatch) {
-    if (search.mayRetry()
-        && !search.retried
-        && search.pooled.retries.retry(search, nowNanos, dispatch)) {
-      search.retried = true;
-      search.bypassed();
+  /** Returns whether this is the lookup's one retry, and the budget has taken it. */
+  private static boolean retry(Retry retry, long nowNanos, Dispatch dispatch) {
+    Search lookup = retry.lookup;
+    if (!lookup.mayRetry()
+        || lookup.retried
+        || !lookup.pooled.retries.take(retry, nowNanos, dispatch)) {
+      return false;
     }
-    return search.retried;
+    lookup.retried = true;
+    lookup.bypassed();
+    return true;
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param plainOnly whether the asker cannot unpack values
  * @param askerAiling whether the backend gives the asker no timely values either. An ailing home
  *     then fetches all the same, so that a backend in trouble is still asked for each key once.
+ * @param retry whether the asker's own fetch has failed or is overdue. Older releases ignore it.
  * @param page the span of the page that waits, if it is being traced. That takes 24 more bytes.
  */
 record Need(
@@ -31,6 +32,7 @@ record Need(
     boolean fromOtherCell,
     boolean plainOnly,
     boolean askerAiling,
+    boolean retry,
     @Nullable TraceParent page) {
   static final long UNKNOWN = -1;
 
@@ -43,6 +45,7 @@ record Need(
   private static final long REMAINING_STEP_NANOS = 100_000;
   private static final long BACKGROUND = 1L << 56;
   private static final long FROM_OTHER_CELL = 1L << 57;
+  private static final long RETRY = 1L << 58;
   private static final long TRACED = 1L << 59;
   private static final long ASKER_AILING = 1L << 60;
   private static final long PLAIN_ONLY = 1L << 61;
@@ -50,7 +53,7 @@ record Need(
   static Need read(ByteBuffer in) {
     long word = in.getLong();
     if (word >>> MARK_SHIFT != MARK) {
-      return new Need(Math.max(0, word), UNKNOWN, false, false, true, false, null);
+      return new Need(Math.max(0, word), UNKNOWN, false, false, true, false, false, null);
     }
     return new Need(
         (word & MAX_AGE_STEPS) * AGE_STEP_NANOS,
@@ -59,6 +62,7 @@ record Need(
         (word & FROM_OTHER_CELL) != 0,
         (word & PLAIN_ONLY) != 0,
         (word & ASKER_AILING) != 0,
+        (word & RETRY) != 0,
         (word & TRACED) == 0 ? null : new TraceParent(in.getLong(), in.getLong(), in.getLong()));
   }
 
@@ -91,6 +95,7 @@ record Need(
     return MARK << MARK_SHIFT
         | (background ? BACKGROUND : 0)
         | (fromOtherCell ? FROM_OTHER_CELL : 0)
+        | (retry ? RETRY : 0)
         | (page != null ? TRACED : 0)
         | (plainOnly ? PLAIN_ONLY : 0)
         | (askerAiling ? ASKER_AILING : 0)

@@ -59,7 +59,7 @@ final class PeerClient {
 
   void askHome(Peer home, Search search, long nowNanos) {
     search.pooled.recorder.count(Counter.PEER_ASKS);
-    ask(MessageKind.ASK, home, search, nowNanos);
+    ask(search.skipsCaches() ? MessageKind.SECOND_ASK : MessageKind.ASK, home, search, nowNanos);
   }
 
   /** Adds a search to what {@link #send} will ask of a peer. */
@@ -137,7 +137,7 @@ final class PeerClient {
           search.pooled.recorder.count(Counter.PEER_HITS);
         }
       } else if (ask.isAwaitedBy(search, nowNanos)) {
-        search.homesError = outcome.failure();
+        search.firstError = outcome.failure();
         Setback setback = outcome.failure() == null ? Setback.DECLINED : Setback.FAILED;
         leave(ask, search, setback, nowNanos, dispatch);
       }

@@ -250,6 +250,11 @@ final class PeerServer {
     }
 
     @Override
+    public boolean isRetry() {
+      return need.retry();
+    }
+
+    @Override
     public @Nullable TraceParent traceParent() {
       return need.page();
     }
@@ -275,12 +280,10 @@ final class PeerServer {
     public void fail(Failure failure) {
       synchronized (lock) {
         begin();
-        boolean busy = failure.kind() == Failure.Kind.BACKEND_BUSY;
-        if (busy || failure.kind() == Failure.Kind.BACKEND) {
-
-          out.failed(failure.reason(), busy);
-        } else {
-          out.declined();
+        switch (failure.kind()) {
+          case BACKEND, LOST -> out.failed(failure.reason(), /* busy= */ false);
+          case BACKEND_BUSY -> out.failed(failure.reason(), /* busy= */ true);
+          case UNREACHED, OVERLOADED, REFUSED -> out.declined();
         }
         network.send(request.from(), frame);
       }

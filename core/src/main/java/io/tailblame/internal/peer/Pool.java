@@ -275,6 +275,22 @@ public final class Pool implements Pooling {
         () -> owned((nowNanos, dispatch) -> path.freshReads.askAgain(search, nowNanos)));
   }
 
+  @Override
+  public void retryAtPeer(Search search) {
+    owned((nowNanos, dispatch) -> path.retryAtPeer(search, nowNanos, dispatch));
+  }
+
+  @Override
+  public void retryIfStuck(Search search) {
+    scheduler.schedule(
+        0,
+        () -> {
+          if (search.pooled.fetcher().isUnusuallySlow(search.key, search.quickNanos())) {
+            retryAtPeer(search);
+          }
+        });
+  }
+
   /**
    * Takes a frame from a peer, and keeps no part of it.
    *

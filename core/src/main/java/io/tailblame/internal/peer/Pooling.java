@@ -21,6 +21,12 @@ public interface Pooling {
    */
   void askSecond(Search search);
 
+  /** Has a peer fetch for a search whose fetch here has failed, if the budget of retries allows. */
+  void retryAtPeer(Search search);
+
+  /** Soon does the same for an overdue search, if its fetch here is stuck. It takes no lock. */
+  void retryIfStuck(Search search);
+
   /** Notes that the backend's answer has been stored here. */
   void fetched(PooledBackend backend, Key key, int sizeBytes);
 

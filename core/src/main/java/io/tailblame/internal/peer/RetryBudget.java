@@ -1,32 +1,24 @@
 package io.tailblame.internal.peer;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
-import io.tailblame.data.TraceParent;
 import io.tailblame.internal.fetch.Dispatch;
-import io.tailblame.internal.fetch.Failure;
-import io.tailblame.internal.fetch.Waiter;
-import io.tailblame.internal.freshness.Evidenced;
-import io.tailblame.internal.stats.FetchCause;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Limits one backend's retries: fetches that this server makes after a home's fetch of the same key
- * has failed or is overdue. Thread-safe.
+ * Limits the {@link Retry retries} of this server's lookups at one backend. Thread-safe.
  *
  * <p>A retry takes a ticket for its key, and gives the ticket back if it brings a value in time. So
- * retries go on for as long as the trouble is one home's. Other tickets come back at one a second,
- * oldest first. So a backend that fails for everyone soon gets one retry a second from each server,
- * and a bad key holds one ticket however hot it is. A home can fail a whole page at once, so errors
- * that find no ticket are queued. They are retried as tickets come back, or all at once after a run
- * of successes, and stand once many have failed.
+ * retries go on for as long as the trouble is one server's. Other tickets come back at one a
+ * second, oldest first. So a backend that fails for everyone soon gets one retry a second from each
+ * server, and a bad key holds one ticket however hot it is. A home can fail a whole page at once,
+ * so errors that find no ticket are queued. They are retried as tickets come back, or all at once
+ * after a run of successes, and stand once many have failed.
  */
 final class RetryBudget {
   private static final int TICKETS = 64;
@@ -50,12 +42,12 @@ final class RetryBudget {
 
   private final Deque<Retry> queued = new ArrayDeque<>();
 
-  /** Returns whether the search now waits for a retry, or for the chance of one. */
-  boolean retry(Search search, long nowNanos, Dispatch dispatch) {
-    Retry retry = new Retry(search);
+  /** Returns whether the retry will start, or waits for the chance to. */
+  boolean take(Retry retry, long nowNanos, Dispatch dispatch) {
+    Search search = retry.lookup;
     synchronized (this) {
       refill(nowNanos);
-      boolean afterError = retry.homesError != null;
+      boolean afterError = search.firstError != null;
       if (!(afterError && manyHaveFailed()) && !taken.containsKey(search.key)) {
         if (taken.size() == TICKETS) {
           return afterError && nowNanos < trialEndsNanos && queued.add(retry);
@@ -67,7 +59,7 @@ final class RetryBudget {
         return false;
       }
     }
-    retry.start(dispatch);
+    dispatch.later(() -> retry.start(dispatch));
     return true;
   }
 
@@ -88,9 +80,19 @@ final class RetryBudget {
     }
   }
 
-  private synchronized void helped(Key key, Dispatch dispatch) {
+  synchronized void helped(Key key, Dispatch dispatch) {
     taken.remove(key);
     helpedInARow = queued.isEmpty() ? 0 : helpedInARow + 1;
+    startQueued(dispatch);
+  }
+
+  /** Takes back the ticket of a retry that no peer would fetch, and so cost the backend nothing. */
+  synchronized void declined(Key key, Dispatch dispatch) {
+    taken.remove(key, false);
+    startQueued(dispatch);
+  }
+
+  private void startQueued(Dispatch dispatch) {
     while (!queued.isEmpty() && (taken.size() < TICKETS || helpedInARow >= ENOUGH_HELPED)) {
       Retry next = queued.removeFirst();
       if (taken.size() < TICKETS) {
@@ -100,62 +102,12 @@ final class RetryBudget {
     }
   }
 
-  private synchronized void failed(Key key, Dispatch dispatch) {
+  synchronized void failed(Key key, Dispatch dispatch) {
     taken.replace(key, true);
     helpedInARow = 0;
     if (!queued.isEmpty() && manyHaveFailed()) {
-      queued.forEach(retry -> dispatch.fail(retry.waiter, requireNonNull(retry.homesError)));
+      queued.forEach(retry -> dispatch.later(() -> retry.lookup.retryFailed(null)));
       queued.clear();
-    }
-  }
-
-  private final class Retry extends Waiter {
-    final Search waiter;
-    final @Nullable Failure homesError;
-
-    Retry(Search waiter) {
-      super(waiter.key, waiter.oldestNanos, waiter.expiresNanos);
-      this.waiter = waiter;
-      this.homesError = waiter.homesError;
-    }
-
-    void start(Dispatch dispatch) {
-      waiter.pooled.fetcher().join(this, dispatch);
-    }
-
-    @Override
-    public boolean skipsCaches() {
-      return waiter.skipsCaches();
-    }
-
-    @Override
-    public FetchCause cause() {
-      return FetchCause.RETRY;
-    }
-
-    @Override
-    public boolean waiting(long nowNanos) {
-      return waiter.waiting(nowNanos);
-    }
-
-    @Override
-    public @Nullable TraceParent traceParent() {
-      return waiter.traceParent();
-    }
-
-    @Override
-    public void answer(Evidenced answer, long backendNanos) {
-      // Asked of its last instant, this says whether the home or the deadline has ended it first.
-      if (waiter.waiting(expiresNanos - 1)) {
-        Dispatch.after(dispatch -> helped(key, dispatch));
-      }
-      waiter.answer(answer, backendNanos);
-    }
-
-    @Override
-    public void fail(Failure failure) {
-      Dispatch.after(dispatch -> failed(key, dispatch));
-      waiter.fail(failure);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.internal.peer;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
@@ -27,8 +28,13 @@ public abstract class Search extends Waiter {
 
   boolean asked;
   boolean overdue;
-  boolean retried;
-  @Nullable Failure homesError;
+
+  // Its first fetch and its retry may fail on two threads at once. The later failure ends it.
+  volatile boolean retried;
+  volatile @Nullable Failure firstError;
+  private volatile boolean retryFailed;
+
+  private volatile boolean fetchingHere;
 
   private List<String> tried = List.of();
   private boolean bypassed;
@@ -58,7 +64,7 @@ public abstract class Search extends Waiter {
     return true;
   }
 
-  /** Returns whether it may be fetched here after a peer's fetch has failed or is overdue. */
+  /** Returns whether it may have a second fetch, after its first has failed or is overdue. */
   boolean mayRetry() {
     return true;
   }
@@ -74,7 +80,39 @@ public abstract class Search extends Waiter {
    * either, so the timeout is as late as it can be.
    */
   final long dueNanos() {
-    return expiresNanos - (overdue ? 0 : pooled.deadlineNanos() / 4);
+    return overdue ? expiresNanos : overdueNanos();
+  }
+
+  public final long overdueNanos() {
+    return expiresNanos - pooled.deadlineNanos() / 4;
+  }
+
+  /** Is called at {@link #overdueNanos}, in case it waits for a fetch here. It takes no lock. */
+  public final void retryIfStuckHere() {
+    Pooling pool = pooled.pool();
+    if (pool != null && fetchingHere && !retried) {
+      pool.retryIfStuck(this);
+    }
+  }
+
+  /** Takes a failure, and returns whether a retry may yet bring a value. No lock may be held. */
+  protected final boolean awaitsRetryAfter(Failure failure) {
+    firstError = failure;
+    Pooling pool = pooled.pool();
+    boolean peerMayDoBetter = failure.kind() == Kind.LOST || failure.kind() == Kind.UNREACHED;
+    if (pool != null && peerMayDoBetter && !retried) {
+      pool.retryAtPeer(this);
+    }
+    return retried && !retryFailed && failure.kind() != Kind.REFUSED;
+  }
+
+  /** Ends its retry, with the backend's error or, if it made no fetch, with none. */
+  final void retryFailed(@Nullable Failure failure) {
+    retryFailed = true;
+    Failure first = firstError;
+    if (first != null) {
+      fail(failure == null ? first : failure);
+    }
   }
 
   /** Returns how quick fetches must be here for one to be worth making when it is overdue. */
@@ -93,7 +131,7 @@ public abstract class Search extends Waiter {
 
   /** Counts it, once, as a miss that went past a home. */
   final void bypassed() {
-    if (!bypassed && !isOptional()) {
+    if (!bypassed && !isOptional() && !isRetry()) {
       bypassed = true;
       pooled.recorder.count(Counter.PEER_BYPASSES);
     }
@@ -101,6 +139,7 @@ public abstract class Search extends Waiter {
 
   /** Turns to the backend, as no peer will answer. */
   public void fetchHere(Dispatch dispatch) {
+    fetchingHere = true;
     pooled.fetcher().join(this, dispatch);
   }
 

@@ -13,7 +13,7 @@ enum Setback {
   /** The ask or its reply took a route that has since been given up. */
   REROUTED,
 
-  /** The backend gave the peer an error, which is now the search's {@link Search#homesError}. */
+  /** The backend gave the peer an error, which is now the search's {@link Search#firstError}. */
   FAILED,
 
   /** The search has only just time left for a fetch of its own. */

@@ -17,7 +17,7 @@ class OutcomeTest {
   private static final Value VALUE = Value.wrap(new byte[] {1, 2}).withVersion(7);
   private static final Position IN_TWO_LOGS = new Position(1, 2, List.of(3L));
   private static final Need NEED =
-      new Need(HOURS.toNanos(24), MILLISECONDS.toNanos(1500), true, true, false, false, null);
+      new Need(HOURS.toNanos(24), MILLISECONDS.toNanos(1500), true, true, false, false, true, null);
 
   private static Need sentTo(int format) {
     return sent(NEED, format);
@@ -52,7 +52,8 @@ class OutcomeTest {
     Outcome outcome = replyTo(sentTo(2), VALUE);
 
     assertThat(sentTo(2))
-        .isEqualTo(new Need(NEED.maxAgeNanos(), Need.UNKNOWN, false, false, true, false, null));
+        .isEqualTo(
+            new Need(NEED.maxAgeNanos(), Need.UNKNOWN, false, false, true, false, false, null));
     assertThat(outcome.value()).usingRecursiveComparison().isEqualTo(Value.wrap(VALUE.bytes()));
     assertThat(outcome.goodAt()).isNull();
   }
@@ -67,7 +68,7 @@ class OutcomeTest {
 
   @Test
   void anAskerWithNoNativeLibraryGetsThePlainBytesAndTheVersion() {
-    Need plainOnly = sent(new Need(0, 0, false, false, true, false, null), 3);
+    Need plainOnly = sent(new Need(0, 0, false, false, true, false, false, null), 3);
 
     Value value = replyTo(plainOnly, ZstdCompressor.INSTANCE.pack(VALUE)).value();
 

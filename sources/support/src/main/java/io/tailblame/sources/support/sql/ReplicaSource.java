@@ -49,6 +49,11 @@ public final class ReplicaSource extends ForwardingSource implements OpenSource 
   }
 
   @Override
+  public boolean hasFallback() {
+    return true;
+  }
+
+  @Override
   public void fetch(Batch batch) {
     long beganNanos = Clock.SYSTEM.nanos();
     heartbeat.want(writers);
@@ -78,6 +83,7 @@ public final class ReplicaSource extends ForwardingSource implements OpenSource 
   private boolean willDo(Batch batch, long beganNanos, long asOfNanos) {
     return beganNanos - asOfNanos <= batch.maxAgeNanos()
         && !batch.hasFreshRead()
+        && !batch.isRetry()
         && !primary.doubts(asOfNanos)
         && asOfNanos >= Clock.SYSTEM.wokeNanos();
   }
