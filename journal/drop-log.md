@@ -46,7 +46,8 @@ These are worked out, and not measured.
 
 - While drops flow, each server sends each peer, gateway and visitor an offer four times a second, and gets an answer. An offer takes 26 bytes, and 24 more for each stream that has grown. With no drops it sends nothing.
   At 40 servers and 1,000 drops a second in one backend, that is about 150 KB/s for each server. At 1,000 servers and 10,000 drops a second, it would be about 8 MB/s, and would need a digest.
-- The 4 MB now hold the fleet's drops, about 30,000, and not each server's own. So a server that is away gives up a backend's entries sooner, if many servers drop keys.
+- At first 4 MB held the whole fleet's drops, where 0.7.0 had that much for each server. So a server that was away gave up its entries sooner. Each stream now has 4 MB, and all share 32 MB, oldest out first.
+  Taking from the largest stream would have let thousands of dead streams squeeze the live ones. The test is `DropLogLimitsTest.aReturningServerKeepsItsEntriesThoughEachOfItsPeersDroppedManyKeys`.
 - A log passes on 8,192 streams. A server that was away while that many others grew gives up its entries. If it returns with streams that the fleet has forgotten, the fleet gives up those backends' entries too.
 
 ## What no design can mend

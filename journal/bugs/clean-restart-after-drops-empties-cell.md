@@ -4,6 +4,10 @@
 
 **Cause.** `KeptDrops.save` trims the log to 256 KB. The next process does not know the trimmed keys, so it bars every value from before the last of them. It also counts their stream as heard, and never asks the peers that still have them.
 
-**Fix.** **Open, and not tried.** A server with no kept entries could count a trimmed stream as unheard, and lift the bar once a peer has sent all of it. It must still pass on what it kept if no peer has that. The bug costs only hits, and a bar that is lifted wrongly serves a dropped value.
+**Fix.** A kept drop that is over 4 s old now bars only what this server fetches, as from a lagging replica. Peers' values need no bar: a peer that has heard the drop holds no old value, and one that has not is not trusted. Values from 0.7.0 are still barred, since that release could serve a dropped value after hearing.
 
-**Test.** `KeptDropsTest.aRestartAfterMoreDropsThanAreKeptCostsNoFetch` is expected to fail: all 50 keys are fetched. It passes with 1,000 drops, or with the bar taken out.
+**Also considered.** Asking peers for the trimmed drops, and then lifting the bar. That would not have mended [the drops' dates](downtime-makes-kept-drops-later.md).
+
+**Cost.** None known.
+
+**Tests.** `KeptDropsTest.aRestartAfterMoreDropsThanAreKeptCostsNoFetch`. `aPeerThatNeverHeardGivesNoDroppedValueToARestartedServer` and `aLaggingReplicaGivesNoDroppedValueToARestartedServer` hold the other side.

@@ -12,3 +12,5 @@
 **Test.** `DropDeliveryTest.dropsOutliveACrashOnceTheyAreSaidToHaveLeft`.
 
 **Cost.** `TB.DROP` takes one more turn of the loop, and up to one more frame and answer.
+
+**Still open.** `dropsOutliveAMachineThatIsLostBeforeItsFramesLeave` is expected to fail. A wait for the answer would need a limit, and the frames of a machine that is cut off and then lost never leave. So the wait would close only the moment between a write to the socket and the wire.

@@ -4,6 +4,8 @@
 
 **Cause.** `KeptDrops` saves each drop's age, and counts it back from the next start. So the drop moves later by the length of the stop, and bars the values that were fetched in that span.
 
-**Fix.** **Open, and not tried.** The instant of the stop could be saved too, but it needs a clock that never overstates the time between two processes. A drop that is dated too early lets its old value back. The wall clock can step, and Java promises no common origin for two processes' `nanoTime`.
+**Fix.** The date is still late, but [no longer bars a peer's value](clean-restart-after-drops-empties-cell.md). Saving the instant of the stop would need a clock that never overstates the time between two processes, and Java promises none.
 
-**Test.** `KeptDropsTest.aLongStopCostsNoValueFromAfterAFlush` is expected to fail: all 50 keys are fetched. It passes with a stop of 1 s, or with the bar taken out.
+**Cost.** A replica that lags by more than the drop's age at the stop is passed over, until it has caught up.
+
+**Test.** `KeptDropsTest.aLongStopCostsNoValueFromAfterAFlush`.

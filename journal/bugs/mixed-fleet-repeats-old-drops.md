@@ -4,4 +4,8 @@
 
 **Cause.** An older server cannot say what it has heard, so a restarted server tells it of every drop that was kept.
 
-**Open.** It costs only hits, and only while both releases run. Keeping what each older server had heard would mend it, at the price of a stored format for one upgrade. The test is `DropDeliveryTest.aRestartRepeatsNoFlushAtAServerOfFormatThree`.
+**Fix.** A clean stop keeps, for each older server's run, the age of the first drop that it had not acknowledged. Only the release that wrote a cache file reads it, so that binds no later release.
+
+**Cost.** Sixteen bytes for each older server and backend. The drops are still repeated for an older server that has itself restarted, which it may need.
+
+**Tests.** `DropDeliveryTest.aRestartRepeatsNoFlushAtAServerOfFormatThree` and `aRestartedServerTellsAServerOfFormatThreeWhatThatHadNotHeard`.

@@ -9,3 +9,5 @@
 **Test.** `DropDeliveryTest.aServerOfFormatThreeIsHeardThoughItsDatasetDiffers`.
 
 **Cost.** During an upgrade, such backends may get each other's drops.
+
+**Still open.** `aServerOfFormatThreeIsToldThoughItsDatasetDiffers` is expected to fail. So is `aNewServerTellsAServerOfFormatThreeThatIsCutOffFromTheDropper`: an older server cannot say what it has heard, and telling it everything would [repeat every old flush](mixed-fleet-repeats-old-drops.md) at each step of an upgrade.

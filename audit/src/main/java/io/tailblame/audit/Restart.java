@@ -30,7 +30,7 @@ public enum Restart {
 
   /** Whether the server must have entries from its last process. If not, it must have none. */
   boolean reattaches() {
-    return this == CLEAN || this == OLD_COPY;
+    return this == CLEAN;
   }
 
   public void stop(Child server) throws IOException, InterruptedException {

@@ -29,11 +29,16 @@ import io.tailblame.time.Tasks;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One backend as a server sees it: its entries, its feed and its fetches. Thread-safe. */
 public final class Backend {
+  private static final Logger LOG = LoggerFactory.getLogger(Backend.class);
+
   volatile BackendSettings settings;
 
   /** Its name and dataset. */
@@ -56,6 +61,8 @@ public final class Backend {
 
   private final @Nullable FeedFollower follower;
   private volatile boolean hasChangeTable;
+  private volatile boolean closed;
+  private final AtomicBoolean warnedOfLateDrop = new AtomicBoolean();
 
   Backend(
       BackendSettings settings,
@@ -162,6 +169,12 @@ public final class Backend {
    */
   public void drop(Key key) {
     pooled.drop(key);
+    if (closed && !warnedOfLateDrop.getAndSet(true)) {
+      LOG.warn(
+          "A key of {} was invalidated after the cache closed, so no other server or later run will"
+              + " hear of it. Close the cache after the app's last write",
+          name());
+    }
   }
 
   /** Does the same on this server alone. */
@@ -243,8 +256,10 @@ public final class Backend {
 
   /** Leaves its entries in the store for the next process, or at least the drops that it took. */
   void keep(Store store) {
-    if (!kept.keep(pooled.keptDrops(), scheduler.nanos()) && pooled.hasDropsToTell()) {
-      KeptEntries.keepOnlyDrops(store.open(name()), pooled.keptDrops());
+    closed = true;
+    byte[] drops = pooled.keptDrops();
+    if (!kept.keep(drops, scheduler.nanos()) && pooled.hasDropsToTell()) {
+      KeptEntries.keepOnlyDrops(store.open(name()), drops);
     }
   }
 

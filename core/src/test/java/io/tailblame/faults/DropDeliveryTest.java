@@ -302,9 +302,6 @@ class DropDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A server of format 3 cannot say what it has heard",
-      withExceptions = AssertionError.class)
   void aRestartRepeatsNoFlushAtAServerOfFormatThree() {
     names = List.of("a1", "a2");
     fleet.start("a2", UnaryOperator.identity()).knowsOnlyFormatThree = true;
@@ -331,6 +328,73 @@ class DropDeliveryTest {
     server("a1").engine.afterDropsLeave(server("a1").host::kill);
 
     assertEndedInTimeAt("a2");
+  }
+
+  @Test
+  void aRestartedServerTellsAServerOfFormatThreeWhatThatHadNotHeard() {
+    startWithOlder("a2");
+    server("a1").drop(origin, "heard");
+    time.pass(5 * SECOND);
+    fleet.peerWire("a1", "a2").lose(1);
+    writeAndDrop();
+    time.pass(5 * SECOND);
+    ArenaStore kept = server("a1").stop();
+    fleet.peerWire("a1", "a2").heal();
+
+    fleet.start("a1", 1, kept, UnaryOperator.identity()).placeAmong(names);
+
+    assertEndedInTimeAt("a2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server of format 3 knows a backend only by a hash of its own dataset",
+      withExceptions = AssertionError.class)
+  void aServerOfFormatThreeIsToldThoughItsDatasetDiffers() {
+    startWithOlder("a2");
+    fleet.start("a1", DropDeliveryTest::withNewDataset).placeAmong(names);
+    fill();
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("a2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server of format 3 cannot say what it has heard, and is taken to have heard all",
+      withExceptions = AssertionError.class)
+  void aNewServerTellsAServerOfFormatThreeThatIsCutOffFromTheDropper() {
+    startWithOlder("a2");
+    fleet.peerWire("a1", "a2").lose(1);
+    writeAndDrop();
+    time.pass(5 * SECOND);
+
+    fleet.start("a3", UnaryOperator.identity());
+    fleet.join();
+
+    assertEndedInTimeAt("a2");
+  }
+
+  private void startWithOlder(String older) {
+    names = List.of("a1", older);
+    fleet.start(older, UnaryOperator.identity()).knowsOnlyFormatThree = true;
+    fleet.start("a1", UnaryOperator.identity());
+    fleet.join();
+    fill();
+  }
+
+  @Test
+  void dropsThatAreMadeAsAServerStopsAreToldAfterItsRestart() {
+    start("a1", "a2");
+    server("a2").read(origin, "unchanged");
+    server("a1").engine.leaveCell();
+    writeAndDrop();
+
+    fleet.start("a1", 1, server("a1").stop(), UnaryOperator.identity()).placeAmong(names);
+
+    assertEndedInTimeAt("a2");
+    assertThat(server("a2").peek(origin, "unchanged")).hasSize(1);
   }
 
   @Test

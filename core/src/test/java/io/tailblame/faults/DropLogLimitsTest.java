@@ -120,6 +120,24 @@ class DropLogLimitsTest {
     assertThat(cell.servers.values()).allMatch(server -> server.fetches == 0);
   }
 
+  @Test
+  void aReturningServerKeepsItsEntriesThoughEachOfItsPeersDroppedManyKeys() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    for (int key = 1; key <= 15_000; key++) {
+      for (Server server : cell.servers.values()) {
+        server.drop(origin, server.name + key);
+      }
+      time.pass(key % 1000 == 0 ? 10 * MS : 0);
+    }
+    time.pass(2 * SECOND);
+
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(back.peek(origin, KEYS)).hasSameSizeAs(KEYS);
+  }
+
   private void dropOthers(int thousands, int millisPerThousand) {
     for (int key = 1; key <= 1000 * thousands; key++) {
       dropper.drop(origin, "other" + key);

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.source.ForwardingBatch;
+import io.tailblame.source.Source;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With no feed, the drops that a server kept should not bar values that they never ended. */
 class KeptDropsTest {
@@ -37,9 +41,6 @@ class KeptDropsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Drops that were not kept bar every older value, though peers know their keys",
-      withExceptions = AssertionError.class)
   void aRestartAfterMoreDropsThanAreKeptCostsNoFetch() {
     fillEveryServer();
     dropOthers(20);
@@ -55,13 +56,62 @@ class KeptDropsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A kept drop is dated later by the length of the stop",
-      withExceptions = AssertionError.class)
   void aLongStopCostsNoValueFromAfterAFlush() {
     flushAndFill();
 
     assertThat(fetchesAfterRestart(10 * SECOND)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aPeerThatNeverHeardGivesNoDroppedValueToARestartedServer(int thousandsOfOthers) {
+    fillEveryServer();
+    cell.servers.get("b").hearsNoDrops = true;
+    writeAndDrop(thousandsOfOthers);
+    cell.servers.remove("a").host.kill();
+
+    Server back = cell.start("c", 1, cell.servers.get("c").stop(), KeptDropsTest::anHourWithNoFeed);
+    cell.join();
+
+    assertThat(contentsAt(back)).containsOnly("v1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "20, true", "0, false"})
+  void aLaggingReplicaGivesNoDroppedValueToARestartedServer(int thousandsOfOthers, boolean heeds) {
+    writeAndDrop(thousandsOfOthers);
+    ArenaStore kept = cell.servers.get("c").stop();
+    cell.servers.values().forEach(server -> server.host.kill());
+    Source replica = origin.replica(() -> 60 * SECOND);
+    Source deaf =
+        batch ->
+            replica.fetch(
+                new ForwardingBatch(batch) {
+                  @Override
+                  public long maxAgeNanos() {
+                    return Long.MAX_VALUE;
+                  }
+                });
+
+    Server back =
+        cell.start("c", 1, kept, it -> anHourWithNoFeed(it).withSource(heeds ? replica : deaf));
+
+    assertThat(contentsAt(back)).containsOnly(heeds ? "v1" : Server.Read.FAILED);
+  }
+
+  private void writeAndDrop(int thousandsOfOthers) {
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      dropper.drop(origin, key);
+    }
+    dropOthers(thousandsOfOthers);
+    time.pass(5 * SECOND);
+  }
+
+  private List<String> contentsAt(Server server) {
+    List<Server.Read> reads = server.send(origin, KEYS);
+    time.pass(500 * MS);
+    return reads.stream().map(read -> read.content).toList();
   }
 
   private static BackendSettings anHourWithNoFeed(BackendSettings settings) {

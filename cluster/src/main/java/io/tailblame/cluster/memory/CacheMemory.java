@@ -179,7 +179,7 @@ public final class CacheMemory implements AutoCloseable {
       LOG.info("The cache is in {}, so that it can outlive this process", file.path);
       return null;
     }
-    long trailerBytes = file.length() - arenaBytes;
+    long trailerBytes = file.length() - arenaBytes - Seal.BYTES;
     String doubt;
     if (!Trailer.ends(file)) {
       doubt = "its server did not stop cleanly";
@@ -190,8 +190,13 @@ public final class CacheMemory implements AutoCloseable {
       doubt = "it has another capacity";
     } else {
       try {
-        return trailer.decode(
-            file.read(arenaBytes, (int) trailerBytes), owner.id() + " " + owner.unnamedFleet());
+        byte[] layout =
+            trailer.decode(
+                file.read(arenaBytes, (int) trailerBytes), owner.id() + " " + owner.unnamedFleet());
+        if (Seal.isUnbroken(file)) {
+          return layout;
+        }
+        doubt = "it has been copied or changed since its server stopped";
       } catch (IllegalArgumentException e) {
         doubt = e.getMessage();
       }
@@ -252,7 +257,7 @@ public final class CacheMemory implements AutoCloseable {
       return false;
     }
     file.append(trailer.encode(layout));
-    file.freeAfterTheEnd();
+    Seal.append(file); // That also frees the room which the trailer did not need.
     LOG.warn(
         "The cache stays in memory for this server's next start. To free its {} MB, delete {}",
         file.length() >> 20,

@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
  * since a fix to a source or to freshness must not leave the old release's entries in place.
  */
 record Trailer(String release, String boot, String server) {
-  private static final int MAGIC = 0x54424c4d;
+  static final int MAGIC = 0x54424c4d;
   private static final int END_BYTES = 2 * Integer.BYTES;
 
   /** Change this with the arena's layout or the meaning of a stamp. */

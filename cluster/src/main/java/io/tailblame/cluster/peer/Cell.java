@@ -41,9 +41,9 @@ import org.slf4j.LoggerFactory;
  * One server's links with the rest of its cell. Any thread may call it, but an event loop must not
  * join or close.
  *
- * <p>Its members are simply the servers that it has dialled a link to. A peer that dies or falls
- * silent drops out when the link does. All the links share one event loop, on which the {@link
- * Router} writes messages and the pool handles them, with no queue between.
+ * <p>Its members are simply the servers that it has a link with, whichever of the two dialled. A
+ * peer that dies or falls silent drops out when its links do. All the links share one event loop,
+ * on which the {@link Router} writes messages and the pool handles them, with no queue between.
  */
 public final class Cell implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Cell.class);
@@ -232,10 +232,7 @@ public final class Cell implements AutoCloseable {
 
   private synchronized void updateMembers() {
     Set<String> names = new TreeSet<>(List.of(self));
-    router.dialledPeers().stream()
-        .map(peer -> peer.name)
-        .takeWhile(name -> names.size() < Pool.MAX_MEMBERS)
-        .forEach(names::add);
+    router.peers().stream().takeWhile(name -> names.size() < Pool.MAX_MEMBERS).forEach(names::add);
     if (!members.equals(List.copyOf(names))) {
       members = List.copyOf(names);
       pool.setMembers(members);
@@ -325,6 +322,7 @@ public final class Cell implements AutoCloseable {
         }
       }
       link.advertised = address;
+      updateMembers();
       FleetMap known = map;
       if (known != null
           && link.link.format() >= GatewayLinks.FIRST_FORMAT
@@ -339,11 +337,11 @@ public final class Cell implements AutoCloseable {
     public void closed(Link link) {
       gateways.left(link);
       router.closed(requireNonNull(open.remove(link)));
-      if (dialled) {
+      if (dialled || !router.peers().contains(link.remoteName())) {
         // First, since the pool ignores news of a server that is no longer a member.
         pool.unreachable(link.remoteName());
-        updateMembers();
       }
+      updateMembers();
     }
   }
 }

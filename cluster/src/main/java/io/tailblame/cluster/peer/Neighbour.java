@@ -47,12 +47,17 @@ final class Neighbour {
     return Key.of(name).hash();
   }
 
+  /** Returns whether either has dialled the other as a peer, and not as a gateway. */
+  boolean isPeer() {
+    return !dialled.isEmpty() || accepted.stream().anyMatch(link -> link.advertised != null);
+  }
+
   /** Returns the link for a direct request, which must not queue behind large answers. */
   @Nullable PeerLink forRequestsOf(Neighbour self) {
     PeerLink own = newestDialled();
     PeerLink theirs = newestAccepted();
     if (own == null || theirs == null) {
-      return own;
+      return own == null ? theirs : own;
     }
     PeerLink shared = self.id < id ? own : theirs;
     PeerLink spare = shared == own ? theirs : own;

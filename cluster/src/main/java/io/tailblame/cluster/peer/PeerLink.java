@@ -20,8 +20,8 @@ final class PeerLink {
   /** When a ping last went on it. */
   long pingedNanos = Long.MIN_VALUE;
 
-  /** Where its dialler said that it can be dialled in turn. Only the link's loop uses it. */
-  @Nullable Address advertised;
+  /** Where its dialler said that it can be dialled in turn. */
+  volatile @Nullable Address advertised;
 
   /** Whether it is lined up for the end of this turn. */
   boolean unflushed;

@@ -111,7 +111,15 @@ final class Router implements PeerNetwork {
     hubs.setPeers(dialledPeers(), clock.nanos());
   }
 
-  synchronized List<Neighbour> dialledPeers() {
+  /** Returns the names of the servers of this cell with which it has a link. */
+  synchronized List<String> peers() {
+    return byName.values().stream()
+        .filter(peer -> peer.isPeer() && ofThisCell.test(peer.name))
+        .map(peer -> peer.name)
+        .toList();
+  }
+
+  private List<Neighbour> dialledPeers() {
     return byName.values().stream()
         .filter(peer -> !peer.dialled.isEmpty() && ofThisCell.test(peer.name))
         .toList();

@@ -431,6 +431,30 @@ class CacheMemoryTest {
     }
   }
 
+  /**
+   * The run in between may have dropped keys, of which a server with no peer has no other record.
+   */
+  @Test
+  void aFileThatIsRestoredFromACopyIsNotReattached() throws Exception {
+    Path file = stopCleanly("a");
+    byte[] copy = Files.readAllBytes(file);
+    FileTime stopped = Files.getLastModifiedTime(file);
+    stopCleanly("a");
+    Thread.sleep(2 * Seal.SLACK_MILLIS);
+
+    Files.setLastModifiedTime(Files.write(file, copy), stopped);
+
+    assertThat(inheritedBy("a")).isZero();
+  }
+
+  /** Replaces a file's bytes as a fault in memory would, leaving no trace in its times. */
+  private static void rot(Path file, byte[] bytes) throws IOException {
+    Files.write(file, Arrays.copyOf(bytes, Math.max(0, bytes.length - Seal.BYTES)));
+    try (SharedFile locked = requireNonNull(SharedFile.tryLock(file))) {
+      Seal.append(locked);
+    }
+  }
+
   @Test
   void aDamagedFileGivesAllItsEntriesOrNone() throws IOException {
     Path file = stopCleanly("a");
@@ -447,7 +471,7 @@ class CacheMemoryTest {
         case 2 -> bad = Arrays.copyOf(bad, random.nextInt(bad.length + 4096));
         default -> System.arraycopy(good, 0, bad, random.nextInt(1, usedBytes), 4096);
       }
-      Files.write(file, bad);
+      rot(file, bad);
       int found = inheritedBy("a");
       assertThat(found).as("seed %d", seed).isIn(0, KEYS);
       refused += found == 0 ? 1 : 0;

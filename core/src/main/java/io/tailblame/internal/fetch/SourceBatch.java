@@ -9,6 +9,7 @@ import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
@@ -87,7 +88,7 @@ final class SourceBatch implements Batch {
     this.position = fetcher.freshness.feed().position();
     this.lifetimeNanos = fetcher.limits().lifetimeNanos();
     this.beganNanos = clock.nanos();
-    this.neededNanos = neededNanos(flights, beganNanos);
+    this.neededNanos = neededNanos(flights, fetcher.freshness, beganNanos);
     this.tracing = fetcher.recorder.tracing();
     this.tracedPage =
         tracing == null
@@ -123,7 +124,7 @@ final class SourceBatch implements Batch {
   }
 
   /** A fetch that nobody waits for is made to gain a whole lease, so it needs a current value. */
-  private static long neededNanos(List<Flight> flights, long beganNanos) {
+  private static long neededNanos(List<Flight> flights, Freshness freshness, long beganNanos) {
     long neededNanos = Long.MIN_VALUE;
     for (Flight flight : flights) {
       if (flight.waiters.isEmpty()) {
@@ -132,6 +133,7 @@ final class SourceBatch implements Batch {
       for (Waiter waiter : flight.waiters) {
         neededNanos = Math.max(neededNanos, waiter.skipsCaches() ? beganNanos : waiter.oldestNanos);
       }
+      neededNanos = freshness.fetchNeedsNanos(flight.key, neededNanos);
     }
     return Math.min(neededNanos, beganNanos);
   }

@@ -74,6 +74,10 @@ public final class Freshness {
   private final RecentChanges changes;
   private final RecentDrops drops;
   private final RecentDrops peersDrops;
+
+  /** See {@link #barFetchesFrom}. */
+  private final RecentDrops keptDrops;
+
   private final GroupChanges groups;
   private final Refill refill;
 
@@ -123,6 +127,7 @@ public final class Freshness {
     Allowance allowance = new Allowance(memory);
     this.drops = new RecentDrops(allowance);
     this.peersDrops = new RecentDrops(allowance);
+    this.keptDrops = new RecentDrops(allowance);
     this.groups = new GroupChanges(allowance);
     this.unheardNanos = hasFeed ? RecentDrops.HEARD_NANOS : 0;
     this.source = source;
@@ -296,6 +301,9 @@ public final class Freshness {
       Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
     long safeNanos =
         arrival.isFromCache() ? arrival.evidenceNanos() - unheardNanos : arrival.fetchedNanos();
+    if (!arrival.isFromCache() && fetchNeedsNanos(key, safeNanos) > safeNanos) {
+      return Evidenced.fetched(arrival.value(), Lease.NO_EVIDENCE, null);
+    }
     if (drops.latest(key, safeNanos) > safeNanos) {
       return arrival.unrenewable();
     }
@@ -789,6 +797,18 @@ public final class Freshness {
     peersDrops.add(key, nanos);
   }
 
+  /**
+   * Does it only for the values that this server fetches, and leaves peers to answer for theirs.
+   */
+  public synchronized void barFetchesFrom(Key key, long nanos) {
+    keptDrops.add(key, nanos);
+  }
+
+  /** Returns the least evidence, from {@code nanos} on, that gets a fetched value past that bar. */
+  public long fetchNeedsNanos(Key key, long nanos) {
+    return keptDrops.latest(key, nanos);
+  }
+
   /** Returns false only if no drop of the key has been made or heard here since an instant. */
   public boolean heardOfDropSince(Key key, long nanos) {
     return peersDrops.latest(key, drops.latest(key, nanos - 1)) >= nanos;
@@ -835,6 +855,7 @@ public final class Freshness {
     long nowNanos = clock.nanos();
     drops.trim(leaseNanos, nowNanos);
     peersDrops.trim(leaseNanos, nowNanos);
+    keptDrops.trim(leaseNanos, nowNanos);
     groups.trim(nowNanos);
   }
 
@@ -842,6 +863,7 @@ public final class Freshness {
   public synchronized void close() {
     drops.close();
     peersDrops.close();
+    keptDrops.close();
     groups.close();
   }
 }

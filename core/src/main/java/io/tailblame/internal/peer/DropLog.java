@@ -1,6 +1,7 @@
 package io.tailblame.internal.peer;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 
 import io.tailblame.internal.freshness.Lease;
 import java.util.ArrayDeque;
@@ -15,9 +16,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +30,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The drops that one process makes in one backend are a <em>stream</em>. They have the same
  * <em>numbers</em> on every server, and are heard in that order. So one number for each stream says
  * all that a server has heard. That number outlasts the keys, of which the oldest are <em>lost</em>
- * when the log is full. A <em>position</em> counts what this server has heard, of all streams.
+ * when their stream or the log is full. A <em>position</em> counts what this server has heard, of
+ * all streams.
  */
 final class DropLog {
-  private static final int MAX_BYTES = 4 << 20;
+  /** The most that one stream holds, so that a busy one displaces no other's drops. */
+  static final int STREAM_BYTES = 4 << 20;
+
+  private static final long MAX_BYTES =
+      Math.max(STREAM_BYTES, Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32));
 
   /** What a drop takes of the heap, beyond its key. */
   private static final int DROP_BYTES = 128;
@@ -77,6 +85,7 @@ final class DropLog {
     long lostNanos = Lease.NO_EVIDENCE;
 
     private Deque<Entry> entries = new ArrayDeque<>(0);
+    private int bytes;
 
     private Stream(long id, Section section) {
       this.id = id;
@@ -92,23 +101,11 @@ final class DropLog {
 
     /** Returns a position that no drop after this number has reached. */
     long positionBefore(long number) {
-      List<Entry> rest = tail(entries, it -> it.number > number);
-      return number < lost ? 0 : rest.isEmpty() ? position : rest.get(0).position - 1;
-    }
-
-    private void loseUpTo(long number, long atPosition, long madeNanos) {
-      if (number <= lost) {
-        return;
+      if (number < lost) {
+        return 0;
       }
-      lost = number;
-      lostPosition = atPosition;
-      lostNanos = Math.max(lostNanos, madeNanos);
-      while (!entries.isEmpty() && entries.getFirst().number <= number) {
-        lostNanos = Math.max(lostNanos, entries.removeFirst().drop.madeNanos());
-      }
-      if (entries.isEmpty()) {
-        entries = new ArrayDeque<>(0); // A deque never shrinks its own array.
-      }
+      Collection<Entry> rest = number == lost ? entries : tail(entries, it -> it.number > number);
+      return rest.isEmpty() ? position : rest.iterator().next().position - 1;
     }
   }
 
@@ -120,11 +117,12 @@ final class DropLog {
   /** Oldest first. */
   private final Map<Long, Retired> retired = new LinkedHashMap<>();
 
-  /** Oldest first. An entry that its stream has lost counts until its turn comes. */
-  private final Deque<Entry> order = new ArrayDeque<>();
+  /** Each stream's oldest drop, oldest first. */
+  private final NavigableSet<Entry> oldest = new TreeSet<>(comparingLong(Entry::position));
 
   private long position;
   private int bytes;
+  private int drops;
 
   /** Takes a random seed for the ids of its own streams. */
   DropLog(long seed) {
@@ -156,8 +154,10 @@ final class DropLog {
 
   /** Returns one backend's drops after a position, oldest first. */
   List<Entry> entriesAfter(Section section, long earlierPosition) {
-    return tail(order, it -> it.position > earlierPosition).stream()
-        .filter(it -> it.stream.section == section)
+    return grownAfter(earlierPosition).stream()
+        .filter(stream -> stream.section == section)
+        .flatMap(stream -> tail(stream.entries, it -> it.position > earlierPosition).stream())
+        .sorted(comparingLong(Entry::position))
         .toList();
   }
 
@@ -196,7 +196,7 @@ final class DropLog {
     long before = Math.max(heard, run.after());
     if (before > stream.newest) {
       grow(stream, before, Lease.NO_EVIDENCE);
-      stream.loseUpTo(before, position, before > heard ? run.lostNanos() : nowNanos);
+      loseUpTo(stream, before, position, before > heard ? run.lostNanos() : nowNanos);
     }
     for (Drop drop : run.dropsAfter(heard)) {
       append(stream, drop);
@@ -216,12 +216,24 @@ final class DropLog {
   private void append(Stream stream, Drop drop) {
     grow(stream, stream.newest + 1, drop.earliestNanos());
     Entry entry = new Entry(stream, stream.newest, position, drop);
-    stream.entries.add(entry);
-    order.add(entry);
-    bytes += DROP_BYTES + drop.key().length();
-    while (bytes > MAX_BYTES) {
-      loseOldest();
+    if (stream.entries.isEmpty()) {
+      oldest.add(entry);
     }
+    stream.entries.add(entry);
+    count(entry, 1);
+    while (stream.bytes > STREAM_BYTES) {
+      lose(stream.entries.getFirst());
+    }
+    while (bytes > MAX_BYTES) {
+      lose(oldest.first());
+    }
+  }
+
+  private void count(Entry entry, int change) {
+    int moreBytes = change * (DROP_BYTES + entry.drop.key().length());
+    entry.stream.bytes += moreBytes;
+    bytes += moreBytes;
+    drops += change;
   }
 
   private void grow(Stream stream, long newest, long earliestNanos) {
@@ -236,15 +248,33 @@ final class DropLog {
 
   /** Loses drops until the rest take no more than this once they are written. */
   void trimToWritten(int mostBytes) {
-    while (bytes - order.size() * (DROP_BYTES - Drop.WRITTEN_BYTES) > mostBytes) {
-      loseOldest();
+    while (bytes - drops * (DROP_BYTES - Drop.WRITTEN_BYTES) > mostBytes) {
+      lose(oldest.first());
     }
   }
 
-  private void loseOldest() {
-    Entry oldest = order.remove();
-    oldest.stream.loseUpTo(oldest.number, oldest.position, oldest.drop.madeNanos());
-    bytes -= DROP_BYTES + oldest.drop.key().length();
+  private void lose(Entry entry) {
+    loseUpTo(entry.stream, entry.number, entry.position, entry.drop.madeNanos());
+  }
+
+  private void loseUpTo(Stream stream, long number, long atPosition, long madeNanos) {
+    if (number <= stream.lost) {
+      return;
+    }
+    stream.lost = number;
+    stream.lostPosition = atPosition;
+    stream.lostNanos = Math.max(stream.lostNanos, madeNanos);
+    while (!stream.entries.isEmpty() && stream.entries.getFirst().number <= number) {
+      Entry gone = stream.entries.removeFirst();
+      oldest.remove(gone);
+      count(gone, -1);
+      stream.lostNanos = Math.max(stream.lostNanos, gone.drop.madeNanos());
+    }
+    if (stream.entries.isEmpty()) {
+      stream.entries = new ArrayDeque<>(0); // A deque never shrinks its own array.
+    } else {
+      oldest.add(stream.entries.getFirst());
+    }
   }
 
   /**
@@ -259,11 +289,11 @@ final class DropLog {
     eldest.remove();
     streams.remove(gone.id);
     byPosition.remove(gone.position);
-    gone.loseUpTo(gone.newest, gone.position, gone.lostNanos);
+    loseUpTo(gone, gone.newest, gone.position, gone.lostNanos);
     if (eldest.hasNext()) {
       Stream next = eldest.next();
       next.lostNanos = Math.max(next.lostNanos, gone.lostNanos);
-      next.loseUpTo(next.newest, next.position, gone.lostNanos);
+      loseUpTo(next, next.newest, next.position, gone.lostNanos);
     }
     retire(new Retired(largest.backendId, gone.id, gone.newest));
   }

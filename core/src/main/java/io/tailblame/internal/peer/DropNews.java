@@ -112,7 +112,7 @@ final class DropNews {
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
     this.intake = new DropIntake(log);
     this.older = new OlderPeers(members, listeners, frame, log, this::announce);
-    this.kept = new KeptDrops(members.self.run, log);
+    this.kept = new KeptDrops(members.self.run, log, older);
   }
 
   /** Names all this server's backends, pooled or not. */
@@ -137,6 +137,9 @@ final class DropNews {
   /** Adds a drop that has been applied here. */
   void announce(long backendId, Drop drop, long nowNanos) {
     Stream stream = log.addOwn(backendId, drop);
+    if (closed) {
+      return;
+    }
     unsent.putIfAbsent(stream, stream.newest - 1);
     onlyHere.putIfAbsent(stream, stream.newest - 1);
     if (hasFullFrame() || nowNanos >= nextFlushNanos) {
@@ -206,10 +209,14 @@ final class DropNews {
     onlyHere.clear();
   }
 
-  /** Sends what is unsent, and leaves the log with the backends' entries. */
+  /** Returns a backend's part of the log, to be kept with its entries. */
+  byte[] save(PooledBackend backend, long nowNanos) {
+    return kept.save(backend, nowNanos);
+  }
+
+  /** Sends what is unsent. Later drops are only logged, for the next process to tell. */
   void close(long nowNanos) {
     sendNew(nowNanos);
-    backends.all.forEach(backend -> kept.save(backend, nowNanos));
     backends = new BackendTable(List.of());
     offersDue = false;
     closed = true;
@@ -351,7 +358,10 @@ final class DropNews {
       long heard = in.getLong();
       boolean asked = in.get() != 0;
       through = Math.min(through, stream == null ? 0 : stream.positionBefore(heard));
-      if (asked && stream != null && !mayBeInFlight(stream, heard, hearing, nowNanos)) {
+      if (asked
+          && stream != null
+          && back.backlogBytes(from) < DropLog.STREAM_BYTES
+          && !mayBeInFlight(stream, heard, hearing, nowNanos)) {
         DropRun rest = stream.after(heard);
         for (int sent = 0; sent == 0 || sent < rest.drops().size(); sent += Frame.MAX_KEYS) {
           write(MISSED, rest.part(sent, Frame.MAX_KEYS), nowNanos);

@@ -1,6 +1,8 @@
 package io.tailblame.internal.peer;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -77,11 +79,24 @@ record DropRun(
     dropsAfter(heard).forEach(drop -> drop.applyTo(freshness));
   }
 
-  /** Keeps out the values that its drops ended, which a replica may still have. */
-  void barOldValues(Freshness freshness) {
+  /** Keeps out the values that its drops ended, for a run that an earlier process kept. */
+  void barOldValues(Freshness freshness, long nowNanos) {
     if (followsLoss) {
-      freshness.barValuesFrom(Wildcards.EVERYTHING, lostNanos);
+      bar(freshness, Wildcards.EVERYTHING, lostNanos, nowNanos);
     }
-    drops.forEach(drop -> freshness.barValuesFrom(drop.key(), drop.madeNanos()));
+    drops.forEach(drop -> bar(freshness, drop.key(), drop.madeNanos(), nowNanos));
+  }
+
+  /**
+   * A kept drop may seem much later and wider than it was, so it bars a peer's value only while
+   * that may be serving out its lease. After that, a peer that has heard has no such value, and a
+   * peer that has not heard is not trusted.
+   */
+  private static void bar(Freshness freshness, Key key, long madeNanos, long nowNanos) {
+    if (madeNanos > nowNanos - 2 * Lease.NANOS) {
+      freshness.barValuesFrom(key, madeNanos);
+    } else {
+      freshness.barFetchesFrom(key, madeNanos);
+    }
   }
 }

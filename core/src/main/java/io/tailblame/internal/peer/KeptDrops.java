@@ -16,6 +16,7 @@ import java.util.Map;
  *
  * <pre>
  * cache id 8 | streams 4 | a {@link DropRun} for each | retired streams 4 | id 8 and number 8 for each
+ *   | what {@link OlderPeers} had heard
  * </pre>
  */
 final class KeptDrops {
@@ -24,16 +25,18 @@ final class KeptDrops {
 
   private final long run;
   private final DropLog log;
+  private final OlderPeers older;
 
   /** By backend id. One that is removed and added again keeps its id, since no peer asks anew. */
   private final Map<Long, Long> cacheIds = new HashMap<>();
 
-  KeptDrops(long run, DropLog log) {
+  KeptDrops(long run, DropLog log, OlderPeers older) {
+    this.older = older;
     this.run = run;
     this.log = log;
   }
 
-  void save(PooledBackend backend, long nowNanos) {
+  byte[] save(PooledBackend backend, long nowNanos) {
     log.trimToWritten(MAX_BYTES);
     Section section = log.section(backend.nameId);
     Frame out = new Frame();
@@ -42,8 +45,9 @@ final class KeptDrops {
     List<Retired> retired = log.retiredOf(section);
     out.room(Integer.BYTES).putInt(retired.size());
     retired.forEach(it -> out.room(2 * Long.BYTES).putLong(it.streamId()).putLong(it.newest()));
+    older.save(backend, out, nowNanos);
     backend.hasDropsToTell = !section.streams.isEmpty();
-    backend.keepDrops(Arrays.copyOf(out.array(), out.length()));
+    return Arrays.copyOf(out.array(), out.length());
   }
 
   /** Takes what {@link #save} left, and applies the drops of the log that are not among those. */
@@ -72,11 +76,15 @@ final class KeptDrops {
         stream.after(0).applyTo(backend.freshness, heard.getOrDefault(stream.id, 0L));
       }
     }
+    boolean onlyKept = log.section(backend.nameId).streams.isEmpty();
     for (DropRun each : kept) {
-      each.barOldValues(backend.freshness);
+      each.barOldValues(backend.freshness, nowNanos);
       if (each.through() > log.heard(each.streamId())) {
         log.add(each, nowNanos);
       }
+    }
+    if (onlyKept && in.hasRemaining()) {
+      older.load(backend, in, nowNanos);
     }
   }
 }

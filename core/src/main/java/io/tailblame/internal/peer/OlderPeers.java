@@ -10,7 +10,9 @@ import io.tailblame.internal.peer.DropLog.Section;
 import io.tailblame.internal.peer.DropLog.Stream;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Exchanges drops with servers and cells from before format 4, so that a rolling upgrade or
@@ -41,11 +43,21 @@ final class OlderPeers {
     /** The listener's entries that have heard, or 0 before its first answer. */
     private long cacheId;
 
-    /** It is not told of other servers' drops from before this. */
-    private final long owedFromNanos;
+    private final Told told;
 
-    private Cursor(long owedFromNanos) {
-      this.owedFromNanos = owedFromNanos;
+    private Cursor(Told told) {
+      this.told = told;
+    }
+  }
+
+  /**
+   * What others have told a listener: the drops up to a position that are from before an instant.
+   */
+  private record Told(long through, long beforeNanos) {
+    static final Told NOTHING = new Told(0, Long.MIN_VALUE);
+
+    boolean covers(long position, long madeNanos) {
+      return position <= through && madeNanos < beforeNanos;
     }
   }
 
@@ -54,6 +66,10 @@ final class OlderPeers {
   private final Frame frame;
   private final DropLog log;
   private final Announcer announcer;
+
+  /** What the last process had told, by backend id and then by {@link #idOf listener}. */
+  private final Map<Long, Map<Long, Told>> toldBefore = new HashMap<>();
+
   private long startedNanos = Long.MAX_VALUE;
 
   OlderPeers(Members members, PeerNetwork network, Frame frame, DropLog log, Announcer announcer) {
@@ -100,7 +116,7 @@ final class OlderPeers {
     long last = section.dates.lastPosition();
     Cursor cursor =
         peer.olderCursors.computeIfAbsent(
-            backend.id, id -> new Cursor(owedFromNanos(peer, backend, nowNanos)));
+            backend.id, id -> new Cursor(toldTo(peer, backend, nowNanos)));
     if (cursor.sent >= last) {
       return;
     }
@@ -110,7 +126,8 @@ final class OlderPeers {
     List<Entry> owed = owedTo(peer, cursor, section, cursor.sent);
     long lostNanos = Long.MIN_VALUE;
     for (Stream stream : section.streams) {
-      if (stream.lostPosition > cursor.sent && stream.lostNanos >= cursor.owedFromNanos) {
+      if (stream.lostPosition > cursor.sent
+          && !cursor.told.covers(stream.lostPosition, stream.lostNanos)) {
         lostNanos = Math.max(lostNanos, stream.lostNanos);
       }
     }
@@ -134,18 +151,50 @@ final class OlderPeers {
   /** What was imported goes to no older cell, or it would echo between the cells. */
   private List<Entry> owedTo(Peer peer, Cursor cursor, Section section, long position) {
     return log.entriesAfter(section, position).stream()
-        .filter(it -> it.stream() == section.own || it.drop().madeNanos() >= cursor.owedFromNanos)
+        .filter(
+            it ->
+                it.stream() == section.own
+                    || !cursor.told.covers(it.position(), it.drop().madeNanos()))
         .filter(it -> !peer.isCell() || it.drop().cause() != Cause.IMPORTED)
         .toList();
   }
 
   /**
    * An older listener cannot say what it has heard. If it was serving as this server began empty,
-   * it has been told by those who told this server. Any other may have been away.
+   * it has been told by those who told this server. Any other may have been away, so only its
+   * answers to the last process count.
    */
-  private long owedFromNanos(Peer peer, PooledBackend backend, long nowNanos) {
+  private Told toldTo(Peer peer, PooledBackend backend, long nowNanos) {
     boolean wasThere = peer.phase == Phase.SERVING && nowNanos - startedNanos < Lease.NANOS;
-    return wasThere && !backend.cacheWasKept ? startedNanos - Lease.NANOS : Long.MIN_VALUE;
+    return wasThere && !backend.cacheWasKept
+        ? new Told(Long.MAX_VALUE, startedNanos - Lease.NANOS)
+        : toldBefore.getOrDefault(backend.id, Map.of()).getOrDefault(idOf(peer), Told.NOTHING);
+  }
+
+  /** A server's next run may have older entries. A cell's gateways see to its servers. */
+  private static long idOf(Peer listener) {
+    return listener.isCell() ? Key.of(listener.name).hash() : listener.run;
+  }
+
+  /** Writes a count (4), and for each listener its id and the age of what it lacks (8 each). */
+  void save(PooledBackend backend, Frame out, long nowNanos) {
+    List<Peer> listeners = listeners();
+    out.room(Integer.BYTES).putInt(listeners.size());
+    for (Peer peer : listeners) {
+      long lackedNanos = backend.dropDates.earliestAfter(peer.heardThrough(backend, 0));
+      out.room(2 * Long.BYTES)
+          .putLong(idOf(peer))
+          .putLong(nowNanos - Math.min(nowNanos, lackedNanos));
+    }
+  }
+
+  /** Reads that, once the drops that were kept with it are in the log. */
+  void load(PooledBackend backend, ByteBuffer in, long nowNanos) {
+    Map<Long, Told> told = new HashMap<>();
+    for (int count = in.getInt(); count > 0; count--) {
+      told.put(in.getLong(), new Told(log.position(), Drop.readLatest(in, nowNanos)));
+    }
+    toldBefore.put(backend.id, told);
   }
 
   private void send(Peer peer, Cursor cursor, long through) {

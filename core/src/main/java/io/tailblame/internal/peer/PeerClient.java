@@ -176,6 +176,11 @@ final class PeerClient {
   /** Returns a peer's value with the evidence that counts here, or null if none does. */
   private static @Nullable Evidenced keep(
       Ask ask, Search search, Evidenced arrival, boolean fetched) {
+    long evidenceNanos = arrival.evidenceNanos();
+    if (ask.peer.isBeforeFormatFour()
+        && search.pooled.freshness.fetchNeedsNanos(search.key, evidenceNanos) > evidenceNanos) {
+      return null; // An older release may serve a dropped value though it has heard.
+    }
     long heard = ask.peer.heardThrough(search.pooled, ask.heardThrough);
     long trustedNanos = search.pooled.trustedUntilNanos(search.key, heard, ask.sentNanos);
     if (trustedNanos == DropDates.NONE) {

@@ -443,7 +443,7 @@ public final class Pool implements Pooling {
   @Override
   public void dropped(PooledBackend backend, Key key) {
     synchronized (lock) {
-      if (allBackends.forDrops(backend.nameId) != null) {
+      if (closed || allBackends.forDrops(backend.nameId) != null) {
         Key told = backend.shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
         long nowNanos = scheduler.nanos();
         boolean due = drops.hasDropsOnlyHere();
@@ -452,6 +452,13 @@ public final class Pool implements Pooling {
           afterDropsLeave(() -> {});
         }
       }
+    }
+  }
+
+  @Override
+  public byte[] saveDrops(PooledBackend backend) {
+    synchronized (lock) {
+      return drops.save(backend, scheduler.nanos());
     }
   }
 

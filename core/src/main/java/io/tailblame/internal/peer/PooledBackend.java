@@ -208,12 +208,13 @@ public final class PooledBackend implements KeyHomes {
         : DropDates.NONE;
   }
 
-  /** Returns its drops as the last pool left them, until another has taken them up. */
+  /** Returns the drops of the pool that it has left, or else those that an earlier process kept. */
   public byte[] keptDrops() {
-    return keptDrops;
+    Pooling left = cell;
+    return left == null ? keptDrops : left.saveDrops(this);
   }
 
-  /** Returns whether {@link #keptDrops} has any drop, and not only the names of servers. */
+  /** Returns whether {@link #keptDrops} last gave any drop, and not only the names of servers. */
   public boolean hasDropsToTell() {
     return hasDropsToTell;
   }

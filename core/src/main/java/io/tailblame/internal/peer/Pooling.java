@@ -33,6 +33,9 @@ public interface Pooling {
   /** Tells the cell that a key was dropped here. */
   void dropped(PooledBackend backend, Key key);
 
+  /** Returns a backend's drops, for whichever pool it joins after this one has closed. */
+  byte[] saveDrops(PooledBackend backend);
+
   /** Tells the cell of a backend's spot checks. */
   void shareSpotChecks(PooledBackend backend);
 }

@@ -44,6 +44,17 @@ class DropLogTest {
     assertThat(log.stream(-1).after(0).drops()).hasSize(1);
   }
 
+  @Test
+  void manyBusyStreamsTogetherKeepToTheLogsBound() {
+    for (int after = 0; after < 20_000; after++) {
+      for (int stream = 1; stream <= 20; stream++) {
+        hear(BUSY, stream, after);
+      }
+    }
+
+    assertThat(log.entriesAfter(log.section(BUSY), 0).size()).isBetween(30_000, 262_144);
+  }
+
   private void hearStreams(int count) {
     LongStream.rangeClosed(1, count).forEach(stream -> hear(BUSY, stream, 0));
   }
