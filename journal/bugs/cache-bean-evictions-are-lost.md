@@ -6,8 +6,8 @@
 
 **Cause.** Only holders of a manager were looked for.
 
-**Fix.** A cache is not renewed if it, or its native cache, is a bean that one of the app's beans holds.
+**Fix.** A cache is not renewed if it, or its native cache, is a bean. At first that held only if another bean was given it, which missed a bean that is looked up.
 
-**Cost.** Such a cache lasts under 2 s. A cache bean that is only looked up is still not noticed.
+**Cost.** Such a cache lasts under 2 s, even if only its manager uses the bean.
 
-**Test.** `AppManagersTest.aCacheWhoseOwnEvictionsCannotBeHeardDoesNotLast`.
+**Test.** `AppManagersTest.aCacheWhoseOwnEvictionsCannotBeHeardDoesNotLast` and `anEvictionThroughACacheBeanThatIsLookedUpEndsTheValue`.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
@@ -25,7 +26,7 @@ final class AppCaches implements AutoCloseable {
   static final String OTHERS = "other-caches";
 
   private final Function<String, TailblameCache> backends;
-  private final CacheManager fallback;
+  private final Supplier<CacheManager> fallback;
   private final Imitations imitations = new Imitations();
   private final StandIns standIns = new StandIns(imitations);
 
@@ -36,7 +37,7 @@ final class AppCaches implements AutoCloseable {
   private volatile Set<String> served = Set.of();
 
   /** Takes the manager to ask if the app has none, or its own lacks a name. */
-  AppCaches(Function<String, TailblameCache> backends, CacheManager fallback) {
+  AppCaches(Function<String, TailblameCache> backends, Supplier<CacheManager> fallback) {
     this.backends = backends;
     this.fallback = fallback;
   }
@@ -46,9 +47,10 @@ final class AppCaches implements AutoCloseable {
     served = names;
     List<TailblameCache> movable =
         names.stream().filter(name -> !survey.holdsFutures(name)).map(backends).toList();
-    managers.forEach(manager -> standIns.enter(manager, movable, survey::isHeld));
+    managers.forEach(manager -> standIns.enter(manager, movable, survey::isBean));
     for (String name : names) {
-      if (inPlaceOf(fallback, name) instanceof CachePart part) {
+      if (inPlaceOf(fallback.get(), name) instanceof CachePart part
+          && !survey.isBean(part.store())) {
         part.whole().parts().hear(part.store());
       }
     }
@@ -72,7 +74,7 @@ final class AppCaches implements AutoCloseable {
     Cache apps = manager == null ? null : manager.getCache(name);
     // A fixed list of names need not have this one. The app's own class may be refusing it.
     if (apps == null && (manager == null || SpringsCaches.isSprings(manager.getClass()))) {
-      apps = fallback.getCache(name);
+      apps = fallback.get().getCache(name);
     }
     return apps == null ? null : replace(apps, name);
   }
@@ -96,10 +98,17 @@ final class AppCaches implements AutoCloseable {
     if (ours != null || apps.getClass() == NoOpCache.class) {
       return ours != null ? ours : apps;
     }
+    if (SpringsCaches.readsOrWritesThrough(apps)) {
+      backends
+          .apply(name)
+          .explain("stays the app's own, with no bound", "its JCache reads or writes through");
+      return given;
+    }
     if (SpringsCaches.isPlain(apps)) {
       return new CachePart(backends.apply(name), apps.getNativeCache(), given);
     }
-    CachePart inside = partInside(apps);
+    Object store = SpringsCaches.nativeOf(apps);
+    CachePart inside = store == null ? null : imitations.behind(store);
     if (inside != null) {
       inside
           .whole()
@@ -114,14 +123,6 @@ final class AppCaches implements AutoCloseable {
         apps.getClass().getName()
             + " may keep callers apart by more than their keys. Put any tenant in the key, as with a KeyGenerator, and remove the CacheManager or CacheResolver that gives that class");
     return new CachePart(whole, Parts.NO_STORE, given);
-  }
-
-  private @Nullable CachePart partInside(Cache decorator) {
-    try {
-      return imitations.behind(decorator.getNativeCache());
-    } catch (RuntimeException hasNone) {
-      return null;
-    }
   }
 
   /** Returns a cache in the class that the app's own code expects, if that can be done. */

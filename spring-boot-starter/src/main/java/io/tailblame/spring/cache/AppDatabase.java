@@ -29,9 +29,7 @@ interface AppDatabase {
   /** Returns the name, in any session, of the table that the app's sessions know by this name. */
   String resolve(Connection apps, String table) throws SQLException;
 
-  /**
-   * Returns whether the pool chose no schema, and JPA or the app may choose one with this table.
-   */
+  /** Returns whether JPA or the app may choose another schema that has this table. */
   boolean isAmbiguous(Connection apps, String table) throws SQLException;
 
   /**

@@ -35,13 +35,13 @@ final class AppPostgres implements AppDatabase {
       """
       SELECT other.oid FROM pg_class found JOIN pg_class other USING (relname)
       WHERE found.oid = to_regclass(?) AND cardinality(parse_ident(?)) = 1
-        AND found.relnamespace::regnamespace::text = 'public' AND other.oid <> found.oid
+        AND other.oid <> found.oid
         AND other.relkind IN ('r', 'p') AND other.relpersistence <> 't'
         AND has_table_privilege(other.oid, 'SELECT')
       """;
 
   /** The first half of the key of our advisory locks, which spells "tail". */
-  private static final int LOCKS = 0x7461696c;
+  static final int LOCKS = 0x7461696c;
 
   private final String url;
 

@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,7 +26,11 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
 
   @Override
   public @Nullable ValueWrapper get(Object key) {
-    return whole.get(whole.numberOf(store), key);
+    ValueWrapper hit = whole.get(whole.numberOf(store), key);
+    Cache apps = replaced;
+    return hit == null && apps != null && SpringsCaches.nativeOf(apps) instanceof LoadingCache
+        ? whole.natives.use(SpringsCaches.undecorated(apps), () -> apps.get(key))
+        : hit;
   }
 
   @Override

@@ -19,14 +19,17 @@ import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.AutoConfigureOrder;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
 import org.springframework.cache.interceptor.BeanFactoryCacheOperationSourceAdvisor;
+import org.springframework.cache.interceptor.CacheAspectSupport;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperationSource;
 import org.springframework.cache.interceptor.CacheResolver;
@@ -52,7 +55,7 @@ import org.springframework.util.ClassUtils;
 // A library's manager may keep tenants apart, and must not back off for ours.
 @AutoConfigureOrder(Ordered.LOWEST_PRECEDENCE)
 @ConditionalOnProperty(PREFIX + ".enabled")
-@ConditionalOnBean(BeanFactoryCacheOperationSourceAdvisor.class)
+@ConditionalOnBean(CacheAspectSupport.class)
 public class CacheableAutoConfiguration {
   /** Spring keeps the first two places for itself. */
   private static final int OUTERMOST = Ordered.HIGHEST_PRECEDENCE + 2;
@@ -78,6 +81,17 @@ public class CacheableAutoConfiguration {
   }
 
   @Bean
+  @ConditionalOnMissingBean(BeanFactoryCacheOperationSourceAdvisor.class)
+  static BeanFactoryPostProcessor tailblameRefusalOfAspectJ() {
+    return beans -> {
+      throw new IllegalStateException(
+          "tailblame cannot serve annotations that AspectJ weaves; remove the mode from @EnableCaching, or unset "
+              + PREFIX
+              + ".enabled");
+    };
+  }
+
+  @Bean
   static ReplacedManager tailblameReplacedManager() {
     return new ReplacedManager(MANAGER);
   }
@@ -88,9 +102,15 @@ public class CacheableAutoConfiguration {
       TailblameProperties properties,
       Environment environment,
       ObjectProvider<AppChangeTables> table,
-      ReplacedManager replaced) {
+      ReplacedManager replaced,
+      BeanFactory beans) {
     return new TailblameCacheManager(
-        cache, properties.cacheable(), environment, table.getIfAvailable(), replaced);
+        cache,
+        properties.cacheable(),
+        environment,
+        table.getIfAvailable(),
+        replaced,
+        new BootsManager(beans, environment.getProperty("spring.cache.type", "")));
   }
 
   @Bean

@@ -15,6 +15,9 @@ import org.springframework.core.NestedExceptionUtils;
  * entry is only a ticket for it, which goes stale as the bytes would. Thread-safe.
  */
 final class EntryCodec {
+  /** The largest value that the store takes. */
+  private static final int MAX_BYTES = 2_000_000;
+
   private record OnHeap(long ticket, Object key, @Nullable Object value) {}
 
   private final PlainData plain;
@@ -26,7 +29,9 @@ final class EntryCodec {
   EntryCodec(PlainData plain, long maxOnHeap, Duration life, Consumer<String> whyOnHeap) {
     this.plain = plain;
     this.texts = new KeyTexts(maxOnHeap);
-    this.heap = Caffeine.newBuilder().maximumSize(maxOnHeap).expireAfterWrite(life).build();
+    // An object outlives its ticket, so it must not be what exhausts the heap.
+    this.heap =
+        Caffeine.newBuilder().maximumSize(maxOnHeap).expireAfterWrite(life).softValues().build();
     this.whyOnHeap = whyOnHeap;
   }
 
@@ -38,10 +43,13 @@ final class EntryCodec {
   byte[] encode(CacheKey key, @Nullable Object value) {
     try {
       byte[] bytes = plain.encode(new @Nullable Object[] {key.original(), value});
-      if (key.isSpelt() || decode(key, bytes) != null) {
+      if (bytes.length > MAX_BYTES) {
+        whyOnHeap.accept("one takes over 2 MB");
+      } else if (key.isSpelt() || decode(key, bytes) != null) {
         return bytes;
+      } else {
+        whyOnHeap.accept("a copy of the key is not equal to it");
       }
-      whyOnHeap.accept("a copy of the key is not equal to it");
     } catch (RuntimeException notPlain) {
       String why = String.valueOf(NestedExceptionUtils.getMostSpecificCause(notPlain).getMessage());
       whyOnHeap.accept(why.lines().findFirst().orElse(""));

@@ -1,7 +1,10 @@
 package io.tailblame.spring.cache;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.lang.reflect.Method;
@@ -10,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.ProxyFactory;
@@ -28,12 +32,14 @@ import org.springframework.util.ClassUtils;
  */
 final class Imitations {
   private static final Class<?> CAFFEINES = com.github.benmanes.caffeine.cache.Cache.class;
-  private static final Set<String> VIEWS = Set.of("asMap", "keySet", "entrySet", "values");
+  private static final Set<String> VIEWS =
+      Set.of("asMap", "keySet", "entrySet", "values", "synchronous");
 
-  /** The methods of a native cache that neither evict nor find keys to evict. */
-  private static final Pattern HARMLESS =
-      Pattern.compile(
-          "(get|contains).*|size|estimatedSize|mappingCount|isEmpty|stats|policy|cleanUp|toString");
+  private static final Pattern COUNTS =
+      Pattern.compile("size|estimatedSize|mappingCount|isEmpty|stats|policy|cleanUp|toString");
+
+  /** These neither evict nor find keys to evict. */
+  private static final Pattern LOOKUPS = Pattern.compile("(get|contains).*");
 
   /** No proxy can be defined in the JDK's own package. */
   @SuppressWarnings("serial")
@@ -56,11 +62,13 @@ final class Imitations {
    * @param meant what {@link #behind} gives for it
    */
   Cache of(Cache apps, CachePart called, CachePart meant) {
-    Class<?> caffeines =
-        apps.getNativeCache() instanceof LoadingCache ? LoadingCache.class : CAFFEINES;
-    boolean isMap = apps instanceof ConcurrentMapCache;
+    Object async = SpringsCaches.field(apps, "asyncCache");
+    Class<?> type =
+        apps instanceof ConcurrentMapCache
+            ? ConcurrentMap.class
+            : async == null ? CAFFEINES : AsyncCache.class;
     Object store =
-        clearing(called.whole(), isMap ? MapToProxy.class : caffeines, apps.getNativeCache());
+        clearing(called.whole(), apps, type, requireNonNullElse(async, apps.getNativeCache()));
     Enhancer subclass = new Enhancer();
     subclass.setSuperclass(apps.getClass());
     InvocationHandler toPart =
@@ -69,13 +77,14 @@ final class Imitations {
                 called, requireNonNull(ofPart(method)), arguments);
     subclass.setCallbacks(new Callback[] {toPart, NoOp.INSTANCE});
     subclass.setCallbackFilter(method -> ofPart(method) != null ? 0 : 1);
-    Object imitation =
-        subclass.create(
-            new Class<?>[] {String.class, isMap ? ConcurrentMap.class : CAFFEINES, boolean.class},
-            new Object[] {apps.getName(), store, true});
+    Cache imitation =
+        (Cache)
+            subclass.create(
+                new Class<?>[] {String.class, type, boolean.class},
+                new Object[] {apps.getName(), store, true});
     parts.put(imitation, meant);
-    parts.put(store, meant);
-    return (Cache) imitation;
+    parts.put(imitation.getNativeCache(), meant);
+    return imitation;
   }
 
   /** Returns the part that an imitation or its native cache stands for. */
@@ -90,25 +99,39 @@ final class Imitations {
             Cache.class, method.getName(), method.getParameterTypes());
   }
 
-  /** A native cache holds none of tailblame's keys, so changing or listing it stands for all. */
-  private static Object clearing(TailblameCache whole, Class<?> type, Object store) {
+  /**
+   * Returns a proxy of a native cache, or of a view of it. That holds none of tailblame's keys, so
+   * changing or listing it stands for all.
+   */
+  private static Object clearing(TailblameCache whole, Cache apps, Class<?> type, Object view) {
     MethodInterceptor advice =
         call -> {
           Method method = call.getMethod();
-          boolean isView = VIEWS.contains(method.getName()) && method.getReturnType().isInterface();
-          if (!isView && !HARMLESS.matcher(method.getName()).matches()) {
+          NativeCaches.Use<Object, Throwable> use =
+              () -> AopUtils.invokeJoinpointUsingReflection(view, method, call.getArguments());
+          if (COUNTS.matcher(method.getName()).matches()) {
+            return use.run();
+          }
+          if (VIEWS.contains(method.getName()) && method.getReturnType().isInterface()) {
+            return clearing(whole, apps, method.getReturnType(), requireNonNull(use.run()));
+          }
+          if (!LOOKUPS.matcher(method.getName()).matches()) {
             whole.explain(
                 "is cleared on every instance by calls to its native cache",
                 method.getName()
                     + " may be part of an eviction. Call evict, or ask only for sizes");
             whole.announce(CacheKey.EVERY_KEY);
           }
-          Object result =
-              AopUtils.invokeJoinpointUsingReflection(store, method, call.getArguments());
-          return isView ? clearing(whole, method.getReturnType(), requireNonNull(result)) : result;
+          return whole.natives.use(apps, use);
         };
     ProxyFactory proxies = new ProxyFactory();
-    proxies.setTargetClass(type);
+    proxies.setTargetClass(
+        view instanceof ConcurrentHashMap
+            ? MapToProxy.class
+            : Stream.<Class<?>>of(LoadingCache.class, AsyncLoadingCache.class)
+                .filter(it -> it.isInstance(view))
+                .findFirst()
+                .orElse(type));
     proxies.addAdvice(advice);
     return proxies.getProxy(Imitations.class.getClassLoader());
   }

@@ -8,6 +8,9 @@ import org.springframework.util.StringUtils;
 
 /** A JDBC URL, and its options as they are written there. Those may hold secrets. */
 record JdbcUrl(String address, Map<String, String> options) {
+  /** The drivers that only trace or log another's calls. */
+  private static final String WRAPPERS = "^jdbc:((otel|tracing|p6spy|log4jdbc):)+";
+
   static JdbcUrl parse(String url) {
     String[] parts = url.split("\\?", 2);
     Map<String, String> options = new LinkedHashMap<>();
@@ -17,7 +20,7 @@ record JdbcUrl(String address, Map<String, String> options) {
         options.put(pair[0], pair.length > 1 ? pair[1] : "");
       }
     }
-    return new JdbcUrl(parts[0], options);
+    return new JdbcUrl(parts[0].replaceFirst(WRAPPERS, "jdbc:"), options);
   }
 
   /** Returns the options that a pool gives its driver beside the URL, but for the credentials. */

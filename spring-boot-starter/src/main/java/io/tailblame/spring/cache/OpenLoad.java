@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.AsideCache.AsideLookup;
 import io.tailblame.time.Clock;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
@@ -23,6 +24,7 @@ final class OpenLoad {
 
   final TailblameCache cache;
   final CacheKey key;
+  final AsideLookup lookup;
   final long beganNanos = Clock.SYSTEM.nanos();
   private final Thread owner = Thread.currentThread();
   private final CountDownLatch ended = new CountDownLatch(1);
@@ -35,9 +37,10 @@ final class OpenLoad {
   private byte @Nullable [] result;
   private boolean failed;
 
-  OpenLoad(TailblameCache cache, CacheKey key, long asOfNanos) {
+  OpenLoad(TailblameCache cache, CacheKey key, AsideLookup lookup, long asOfNanos) {
     this.cache = cache;
     this.key = key;
+    this.lookup = lookup;
     this.asOfNanos = asOfNanos;
   }
 

@@ -4,6 +4,7 @@ import static org.springframework.transaction.TransactionDefinition.PROPAGATION_
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_NESTED;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRED;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRES_NEW;
+import static org.springframework.transaction.config.TransactionManagementConfigUtils.TRANSACTION_ADVISOR_BEAN_NAME;
 
 import java.lang.reflect.Method;
 import java.util.Collection;
@@ -65,7 +66,11 @@ final class RenewalSurvey {
       }
     }
     this.beans = beans;
-    transactions = beans.getBeanProvider(TransactionAttributeSource.class).getIfUnique();
+    // With no advisor, AspectJ begins each transaction behind all our advice.
+    transactions =
+        beans.containsBean(TRANSACTION_ADVISOR_BEAN_NAME)
+            ? beans.getBeanProvider(TransactionAttributeSource.class).getIfUnique()
+            : null;
     for (String bean : beans.getBeanDefinitionNames()) {
       Class<?> target = AutoProxyUtils.determineTargetClass(beans, bean);
       if (target != null && annotations.isCandidateClass(target)) {
@@ -91,7 +96,7 @@ final class RenewalSurvey {
           || Stream.of(beans.getAliases(manager)).anyMatch(inUse::contains)) {
         continue;
       }
-      String holder = holderOf(beans, manager, CacheResolver.class);
+      String holder = holderOf(beans, manager);
       if (holder != null) {
         return "the bean %s holds the CacheManager %s, whose evictions may reach no annotated cache. Keep one manager, and inject it there as a plain CacheManager"
             .formatted(holder, manager);
@@ -101,31 +106,26 @@ final class RenewalSurvey {
   }
 
   /**
-   * Returns a bean that has been given another, and is not of the type that only passes it on.
+   * Returns a bean that has been given a manager, and is no resolver, which only passes it on.
    * Spring's own beans, as for metrics, hold every manager and evict through none.
    */
-  private static @Nullable String holderOf(
-      ConfigurableListableBeanFactory beans, String held, Class<?> passing) {
+  private static @Nullable String holderOf(ConfigurableListableBeanFactory beans, String held) {
     for (String holder : beans.getDependentBeans(held)) {
       Class<?> type = beans.containsBean(holder) ? beans.getType(holder) : null;
       if (type != null
           && !type.getName().startsWith("org.springframework.")
-          && !passing.isAssignableFrom(type)) {
+          && !CacheResolver.class.isAssignableFrom(type)) {
         return holder;
       }
     }
     return null;
   }
 
-  /** Returns whether a cache or native cache is itself a bean, which one of the app's holds. */
+  /** Returns whether a cache or native cache is itself a bean, which any code may look up. */
   @SuppressWarnings("ReferenceEquality")
-  boolean isHeld(Object cache) {
+  boolean isBean(Object cache) {
     return Stream.of(beans.getSingletonNames())
-        .anyMatch(
-            name ->
-                !beans.isCurrentlyInCreation(name)
-                    && beans.getSingleton(name) == cache
-                    && holderOf(beans, name, CacheManager.class) != null);
+        .anyMatch(name -> !beans.isCurrentlyInCreation(name) && beans.getSingleton(name) == cache);
   }
 
   /** Returns whether a method that names its own manager keeps futures in a cache of this name. */

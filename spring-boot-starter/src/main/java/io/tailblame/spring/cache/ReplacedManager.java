@@ -17,6 +17,7 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
   private final String ours;
   private volatile Supplier<@Nullable CacheManager> finder = () -> null;
   private volatile @Nullable CacheManager found;
+  private volatile boolean isBoots;
 
   /** Takes the name of tailblame's manager. */
   ReplacedManager(String ours) {
@@ -50,6 +51,7 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
       List<String> caches = List.of(beans.getBeanNamesForType(Cache.class, true, false));
       BeanFactory parent = beans.getParentBeanFactory();
       found = parent == null ? null : springsChoice(parent);
+      isBoots = caches.isEmpty() && found == null && !beans.containsBean("cacheResolver");
       finder = () -> ofCacheBeans(beans, caches);
     } else {
       beans.getBeanDefinition(apps.get(0)).setPrimary(false);
@@ -88,5 +90,10 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
       }
     }
     return found;
+  }
+
+  /** Returns whether Spring Boot would have made it, from its properties and customizers. */
+  boolean isBoots() {
+    return isBoots;
   }
 }

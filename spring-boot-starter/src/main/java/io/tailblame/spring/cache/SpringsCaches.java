@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Field;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.BeanUtils;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.cache.Cache;
-import org.springframework.cache.CacheManager;
-import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
@@ -57,15 +55,32 @@ final class SpringsCaches {
         : null;
   }
 
-  /**
-   * Returns a manager of the local caches that Spring Boot gives for a {@code spring.cache.type}.
-   */
-  static CacheManager localManager(String type) {
-    String caffeines = PACKAGE + "caffeine.CaffeineCacheManager";
-    ClassLoader loader = SpringsCaches.class.getClassLoader();
-    return type.equalsIgnoreCase("simple") || !ClassUtils.isPresent(caffeines, loader)
-        ? new ConcurrentMapCacheManager()
-        : BeanUtils.instantiateClass(
-            ClassUtils.resolveClassName(caffeines, loader), CacheManager.class);
+  /** A decorator may have none. */
+  static @Nullable Object nativeOf(Cache cache) {
+    try {
+      return cache.getNativeCache();
+    } catch (RuntimeException hasNone) {
+      return null;
+    }
+  }
+
+  /** Returns whether it is a JCache that loads its misses or saves its puts. */
+  static boolean readsOrWritesThrough(Cache cache) {
+    if (!cache.getClass().getName().equals(PACKAGE + "jcache.JCacheCache")) {
+      return false;
+    }
+    ClassLoader classes = cache.getClass().getClassLoader();
+    Object settings =
+        ReflectionUtils.invokeMethod(
+            ClassUtils.getMethod(
+                ClassUtils.resolveClassName("javax.cache.Cache", classes),
+                "getConfiguration",
+                Class.class),
+            cache.getNativeCache(),
+            ClassUtils.resolveClassName("javax.cache.configuration.Configuration", classes));
+    BeanWrapperImpl flags = new BeanWrapperImpl(requireNonNull(settings));
+    return Stream.of("readThrough", "writeThrough")
+        .anyMatch(
+            it -> flags.isReadableProperty(it) && Boolean.TRUE.equals(flags.getPropertyValue(it)));
   }
 }

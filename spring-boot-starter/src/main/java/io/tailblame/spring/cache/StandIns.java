@@ -32,7 +32,7 @@ final class StandIns implements AutoCloseable {
   /**
    * Moves into a manager, or those that it wraps.
    *
-   * @param isHeld whether a bean has been given this cache or native cache, past the manager
+   * @param isHeld whether the app can reach this cache or native cache past the manager
    */
   @SuppressWarnings("unchecked")
   void enter(CacheManager manager, List<TailblameCache> backends, Predicate<Object> isHeld) {

@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getResourceMap;
@@ -12,6 +13,8 @@ import io.tailblame.engine.Aside.FreshEntry;
 import io.tailblame.spring.SpringTransactions;
 import io.tailblame.time.Clock;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -53,6 +56,8 @@ final class TailblameCache {
   /** What a lookup comes to: a value, or else the load that the caller must now make. */
   private record Found(@Nullable ValueWrapper value, @Nullable OpenLoad load) {}
 
+  final NativeCaches natives;
+
   private final String name;
   private final long boundNanos;
   private final AsideCache entries;
@@ -78,6 +83,7 @@ final class TailblameCache {
       Function<Consumer<String>, EntryCodec> codec,
       @Nullable AppChangeTables changeTables) {
     this.name = name;
+    this.natives = new NativeCaches(name);
     this.boundNanos = bound.toNanos();
     this.entries = entries;
     this.parts = parts;
@@ -174,7 +180,10 @@ final class TailblameCache {
         patient = sync && uselessLoads < MAX_USELESS_LOADS) {
       OpenLoad load =
           new OpenLoad(
-              this, key, key.part() == Parts.NONE ? OpenLoad.UNDATED : snapshotNanos(lookup));
+              this,
+              key,
+              lookup,
+              key.part() == Parts.NONE ? OpenLoad.UNDATED : snapshotNanos(lookup));
       if (!willEnd) {
         lookup.close();
         return new Found(null, load);
@@ -263,11 +272,30 @@ final class TailblameCache {
   /** Returns false if the value follows no miss, so that it must be taken for a write. */
   boolean completeLoad(long part, Object key, @Nullable Object value) {
     OpenLoad load = CallScope.take(open -> open.isFor(this, part, key));
-    // The app's own put may be a write, though it follows a miss.
-    if (load == null || (spanNanos > 0 && CallScope.ofAnnotation() == null)) {
+    if (load == null) {
       return false;
     }
+    if (spanNanos > 0 && CallScope.ofAnnotation() == null) {
+      return completeAppsOwn(load, value);
+    }
     finish(load, value);
+    return true;
+  }
+
+  /**
+   * The app's own put may be a write, though it follows a miss. So its value is never renewed, and
+   * other instances are told of it. If another value has got in first, it must evict.
+   */
+  private boolean completeAppsOwn(OpenLoad load, @Nullable Object value) {
+    if (isActualTransactionActive() && !isCurrentTransactionReadOnly()) {
+      return false;
+    }
+    store(load, value, LEAST_SPAN_NANOS);
+    FreshEntry kept = load.lookup.read();
+    if (kept == null || !Arrays.equals(kept.value().bytes(), load.result())) {
+      return false;
+    }
+    requireNonNull(changeTables).insertLater(List.of(new Eviction(this, load.key.change())));
     return true;
   }
 
@@ -308,7 +336,7 @@ final class TailblameCache {
     if (!parts.isHeard(load.key.part())) {
       explain(
           "does not renew its values",
-          "the app may evict from a cache of its own unheard. Use one CaffeineCacheManager or none, and put any tenant in the key");
+          "the app may evict from a cache of its own unheard. Use one CaffeineCacheManager or none, make no cache a bean, and put any tenant in the key");
       return 0;
     }
     Predicate<Object> ids = watchedIds;

@@ -1,6 +1,9 @@
 package io.tailblame.spring.cache;
 
 import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
+import static java.util.Collections.max;
+import static java.util.Collections.min;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
@@ -37,12 +41,14 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
   private final CacheableProperties properties;
   private final @Nullable AppChangeTables table;
   private final ReplacedManager replaced;
+  private final BootsManager boots;
+  private final AtomicReference<@Nullable CacheManager> fallback = new AtomicReference<>();
   private final AppCaches appCaches;
 
   /** The app's manager may wrap this one. */
   private final ThreadLocal<Boolean> asking = ThreadLocal.withInitial(() -> false);
 
-  private final Duration timeToLive;
+  private final @Nullable Duration timeToLive;
   private final long maxOnHeap;
   private final PlainData plain = new PlainData();
   private final Map<String, TailblameCache> caches = new ConcurrentHashMap<>();
@@ -55,7 +61,8 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
       CacheableProperties properties,
       Environment environment,
       @Nullable AppChangeTables table,
-      ReplacedManager replaced) {
+      ReplacedManager replaced,
+      BootsManager boots) {
     Policy<Object, Object> before =
         Caffeine.from(environment.getProperty("spring.cache.caffeine.spec", ""))
             .build(key -> key)
@@ -64,15 +71,13 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     this.properties = properties;
     this.table = table;
     this.replaced = replaced;
-    this.appCaches =
-        new AppCaches(
-            this::backendOf,
-            SpringsCaches.localManager(environment.getProperty("spring.cache.type", "")));
+    this.boots = boots;
+    this.appCaches = new AppCaches(this::backendOf, this::fallback);
     this.maxOnHeap = before.eviction().map(Policy.Eviction::getMaximum).orElse(DEFAULT_MAX_ON_HEAP);
     this.timeToLive =
-        requireNonNullElse(
-            properties.timeToLive(),
-            before.expireAfterWrite().map(it -> it.getExpiresAfter()).orElse(DEFAULT_TIME_TO_LIVE));
+        properties.timeToLive() != null
+            ? properties.timeToLive()
+            : before.expireAfterWrite().map(it -> it.getExpiresAfter()).orElse(null);
     AsideCache.watchOtherLookups(
         tailblame, () -> CallScope.noteRead("a BackendCache", OpenLoad.UNDATED));
   }
@@ -118,6 +123,14 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     return replaced.get();
   }
 
+  /** It is made late and under no lock, since the app's beans that it needs may need this one. */
+  private CacheManager fallback() {
+    if (fallback.get() == null) {
+      fallback.compareAndSet(null, replaced.isBoots() ? boots.customized() : boots.plain());
+    }
+    return requireNonNull(fallback.get());
+  }
+
   AppCaches appCaches() {
     return appCaches;
   }
@@ -133,7 +146,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
   private synchronized TailblameCache open(String name) {
     TailblameCache cache = caches.get(name);
     if (cache == null) {
-      Duration bound = requireNonNullElse(properties.of(name).maxStaleness(), USUAL_BOUND);
+      Duration bound = boundOf(name);
       Parts parts = new Parts();
       Holds holds = new Holds(Clock.SYSTEM, () -> dropAll(name));
       CacheFeed feed = table == null ? null : new CacheFeed(table.feedOf(name), name, parts, holds);
@@ -143,7 +156,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
               bound,
               new AsideCache(tailblame, name, feed, bound),
               parts,
-              whyOnHeap -> new EntryCodec(plain, maxOnHeap, timeToLive.plus(bound), whyOnHeap),
+              whyOnHeap -> new EntryCodec(plain, maxOnHeap, spanOf(name).plus(bound), whyOnHeap),
               table);
       if (survey != null) {
         judge(cache, survey);
@@ -151,6 +164,20 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
       caches.put(name, cache);
     }
     return cache;
+  }
+
+  /** Returns how long an entry lasts with no renewal. */
+  private Duration boundOf(String name) {
+    Duration bound = requireNonNullElse(properties.of(name).maxStaleness(), USUAL_BOUND);
+    return timeToLive == null ? bound : min(List.of(bound, max(List.of(timeToLive, USUAL_BOUND))));
+  }
+
+  /**
+   * Returns how long an entry may be renewed, so that its last bound ends with its time to live.
+   */
+  private Duration spanOf(String name) {
+    Duration life = requireNonNullElse(timeToLive, DEFAULT_TIME_TO_LIVE);
+    return max(List.of(Duration.ZERO, life.minus(boundOf(name))));
   }
 
   private void dropAll(String name) {
@@ -165,7 +192,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     String flaw = flawOf(name, found);
     if (flaw == null) {
       cache.renew(
-          timeToLive.toNanos(),
+          spanOf(name).toNanos(),
           table != null && properties.of(name).watchesAColumn() ? table.watchedIdsOf(name) : null);
     } else if (properties.of(name).maxStaleness() == null) {
       cache.explain("keeps each value for under 2 s", flaw);
@@ -181,7 +208,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     }
     String ambiguous = table.ambiguousTableOf(name);
     if (ambiguous != null) {
-      return "several schemas have a table %1$s. Name its schema, as in watch.[public.%1$s]"
+      return "several schemas have a table %1$s. Watch it in each schema that the app reads, as in watch.[public.%1$s]"
           .formatted(ambiguous);
     }
     String rival = found.rivalManager();

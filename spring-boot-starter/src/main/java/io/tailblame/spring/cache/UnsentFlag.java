@@ -41,10 +41,11 @@ final class UnsentFlag implements AutoCloseable {
     long nextDropNanos = Clock.SYSTEM.nanos();
     while (!closed) {
       long beganNanos = Clock.SYSTEM.nanos();
-      owesDrop |= takeTurn(hasUnsent.getAsBoolean());
+      boolean isUp = takeTurn(hasUnsent.getAsBoolean());
+      owesDrop |= isUp;
       if (owesDrop && beganNanos >= nextDropNanos) {
         Tasks.runLogged(dropAll);
-        owesDrop = false;
+        owesDrop = isUp; // Its holder may write once more, and then crash.
         nextDropNanos = beganNanos + BETWEEN_DROPS_NANOS;
       }
       LockSupport.parkNanos(beganNanos + TURN_NANOS - Clock.SYSTEM.nanos());

@@ -240,6 +240,27 @@ class AppManagersTest {
     }
   }
 
+  static class LookedUpCache {
+    @Bean
+    static Cache salesCache() {
+      return new ConcurrentMapCache("sales");
+    }
+  }
+
+  @Test
+  void anEvictionThroughACacheBeanThatIsLookedUpEndsTheValue() {
+    try (Shop shop = start(LookedUpCache.class);
+        Shop plain = start()) {
+      plain.awaitRenewals();
+      UUID before = shop.find(1L);
+
+      shop.context().getBean(Cache.class).evict(1L);
+      letTheBoundPass();
+
+      assertThat(shop.find(1L)).isNotEqualTo(before);
+    }
+  }
+
   @Test
   void aCacheWhoseOwnEvictionsCannotBeHeardDoesNotLast() {
     try (Shop hidden = start(ResolverPerTenant.class);

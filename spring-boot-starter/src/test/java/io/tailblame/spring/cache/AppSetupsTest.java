@@ -21,7 +21,9 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import javax.cache.annotation.CacheResult;
@@ -34,19 +36,23 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.Driver;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.jdbc.DataSourceBuilder;
 import org.springframework.cache.annotation.CachingConfigurer;
 import org.springframework.cache.caffeine.CaffeineCacheManager;
+import org.springframework.context.annotation.AdviceMode;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Primary;
+import org.springframework.jdbc.core.ConnectionCallback;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.transaction.annotation.EnableTransactionManagement;
 
 /** The ways in which apps start, stop and set up their pools and managers, on PostgreSQL. */
 @Timeout(120)
@@ -70,7 +76,7 @@ class AppSetupsTest {
 
   @BeforeEach
   void makeTables() {
-    postgres.sql("DROP SCHEMA IF EXISTS tailblame CASCADE; DROP TABLE IF EXISTS sales");
+    postgres.sql("DROP SCHEMA IF EXISTS tailblame, \"Shop\" CASCADE; DROP TABLE IF EXISTS sales");
     postgres.sql(Shop.SCHEMA);
   }
 
@@ -447,6 +453,189 @@ class AppSetupsTest {
 
       letTheBoundPass();
       assertThat(reader.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the write commits before anything can tell other instances of it",
+      withExceptions = AssertionError.class)
+  void aWriterThatCrashesAsItsFirstEvictionIsRefusedLeavesNoStaleValue() {
+    postgres.sql(
+        "CREATE ROLE doomed SUPERUSER LOGIN PASSWORD 'word'; GRANT ALL ON sales TO doomed");
+    try (Shop reader = start();
+        Shop writer =
+            Shop.start(
+                postgres.url(),
+                "doomed",
+                "spring.datasource.password=word",
+                POOL + "maximum-pool-size=1")) {
+      reader.awaitRenewals();
+      UUID before = reader.find(1L);
+      // Only the write's own connection is left, so the writer is as silent after it as if dead.
+      postgres.sql("ALTER ROLE doomed NOSUPERUSER NOLOGIN");
+      endSessionsOutsideThePool(writer, "doomed");
+
+      writer.sell(1);
+      letTheBoundPass();
+
+      assertThat(reader.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  void whatIsLoadedJustBeforeTheUnsentFlagFallsIsDroppedToo() throws SQLException {
+    try (Shop reader = start()) {
+      reader.awaitRenewals();
+      UUID first = reader.find(1L);
+      UUID last;
+      try (Connection writer = postgres.connect()) {
+        Jdbc.rows(
+            writer, "SELECT pg_advisory_lock(?, ?)", AppPostgres.LOCKS, "evictions".hashCode());
+        last = eventually().until(() -> reader.find(1L), it -> !it.equals(first));
+      }
+      letTheBoundPass();
+
+      assertThat(reader.find(1L)).isNotEqualTo(last);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2s", "1h"})
+  void noEntryOutlivesItsTimeToLive(String bound) {
+    try (Shop shop =
+            start(
+                "tailblame.cacheable.time-to-live=4s",
+                "tailblame.cacheable.caches.sales.max-staleness=" + bound);
+        Shop plain = start()) {
+      plain.awaitRenewals();
+      UUID before = shop.find(1L);
+
+      letTheBoundPass();
+      letTheBoundPass();
+
+      assertThat(shop.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  void theAppsOwnPutAfterItsMissHitsAndEvictsOnOtherInstances() {
+    try (Shop shop = start();
+        Shop other = start()) {
+      other.awaitRenewals();
+      UUID before = other.find(1L);
+
+      eventually()
+          .until(
+              () -> {
+                boolean hit = shop.cache().get(1L) != null;
+                if (!hit) {
+                  shop.cache().put(1L, "loaded");
+                }
+                return hit;
+              });
+      letTheBoundPass();
+
+      assertThat(other.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  void theAppsOwnPutEvictsAValueThatWasLoadedSinceItsMiss() {
+    try (Shop shop = start()) {
+      assertThat(shop.cache().get(1L)).isNull();
+      UUID old = shop.find(1L);
+
+      shop.cache().put(1L, UUID.randomUUID());
+
+      assertThat(shop.find(1L)).isNotEqualTo(old);
+    }
+  }
+
+  @Test
+  void aWriteInASchemaThatTheAppChoosesForATenantIsSeen() {
+    postgres.sql(
+        "CREATE SCHEMA north CREATE TABLE stock (id int); CREATE SCHEMA south CREATE TABLE stock (id int)");
+    try (Shop shop =
+            start(POOL + "connection-init-sql=SET search_path = north", WATCH + "stock=id");
+        Shop plain = start()) {
+      plain.awaitRenewals();
+      ConnectionCallback<String> ofSouth =
+          connection -> {
+            connection.setSchema("south");
+            return Jdbc.ask(connection, "SELECT count(*) FROM stock");
+          };
+      Supplier<String> stock = () -> shop.sales().find(1L, () -> shop.jdbc().execute(ofSouth));
+      assertThat(stock.get()).isEqualTo("0");
+
+      postgres.sql("INSERT INTO south.stock VALUES (1)");
+      letTheBoundPass();
+
+      assertThat(stock.get()).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void deploymentsInTwoSchemasThatShareAChangeTableEachSeeTheirWrites() {
+    postgres.sql(
+        "CREATE SCHEMA east CREATE TABLE sales (id int); CREATE SCHEMA west CREATE TABLE sales (id int)");
+    Function<String, Shop> deploy =
+        schema ->
+            start(
+                POOL + "connection-init-sql=SET search_path = " + schema,
+                WATCH + "[" + schema + ".sales]=id");
+    try (Shop east = deploy.apply("east");
+        Shop west = deploy.apply("west")) {
+      west.awaitRenewals();
+      List<UUID> before = List.of(east.find(1L), west.find(1L));
+
+      east.insert(1);
+      west.insert(1);
+      letTheBoundPass();
+
+      assertThat(before).doesNotContain(east.find(1L), west.find(1L));
+    } finally {
+      postgres.sql("DROP SCHEMA east, west CASCADE");
+    }
+  }
+
+  /** Stands for OpenTelemetry's driver. */
+  public static class TracingDriver extends Driver {
+    @Override
+    public boolean acceptsURL(String url) {
+      return url.startsWith("jdbc:otel:");
+    }
+
+    @Override
+    public Connection connect(String url, Properties options) throws SQLException {
+      return super.connect(url.replace("otel:", ""), options);
+    }
+  }
+
+  @Test
+  void aPoolMayUseATracingDriver() {
+    try (Shop shop =
+        Shop.start(
+            postgres.url().replace("jdbc:", "jdbc:otel:"),
+            ScratchPostgres.USER,
+            "spring.datasource.driver-class-name=" + TracingDriver.class.getName())) {
+      shop.sell(2);
+
+      assertThat(count("tailblame.evictions e JOIN sales s ON e.xid::xid = s.xmin")).isOne();
+      shop.awaitRenewals();
+    }
+  }
+
+  @EnableTransactionManagement(mode = AdviceMode.ASPECTJ)
+  static class WovenTransactions {}
+
+  @Test
+  void nothingLastsIfAspectJBeginsTheTransactions() {
+    try (Shop woven = start(WovenTransactions.class);
+        Shop plain = start()) {
+      plain.awaitRenewals();
+
+      assertThat(lasts(() -> woven.find(1L))).isFalse();
     }
   }
 }

@@ -16,6 +16,7 @@ import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cache.annotation.EnableCaching;
 import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
+import org.springframework.context.annotation.AdviceMode;
 
 class CacheableSetupTest {
   private final ApplicationContextRunner app =
@@ -97,5 +98,20 @@ class CacheableSetupTest {
     enabled
         .withPropertyValues("tailblame.cacheable." + property)
         .run(context -> assertThat(context).getFailure().rootCause().hasMessageContaining(fix));
+  }
+
+  @EnableCaching(mode = AdviceMode.ASPECTJ)
+  static class Woven {}
+
+  @Test
+  void annotationsThatAspectJWeavesAreRefused() {
+    new ApplicationContextRunner()
+        .withConfiguration(
+            AutoConfigurations.of(
+                TailblameAutoConfiguration.class, CacheableAutoConfiguration.class))
+        .withBean(ConcurrentMapCacheManager.class)
+        .withUserConfiguration(Woven.class)
+        .withPropertyValues("tailblame.cacheable.enabled=true")
+        .run(context -> assertThat(context).getFailure().hasMessageContaining("remove the mode"));
   }
 }

@@ -12,6 +12,7 @@ import io.tailblame.spring.cache.Shop.Sales;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -239,5 +240,16 @@ class LoadsTest {
     var counts = tailblame().engine().measure().backends().get("sales");
     assertThat(counts.count(Counter.FETCH_FAILURES)).isEqualTo(2);
     assertThat(counts.count(Counter.FAILED_LOOKUPS)).isEqualTo(2);
+  }
+
+  @Test
+  void aValueThatIsTooLargeForTheStoreIsStillCached() {
+    for (int length : List.of(1_999_980, 1_999_990, 3_000_000)) {
+      byte[] value = new byte[length];
+      new Random(1).nextBytes(value);
+      sales.find(length, () -> value);
+
+      assertThat(sales.find(length, () -> new byte[0]).length).isEqualTo(length);
+    }
   }
 }

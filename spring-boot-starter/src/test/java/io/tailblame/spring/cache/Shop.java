@@ -106,18 +106,25 @@ record Shop(ConfigurableApplicationContext context) implements AutoCloseable {
 
   /** Starts an instance. Each extra is a property, or a class of beans to come before the app's. */
   static Shop start(String url, String user, Object... extras) {
+    return run(
+        App.class,
+        extras,
+        "spring.cache.type=caffeine",
+        "spring.datasource.url=" + url,
+        "spring.datasource.username=" + user,
+        "spring.datasource.hikari.maximum-pool-size=4",
+        "tailblame.cacheable.change-table=evictions");
+  }
+
+  private static Shop run(Class<?> main, Object[] extras, String... properties) {
     SpringApplicationBuilder app =
         new SpringApplicationBuilder()
             .web(WebApplicationType.NONE)
             .properties(
                 "logging.level.root=warn",
                 "spring.main.banner-mode=off",
-                "spring.cache.type=caffeine",
-                "spring.datasource.url=" + url,
-                "spring.datasource.username=" + user,
-                "spring.datasource.hikari.maximum-pool-size=4",
-                "tailblame.cacheable.enabled=true",
-                "tailblame.cacheable.change-table=evictions");
+                "tailblame.cacheable.enabled=true")
+            .properties(properties);
     for (Object extra : extras) {
       if (extra instanceof Class<?> beans) {
         app.sources(beans);
@@ -125,7 +132,22 @@ record Shop(ConfigurableApplicationContext context) implements AutoCloseable {
         app.properties((String) extra);
       }
     }
-    return new Shop(app.sources(App.class).run());
+    return new Shop(app.sources(main).run());
+  }
+
+  @EnableCaching
+  @Import(Sales.class)
+  @ImportAutoConfiguration({
+    CacheAutoConfiguration.class,
+    TailblameAutoConfiguration.class,
+    CacheableAutoConfiguration.class
+  })
+  static class AppWithNoDatabase {}
+
+  /** Starts an instance in which only an eviction ends an entry, however slow the machine is. */
+  static Shop withNoDatabase(Object... extras) {
+    return run(
+        AppWithNoDatabase.class, extras, "tailblame.cacheable.caches.sales.max-staleness=1h");
   }
 
   Sales sales() {

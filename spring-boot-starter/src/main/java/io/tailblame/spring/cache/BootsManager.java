@@ -1,0 +1,135 @@
+package io.tailblame.spring.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.CacheLoader;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.beans.BeanUtils;
+import org.springframework.beans.BeanWrapperImpl;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.beans.InvalidPropertyException;
+import org.springframework.beans.factory.BeanFactory;
+import org.springframework.boot.util.LambdaSafe;
+import org.springframework.cache.CacheManager;
+import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
+import org.springframework.cache.support.NoOpCacheManager;
+import org.springframework.core.ResolvableType;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
+
+/**
+ * Spring Boot makes no manager once it sees tailblame's. This stands in for it, with the beans that
+ * it would have used. An app may lack any of their classes.
+ */
+final class BootsManager {
+  private static final Logger LOG = LoggerFactory.getLogger(BootsManager.class);
+  private static final ClassLoader CLASSES = BootsManager.class.getClassLoader();
+  private static final String CAFFEINES = "org.springframework.cache.caffeine.CaffeineCacheManager";
+  private static final String REDIS = "org.springframework.data.redis.";
+
+  /** Those of Boot 3 and 4. */
+  private static final List<String> PACKAGES =
+      List.of(
+          "org.springframework.boot.autoconfigure.cache.",
+          "org.springframework.boot.cache.autoconfigure.");
+
+  private final BeanFactory beans;
+  private final String type;
+
+  /** Takes {@code spring.cache.type}. */
+  BootsManager(BeanFactory beans, String type) {
+    this.beans = beans;
+    this.type = type;
+  }
+
+  /** Returns a manager of local caches, in the class that the app expects. */
+  CacheManager plain() {
+    return type.equalsIgnoreCase("simple") || !ClassUtils.isPresent(CAFFEINES, CLASSES)
+        ? new ConcurrentMapCacheManager()
+        : BeanUtils.instantiateClass(classOf(CAFFEINES), CacheManager.class);
+  }
+
+  /** Returns such a manager for an app that has none of its own. */
+  CacheManager customized() {
+    String adder = type.isEmpty() || type.equalsIgnoreCase("redis") ? adderToRedisKeys() : null;
+    if (adder != null) {
+      LOG.warn(
+          "Each cache stores nothing: the settings for Redis may keep callers apart by more than their keys, through {}. Put any tenant in the key, as with a KeyGenerator, and remove the RedisCacheConfiguration or RedisCacheManagerBuilderCustomizer",
+          adder);
+      return new NoOpCacheManager();
+    }
+    CacheManager manager = plain();
+    if (!(manager instanceof ConcurrentMapCacheManager)) {
+      beans
+          .getBeanProvider(
+              ResolvableType.forClassWithGenerics(CacheLoader.class, Object.class, Object.class))
+          .ifUnique(it -> new BeanWrapperImpl(manager).setPropertyValue("cacheLoader", it));
+    }
+    customize(manager, "CacheManagerCustomizer");
+    return manager;
+  }
+
+  @SuppressWarnings("unchecked")
+  private void customize(Object target, String customizer) {
+    for (String each : PACKAGES) {
+      if (ClassUtils.isPresent(each + customizer, CLASSES)) {
+        Class<Object> kind = (Class<Object>) classOf(each + customizer);
+        Method method =
+            requireNonNull(BeanUtils.findMethodWithMinimalParameters(kind, "customize"));
+        LambdaSafe.callbacks(kind, beans.getBeanProvider(kind).orderedStream().toList(), target)
+            .invoke(it -> ReflectionUtils.invokeMethod(method, it, target));
+      }
+    }
+  }
+
+  /** Names any of the app's code that would have had a hand in Redis's keys. */
+  private @Nullable String adderToRedisKeys() {
+    if (!ClassUtils.isPresent(REDIS + "cache.RedisCacheManager", CLASSES)) {
+      return null;
+    }
+    List<Object> settings =
+        new ArrayList<>(
+            beans.getBeanProvider(classOf(REDIS + "cache.RedisCacheConfiguration")).stream()
+                .toList());
+    try {
+      Object builder =
+          BeanUtils.instantiateClass(
+              classOf(REDIS + "cache.RedisCacheManager$RedisCacheManagerBuilder"));
+      customize(builder, "RedisCacheManagerBuilderCustomizer");
+      settings.add(requireNonNull(field(builder, "defaultCacheConfiguration")));
+      settings.addAll(((Map<?, ?>) requireNonNull(field(builder, "initialCaches"))).values());
+      return Stream.concat(
+              Stream.ofNullable(field(builder, "cacheWriter")),
+              settings.stream().flatMap(BootsManager::makersOfKeys))
+          .map(maker -> maker.getClass().getName())
+          .filter(name -> !name.startsWith(REDIS))
+          .findFirst()
+          .orElse(null);
+    } catch (InvalidPropertyException e) {
+      return "a setting that cannot be read (%s)".formatted(e.getMessage());
+    }
+  }
+
+  private static Stream<Object> makersOfKeys(Object settings) {
+    Object writer =
+        requireNonNull(
+            new BeanWrapperImpl(settings).getPropertyValue("keySerializationPair.writer"));
+    return Stream.of(field(settings, "keyPrefix"), field(writer, "serializer"))
+        .flatMap(Stream::ofNullable);
+  }
+
+  private static @Nullable Object field(Object owner, String name) {
+    return new DirectFieldAccessor(owner).getPropertyValue(name);
+  }
+
+  private static Class<?> classOf(String name) {
+    return ClassUtils.resolveClassName(name, CLASSES);
+  }
+}
