@@ -17,3 +17,5 @@ At first only an orderly end of input counted as that close, and 31 of 10,740 lo
 
 **It came back** after [the rule was narrowed](proxy-close-repeats-fetch.md): four reruns failed 2 to 7 of about 10,500 lookups, where 0.7.0 failed none. A trace showed that nginx's `close_notify` had reached each connection while it was idle, and that a request took it before its TCP close came. A connection now ends with its TLS session. `CrossedCloseTest.anIdleConnectionWhoseTlsHasEndedGetsNoRequest` tests it.
 The first guess was that the balancer had lost the `close_notify`. Counting the orderly end of other connections, on that guess, still failed two runs of three.
+
+**It is open again** for a server with no peer behind a TCP balancer, since [keeping promise 5](proxy-close-repeats-fetch.md) rules out a second request there.

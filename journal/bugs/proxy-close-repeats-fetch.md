@@ -12,6 +12,20 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. The
 
 **Cost.** With no TLS, behind a TCP balancer that swallows resets, a request that crosses a proxy's reload now fails.
 
-**Still open.** Behind a TCP balancer, a proxy that closed with the request unread and one that passed it on and then aborted both send one reset. A lone server must repeat the second or fail the first. Letting a peer fetch instead keeps the promise's words, but the service gets the same two fetches. `CrossedCloseTest.aRequestThatAProxyPassedOnJustBeforeItsResetIsNotSentAgain` is expected to fail.
+**Second fix.** That rule was still an assumption of promise 5, so it is gone. A request is sent again only after an orderly close, of TCP or of TLS, that a reset follows. After any other close the fetch is lost, and a peer fetches the key.
+Testing that showed a twin. TLS 1.2 answers a `close_notify`, and that answer drew a reset from any server that had read the request and closed. `Connection.Silence` now holds the answer back.
+
+| lookups that failed in 20 reloads of nginx, of 10,000 to 13,000 | direct | behind a TCP balancer |
+| --- | --- | --- |
+| Before: one server, TLS | not run | 0 |
+| Only TCP's close and a reset count: one server, TLS | 6 and 14 | 4 |
+| Now: one server, TLS | 0 and 0 | 59 |
+| Now: one server, no TLS | 0 | not run |
+| Now: two or three servers, TLS | not run | 0 and 0 |
+| Now: three servers, no TLS | 0 | 0 |
+
+**Its cost** is those 59 lookups: a server with no peer cannot tell a reload behind such a balancer from an abort. In a pool the service can still get the key twice, from two servers, which promise 5 allows.
+
+**Its tests.** `CrossedCloseTest.aRequestThatAProxyPassedOnJustBeforeItsResetIsNotSentAgain` and `overTlsARequestThatAProxyHasReadIsNotSentAgain`. Two older cases wanted a request sent again after a proxy had read all of it, which is this bug. `overTlsARequestThatWentUnreadIsSentAgain` replaces them.
 
 **The test that changed.** In 0.7.0, `aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce` wanted a request sent again after a proxy had read all of it and closed in order, which is this bug. That case now leaves the request unread, as a reload does. Both cases also check that no third connection comes.

@@ -42,9 +42,6 @@ final class Addresses {
 
     long usedNanos;
 
-    /** Whether the first response on its newest connection showed a proxy. */
-    volatile boolean isProxy;
-
     /** Those being dialled count too. */
     private volatile int connections;
 

@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +60,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long IDLE_NANOS = SECONDS.toNanos(1);
 
   private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(250);
-
-  /** What a close that crosses a request may take to be seen, beyond the round trips. */
-  private static final long CROSSING_NANOS = MILLISECONDS.toNanos(100);
 
   /** What a server's kernel may take to refuse a request, beyond the round trips. */
   private static final long RESET_NANOS = MILLISECONDS.toNanos(2);
@@ -97,7 +96,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether any of the current exchange's response has come. */
   private boolean heard;
 
-  private boolean hasHadResponse;
+  /** Whether the server has closed in order, with a request out that it may not have read. */
+  private boolean awaitsReset;
+
   private long idleNanos = IDLE_NANOS;
   private boolean ended;
   private long deadlineNanos;
@@ -218,10 +219,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean interim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       stage = interim ? Stage.INTERIM : Stage.BODY;
       reusable = HttpUtil.isKeepAlive(head);
-      if (!hasHadResponse) {
-        hasHadResponse = true;
-        destination().isProxy = Proxies.mayCache(head.headers());
-      }
       String offer = head.headers().get("Keep-Alive");
       if (offer != null && ONE_SECOND_AT_MOST.matcher(offer).find()) {
         idleNanos = IDLE_NANOS / 2;
@@ -277,33 +274,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The end of TCP may come much later, and no request must be sent meanwhile. */
   private void onEndOfTls() {
     reusable = false;
-    if (exchange == null) {
-      end(new ClosedChannelException());
-    } else if (proxyEndedAtOnce()) {
-      sendAgain(); // A proxy that ends TLS in order is alive, and answers what it has taken.
+    if (exchange == null || !heard) {
+      onEndOfInput();
     }
   }
 
   /**
-   * Finds out whether the server's close crossed the request. If so, the request reached a socket
-   * that was already shut, and a reset follows. Only a write can show that reset.
+   * Finds out whether the server's orderly close crossed the request. If so, the request went
+   * unread, and the server's kernel follows the close with a reset. After the end of TCP, only a
+   * write can show that reset. A reset with no orderly close shows nothing: an abort sends one too.
    */
   private void onEndOfInput() {
     Exchange sent = exchange;
     if (sent == null || heard || !hasIdled) {
       end(new ClosedChannelException());
-    } else {
+    } else if (!awaitsReset) {
+      awaitsReset = true;
+      channel.pipeline().addFirst(new Silence());
       channel.eventLoop().schedule(this::lookForReset, RESET_NANOS - lateNanos(sent), NANOSECONDS);
     }
-  }
-
-  private boolean proxyEndedAtOnce() {
-    Exchange sent = exchange;
-    return sent != null
-        && !heard
-        && hasIdled
-        && destination().isProxy
-        && lateNanos(sent) < CROSSING_NANOS;
   }
 
   /** Returns how long a request has been out, beyond two round trips. */
@@ -340,13 +329,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
-    end(new ClosedChannelException());
+    if (awaitsReset) {
+      sendAgain(); // Once TLS has ended, its handler passes no reset on, but closes the channel.
+    } else {
+      end(new ClosedChannelException());
+    }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
-    if (cause instanceof IOException && proxyEndedAtOnce()) {
-      sendAgain(); // A kernel resets a connection that is closed with a request unread.
+    if (awaitsReset && cause instanceof IOException && !(cause instanceof SSLException)) {
+      sendAgain();
     } else {
       end(cause);
     }
@@ -390,6 +383,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
       last.finish();
     } else if (last != null) {
       last.fail(cause);
+    }
+  }
+
+  /** TLS 1.2 answers a close, and that answer would draw a reset though the request was read. */
+  private final class Silence extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      if (ended) {
+        context.flush();
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoopGroup;
@@ -23,6 +24,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -30,11 +32,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server closes a connection that it has kept, and a request on it gets no answer. */
-@Isolated("A proxy's reset counts only if it comes at once.")
+@Isolated("A reset counts only if it comes at once.")
 class CrossedCloseTest {
   private static final String LOST = "lost: the connection closed before the service had answered";
 
@@ -88,7 +91,8 @@ class CrossedCloseTest {
 
   @Test
   @ExpectedToFail(
-      "a TCP balancer swallows the reset, so the service seems to have read the request")
+      value = "a TCP balancer swallows the reset, so the service seems to have read the request",
+      withExceptions = AssertionError.class)
   void aRequestThatCrossesAnIdleCloseBehindATcpBalancerIsSentAgain() throws IOException {
     try (Socket balancer = keptConnection("shop")) {
       source.fetch(second);
@@ -96,36 +100,36 @@ class CrossedCloseTest {
     }
     server.setSoTimeout(1000);
 
-    try (Socket fresh = answer("shop")) {
-      assertThat(second.await()).containsExactly("v");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce(boolean resets) throws Exception {
-    try (Socket kept = keptConnection("nginx")) {
-      kept.setSoLinger(resets, 0);
-      source.fetch(second);
-      if (resets) {
-        readRequest(kept); // As a TCP balancer in front of the proxy would.
-      } else {
-        assertThat(kept.getInputStream().read()).isEqualTo('G'); // The rest goes unread.
-        kept.shutdownOutput();
-      }
-    }
-    try (Socket fresh = server.accept()) {
-      fresh.setSoLinger(resets, 0);
-      readRequest(fresh);
-    }
-
-    assertEndsAndIsNotSentAgain(resets ? "lost: the request failed with SocketException" : LOST);
+    assertThatCode(() -> answer("shop").close()).doesNotThrowAnyException();
+    assertThat(second.await()).containsExactly("v");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its reset is the same as that of a proxy which closed with the request unread",
-      withExceptions = AssertionError.class)
+  void aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce() throws Exception {
+    try (Socket kept = keptConnection("nginx")) {
+      source.fetch(second);
+      closeUnread(kept, kept);
+    }
+    try (Socket fresh = server.accept()) {
+      readRequest(fresh);
+    }
+
+    assertEndsAndIsNotSentAgain(LOST);
+  }
+
+  /** Closes in order, in the middle of a request. The loop sees that only once it is done. */
+  private void closeUnread(Socket plain, Socket kept) throws Exception {
+    assertThat(plain.getInputStream().read()).isPositive();
+    loop.submit(
+            () -> {
+              kept.shutdownOutput();
+              plain.close();
+              return null;
+            })
+        .get();
+  }
+
+  @Test
   void aRequestThatAProxyPassedOnJustBeforeItsResetIsNotSentAgain() throws IOException {
     try (Socket kept = keptConnection("nginx")) {
       kept.setSoLinger(true, 0);
@@ -168,25 +172,46 @@ class CrossedCloseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void overTlsARequestIsSentAgainOnlyIfTheProxyClosedInOrder(boolean inOrder, @TempDir Path folder)
-      throws Exception {
+  @CsvSource({"TLSv1.3, false", "TLSv1.3, true", "TLSv1.2, false", "TLSv1.2, true"})
+  void overTlsARequestThatAProxyHasReadIsNotSentAgain(
+      String protocol, boolean inOrder, @TempDir Path folder) throws Exception {
     SelfSigned certificate = new SelfSigned("IP:127.0.0.1");
     SSLSocketFactory tls = certificate.context().getSocketFactory();
     try (OpenSource secure = trusting(certificate, folder)) {
       secure.fetch(Outcomes.of("first"));
       try (Socket plain = server.accept()) {
-        // "At once" allows for twice the time that opening took, so this leaves slack.
-        LockSupport.parkNanos(MILLISECONDS.toNanos(400));
-        Socket kept = answerOn(tls.createSocket(plain, null, true), "nginx");
+        SSLSocket kept = (SSLSocket) tls.createSocket(plain, null, true);
+        kept.setEnabledProtocols(new String[] {protocol});
+        answerOn(kept, "nginx");
         secure.fetch(second);
-        readRequest(kept); // As a TCP balancer in front of the proxy would.
+        readRequest(kept);
         (inOrder ? kept : plain).shutdownOutput();
+      }
 
-        try (Socket fresh =
-            inOrder ? answerOn(tls.createSocket(server.accept(), null, true), "nginx") : null) {
-          assertThat(second.await()).containsExactly(inOrder ? "v" : LOST);
-        }
+      assertEndsAndIsNotSentAgain(LOST);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TLSv1.3, false", "TLSv1.3, true", "TLSv1.2, false", "TLSv1.2, true"})
+  void overTlsARequestThatWentUnreadIsSentAgain(
+      String protocol, boolean onlyResets, @TempDir Path folder) throws Exception {
+    SelfSigned certificate = new SelfSigned("IP:127.0.0.1");
+    SSLSocketFactory tls = certificate.context().getSocketFactory();
+    try (OpenSource secure = trusting(certificate, folder)) {
+      secure.fetch(Outcomes.of("first"));
+      try (Socket plain = server.accept()) {
+        plain.setTcpNoDelay(true);
+        SSLSocket kept = (SSLSocket) tls.createSocket(plain, null, /* autoClose= */ false);
+        kept.setEnabledProtocols(new String[] {protocol});
+        answerOn(kept, "shop");
+        secure.fetch(second);
+        plain.setSoLinger(onlyResets, 0);
+        closeUnread(plain, kept);
+      }
+
+      try (Socket fresh = answerOn(tls.createSocket(server.accept(), null, true), "shop")) {
+        assertThat(second.await()).containsExactly("v");
       }
     }
   }
@@ -219,6 +244,6 @@ class CrossedCloseTest {
         .connections(1)
         .cacheBuster(CacheBuster.NEVER)
         .tls(ClientTls.of(folder.resolve("proxy.pem"), null, null))
-        .openSource();
+        .openSource(loop, NioSocketChannel.class);
   }
 }
