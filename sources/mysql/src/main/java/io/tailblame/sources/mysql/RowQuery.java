@@ -54,6 +54,7 @@ final class RowQuery {
 
   private volatile @Nullable Shape shape;
   private volatile boolean takesOneKey;
+  private volatile String afterText = "";
   private final TableColumns table;
   private final String name;
   private final String beforeTimes;
@@ -103,7 +104,7 @@ final class RowQuery {
         Object parameter = assumed.key().parameter(key);
         if (parameter != null) {
           parameters.add(parameter);
-          list.add(assumed.key().placeholder());
+          list.add(assumed.key().placeholder() + (parameter instanceof String ? afterText : ""));
         }
       }
       for (int column : assumed.times()) {
@@ -135,9 +136,24 @@ final class RowQuery {
         return read(result, values, maxValueBytes);
       }
       takesOneKey = !MysqlPrimary.isMariaDb(connection) && hasOnlyPrefixIndexes(connection);
+      afterText = collateClause(connection);
       shape = found;
       return null;
     }
+  }
+
+  /**
+   * A view's key that is made of numbers and fixed text ranks no higher than the text that is sent.
+   * The server then refuses to choose between their collations, unless one is named.
+   */
+  private String collateClause(Connection connection) throws SQLException {
+    String sql =
+        """
+        SELECT IF(COERCIBILITY(MAX(%1$s)) = COERCIBILITY('') AND CHARSET(MAX(%1$s)) = CHARSET(''),
+          CONCAT(' COLLATE ', COLLATION(MAX(%1$s))), '')
+        FROM %2$s WHERE FALSE
+        """;
+    return Jdbc.ask(connection, sql.formatted(MysqlText.quoted(table.key()), name));
   }
 
   private boolean hasOnlyPrefixIndexes(Connection connection) throws SQLException {

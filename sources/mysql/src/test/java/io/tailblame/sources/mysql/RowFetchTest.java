@@ -103,6 +103,28 @@ class RowFetchTest extends EachFlavour {
     assertThat(fetchFromT(key).get(0)).startsWith("failed: the key's column is a");
   }
 
+  @ParameterizedTest
+  @CsvSource({"utf8mb4, utf8mb4_unicode_ci", "utf8mb4, utf8mb4_bin", "latin1, latin1_swedish_ci"})
+  void aViewMayJoinNumbersIntoItsKeyWhateverItsMakersCollation(String charset, String collation) {
+    db.sql(
+        "SET NAMES %s COLLATE %s; CREATE VIEW t AS SELECT CONCAT(id, ':', id * 2) AS k, v FROM p"
+            .formatted(charset, collation));
+
+    assertThat(fetchFromT("1:2")).containsExactly("old");
+    assertThat(fetchFromT("1:2", "2:4", "3:3")).containsExactly("old", "old", Outcomes.NOT_FOUND);
+    Outcomes withJunk =
+        new Outcomes(List.of(Key.of("1:2"), Key.of("три"), Key.wrap(new byte[] {-1})));
+    assertThat(fetch(TableColumns.column("t", "k", "v"), withJunk).get(0)).isEqualTo("old");
+  }
+
+  @Test
+  void aViewThatGroupsMayJoinNumbersIntoItsKey() {
+    db.sql(
+        "SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci; CREATE VIEW t AS SELECT CONCAT('p', id) AS k, MAX(v) AS v FROM p GROUP BY k");
+
+    assertThat(fetchFromT("p1", "P2", "p9")).containsExactly("old", MISSPELT, Outcomes.NOT_FOUND);
+  }
+
   @Test
   void aKeyWithSeveralRowsFailsAlone() {
     db.sql(
