@@ -32,6 +32,7 @@ public final class Child {
   private final AtomicInteger starts = new AtomicInteger();
   private @Nullable Process process;
   private long peakBytes;
+  private int startSeconds = PATIENCE_S;
 
   public Child(
       Path directory,
@@ -117,7 +118,15 @@ public final class Child {
 
   public void restart() throws IOException {
     start();
-    awaitAnswer();
+    awaitStart();
+  }
+
+  void allowStartsOf(int seconds) {
+    startSeconds = seconds;
+  }
+
+  void awaitStart() throws IOException {
+    await(answers, startSeconds);
   }
 
   public void awaitAnswer() throws IOException {

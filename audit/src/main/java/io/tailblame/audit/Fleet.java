@@ -126,7 +126,7 @@ public abstract class Fleet {
       child.start();
     }
     for (Child child : product()) {
-      child.awaitAnswer();
+      child.awaitStart();
     }
     Threads.forEach(servers, Server::awaitReady).run();
   }
@@ -200,6 +200,7 @@ public abstract class Fleet {
     String file = change.apply(file(toControllers, toRelays));
     List<String> command = embedded ? Release.current().app() : role("server");
     Child child = newChild(command, name, file, flags, () -> Client.answers(port, access, "INFO"));
+    child.allowStartsOf(START_S); // Its port may open only after the warm-up.
     return new Server(
         child, embedded, port, http, capacityMb << 20, peers, toControllers, toRelays);
   }
