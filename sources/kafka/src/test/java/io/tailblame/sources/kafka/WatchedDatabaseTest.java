@@ -2,7 +2,9 @@ package io.tailblame.sources.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.sources.support.sql.DatabaseIdentity;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatchedDatabaseTest {
   @AutoClose private final ScratchPostgres database = new ScratchPostgres();
@@ -21,9 +22,6 @@ class WatchedDatabaseTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   @Test
-  @ExpectedToFail(
-      value = "only feeds with the same tables share a login",
-      withExceptions = AssertionError.class)
   void feedsOnDifferentTablesShareTheirLogins() throws Exception {
     List<Callable<WatchedDatabase.Look>> feeds = new ArrayList<>();
     for (int number = 0; number < 20; number++) {
@@ -39,5 +37,38 @@ class WatchedDatabaseTest {
 
     long rounds = 1 + (loginNanos.last() - loginNanos.first()) / MILLISECONDS.toNanos(150);
     assertThat((long) loginNanos.size()).as("logins").isLessThanOrEqualTo(rounds);
+  }
+
+  @Test
+  void feedsThatShareALoginSeeOnlyTheirOwnTablesRestores() throws Exception {
+    database.sql("CREATE TABLE a (id int); CREATE TABLE b (id int); CREATE VIEW v AS TABLE b");
+    WatchedDatabase missing = watch("typo");
+    List<WatchedDatabase> feeds =
+        List.of(watch("a"), watch("b"), watch("public.b"), watch("a", "b"), watch("v"), watch());
+
+    for (String restore :
+        List.of("TRUNCATE b", "CREATE INDEX ON b (id)", "CREATE TABLE c () INHERITS (b)")) {
+      List<DatabaseIdentity> before = identitiesNow(feeds);
+      database.sql(restore);
+      List<DatabaseIdentity> after = identitiesNow(feeds);
+
+      assertThat(after.get(0)).as(restore).isEqualTo(before.get(0));
+      assertThat(after.subList(1, feeds.size())).as(restore).doesNotContainAnyElementsOf(before);
+      assertThatThrownBy(missing::look).hasMessageContaining("no table typo");
+    }
+  }
+
+  private WatchedDatabase watch(String... tables) {
+    return new WatchedDatabase(database.url(), ScratchPostgres.USER, null, List.of(tables));
+  }
+
+  private static List<DatabaseIdentity> identitiesNow(List<WatchedDatabase> feeds)
+      throws Exception {
+    Thread.sleep(200); // No earlier look is then used again.
+    List<DatabaseIdentity> identities = new ArrayList<>();
+    for (WatchedDatabase feed : feeds) {
+      identities.add(feed.look().identity());
+    }
+    return identities;
   }
 }

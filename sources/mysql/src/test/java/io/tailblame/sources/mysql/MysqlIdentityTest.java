@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.sources.support.sql.DatabaseIdentity;
+import io.tailblame.sources.support.sql.DatabaseIdentity.Survey;
 import io.tailblame.sources.testkit.ScratchMysql;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,9 +22,7 @@ class MysqlIdentityTest {
     assumeTrue(flavour.isInstalled());
     try (ScratchMysql server = new ScratchMysql(flavour)) {
       server.sql("CREATE TABLE prices (id int PRIMARY KEY)");
-      Callable<DatabaseIdentity> login =
-          DatabaseIdentity.readerFor(server.url())
-              .at(server.url(), ScratchMysql.USER, null, List.of());
+      Callable<DatabaseIdentity> login = login(server, ScratchMysql.USER, Survey.ALL_TABLES);
       DatabaseIdentity first = login.call();
 
       server.sql("DO SLEEP(1); INSERT INTO prices VALUES (1); ANALYZE TABLE prices; FLUSH TABLES");
@@ -40,8 +40,7 @@ class MysqlIdentityTest {
 
       server.sql(
           "CREATE VIEW shown AS SELECT id FROM prices; CREATE USER viewer; GRANT SELECT ON shown TO viewer");
-      Callable<DatabaseIdentity> viewer =
-          DatabaseIdentity.readerFor(server.url()).at(server.url(), "viewer", null, List.of());
+      Callable<DatabaseIdentity> viewer = login(server, "viewer", Survey.ALL_TABLES);
       DatabaseIdentity viewed = viewer.call();
       server.sql("DROP TABLE prices; CREATE TABLE prices (id int PRIMARY KEY)");
       assertThat(viewer.call()).isNotEqualTo(viewed);
@@ -52,23 +51,71 @@ class MysqlIdentityTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(ScratchMysql.Flavour.class)
+  void emptyingATemporaryTableInAnotherSchemaStartsNoHistory(ScratchMysql.Flavour flavour)
+      throws Exception {
+    assumeTrue(flavour.isInstalled());
+    checkThatOnlyItsOwnTruncationCounts(
+        flavour, flavour == ScratchMysql.Flavour.MARIADB ? "PROCESS" : "USAGE");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Com_truncate counts every TRUNCATE on the server",
+      value = "MariaDB shows such a user only its count of every TRUNCATE",
       withExceptions = AssertionError.class)
-  void emptyingATemporaryTableInAnotherSchemaStartsNoHistory() throws Exception {
-    ScratchMysql.Flavour flavour = ScratchMysql.Flavour.MARIADB;
-    assumeTrue(flavour.isInstalled());
+  void emptyingAnotherTableStartsNoHistoryForAMariaDbUserWithoutProcess() throws Exception {
+    checkThatOnlyItsOwnTruncationCounts(ScratchMysql.Flavour.MARIADB, "USAGE");
+  }
+
+  private static void checkThatOnlyItsOwnTruncationCounts(
+      ScratchMysql.Flavour flavour, String right) throws Exception {
     try (ScratchMysql server = new ScratchMysql(flavour)) {
-      server.sql("CREATE TABLE prices (id int PRIMARY KEY); CREATE DATABASE reports");
-      Callable<DatabaseIdentity> login =
-          DatabaseIdentity.readerFor(server.url())
-              .at(server.url(), ScratchMysql.USER, null, List.of("prices"));
+      server.sql(
+          """
+          CREATE TABLE prices (id int PRIMARY KEY); CREATE TABLE other (id int); CREATE DATABASE reports;
+          CREATE USER cache; GRANT SELECT ON prices TO cache; GRANT %s ON *.* TO cache
+          """
+              .formatted(right));
+      Callable<DatabaseIdentity> login = login(server, "cache", "prices");
       DatabaseIdentity before = login.call();
 
-      server.sql("CREATE TEMPORARY TABLE reports.sums (id int); TRUNCATE reports.sums");
-
+      server.sql(
+          "CREATE TEMPORARY TABLE reports.sums (id int); TRUNCATE reports.sums; TRUNCATE other");
       assertThat(login.call()).isEqualTo(before);
+
+      server.sql("TRUNCATE prices");
+      assertThat(login.call()).isNotEqualTo(before);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(ScratchMysql.Flavour.class)
+  void emptyingAnyKindOfTableStartsAHistoryForAnyUser(ScratchMysql.Flavour flavour)
+      throws Exception {
+    assumeTrue(flavour.isInstalled());
+    try (ScratchMysql server = new ScratchMysql(flavour)) {
+      server.sql(
+          """
+          CREATE USER cache; GRANT SELECT ON shop.* TO cache;
+          CREATE TABLE Plain (id int); CREATE TABLE `a-é` (id int); CREATE TABLE isam (id int) ENGINE = MyISAM;
+          CREATE TABLE parted (id int) PARTITION BY HASH (id) PARTITIONS 2;
+          SET GLOBAL innodb_file_per_table = 0; CREATE TABLE shared (id int)
+          """);
+      for (String user : List.of("cache", ScratchMysql.USER)) {
+        for (String table : List.of("Plain", "a-é", "isam", "parted", "shared")) {
+          Callable<DatabaseIdentity> login = login(server, user, table);
+          DatabaseIdentity before = login.call();
+          server.sql("TRUNCATE `" + table + "`");
+          assertThat(login.call()).as("%s for %s", table, user).isNotEqualTo(before);
+        }
+      }
+    }
+  }
+
+  private static Callable<DatabaseIdentity> login(ScratchMysql server, String user, String table) {
+    DatabaseIdentity.Login login =
+        DatabaseIdentity.readerFor(server.url()).at(server.url(), user, null);
+    return () -> login.survey(Set.of(table)).identityOf(Set.of(table));
   }
 }

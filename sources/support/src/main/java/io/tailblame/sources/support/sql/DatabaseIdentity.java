@@ -1,10 +1,12 @@
 package io.tailblame.sources.support.sql;
 
+import io.tailblame.sources.support.Refusal;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
+import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.concurrent.Callable;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,17 +27,39 @@ public record DatabaseIdentity(String server, String history) {
   public interface Reader {
     boolean takes(String url);
 
-    /**
-     * Returns what logs in afresh at each call, and fails unless it reaches the primary. Throws
-     * {@link IllegalArgumentException} for a malformed URL.
-     *
-     * @param tables those whose being made again or emptied starts a history, or none for all
-     */
-    Callable<DatabaseIdentity> at(
-        String url,
-        @Nullable String user,
-        @Nullable Supplier<String> password,
-        List<String> tables);
+    /** Throws {@link IllegalArgumentException} for a malformed URL. */
+    Login at(String url, @Nullable String user, @Nullable Supplier<String> password);
+  }
+
+  /** Logs in afresh at each call, and fails unless it reaches the primary. */
+  public interface Login {
+    Survey survey(Set<String> tables) throws SQLException, Refusal;
+  }
+
+  /**
+   * What one login found, from which feeds on different tables each take their identity.
+   *
+   * @param run differs after a restart or a failover
+   * @param marks for each table that was asked for and found, text that differs once the table has
+   *     been made again or emptied
+   */
+  public record Survey(String server, String run, Map<String, String> marks) {
+    /** Is asked for as a table's name is. */
+    public static final String ALL_TABLES = "";
+
+    public DatabaseIdentity identityOf(Set<String> tables) throws Refusal {
+      StringBuilder history = new StringBuilder(run);
+      for (String table : new TreeSet<>(tables)) {
+        String mark = marks.get(table);
+        if (mark == null) {
+          throw new Refusal(
+              ("it has no table " + table).strip()
+                  + " that its user sees. On MySQL or MariaDB, grant SELECT on the service's tables");
+        }
+        history.append(' ').append(mark);
+      }
+      return new DatabaseIdentity(server, history.toString());
+    }
   }
 
   /** Returns the reader for a JDBC URL, or throws without quoting the URL. */
