@@ -53,7 +53,9 @@ final class ClusterSource implements OpenSource {
     ClusterFetch fetch = new ClusterFetch(this, batch);
     List<Integer> all = IntStream.range(0, batch.keys().size()).boxed().toList();
     SlotMap map = survey.latest();
-    if (map != null && fetch.ageOf(map) < Math.min(OLDEST_SURVEY_NANOS, batch.maxAgeNanos())) {
+    if (map != null
+        && !survey.isInDoubt()
+        && fetch.ageOf(map) < Math.min(OLDEST_SURVEY_NANOS, batch.maxAgeNanos())) {
       fetch.route(map, all, 0);
     } else {
       fetch.afterSurvey(all, 0, next -> fetch.route(next, all, 0));
@@ -86,6 +88,11 @@ final class ClusterSource implements OpenSource {
     return shards.open().values().stream()
         .mapToLong(shard -> shard.source.settledNanos())
         .reduce(survey.lostPrimaryNanos() + Lookout.LASTS_NANOS, Math::max);
+  }
+
+  @Override
+  public boolean doubts(long evidenceNanos) {
+    return evidenceNanos < survey.movedNanos() || survey.isInDoubt();
   }
 
   @Override

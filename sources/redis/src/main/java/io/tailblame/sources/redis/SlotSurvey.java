@@ -10,6 +10,8 @@ import io.tailblame.sources.redis.SlotMap.ClusterNode;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -27,14 +29,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
+import redis.clients.jedis.JedisSocketFactory;
 import redis.clients.jedis.Protocol.Command;
 
 /**
  * Keeps asking every node of a cluster for its slots. Any thread may call it.
  *
  * <p>Each survey also logs in at the configured address, and starts afresh if that leads to another
- * cluster. If that login is slow, a later survey acts on it. If it fails, the survey goes on with
- * the nodes that it knows.
+ * cluster. If that login fails, the survey goes on with the nodes that it knows. If it is slow, a
+ * later survey acts on it, and the cluster may be {@linkplain #isInDoubt in doubt} until then.
  */
 final class SlotSurvey implements AutoCloseable {
   /** Once enough nodes have answered, a survey ends at the first silence of this length. */
@@ -42,6 +45,14 @@ final class SlotSurvey implements AutoCloseable {
 
   private static final long LOGIN_PATIENCE_NANOS = MILLISECONDS.toNanos(300);
   private static final long RETRY_MILLIS = 100;
+
+  /** With a survey's period and the time for a reply, this is within the promised 2 s. */
+  private static final long LONGEST_LOGIN_NANOS = MILLISECONDS.toNanos(1100);
+
+  /** Each fresh read wants a survey, which asks every node. */
+  private static final long SHORTEST_PERIOD_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final long NOT_WAITING = Long.MAX_VALUE;
 
   /** What one address said, which is nothing if it failed. */
   private record Answer(List<Claim> claims, boolean isFromSeed) {}
@@ -58,10 +69,21 @@ final class SlotSurvey implements AutoCloseable {
   private volatile long lostPrimaryNanos = Long.MIN_VALUE;
   private volatile String problem = "the cluster has not answered yet";
 
-  // Only the surveying thread touches these.
+  /** Since when the configured address has taken connections, and not shown a node of ours. */
+  private volatile long seedUnknownSinceNanos = NOT_WAITING;
+
+  /**
+   * When a survey last missed a node, or waited long for one, which may be the node at the
+   * configured address.
+   */
+  private volatile long nodeWasSilentNanos = Long.MIN_VALUE;
+
+  private volatile long movedNanos = Long.MIN_VALUE;
+
+  // Only the surveying thread changes these.
   private final Informant atSeed;
   private final PerNode<Informant> informants;
-  private Set<String> primaries = Set.of();
+  private volatile Set<String> primaries = Set.of();
 
   private SlotSurvey(RedisLogin seed, long periodMillis, Predicate<SlotMap> isEnough) {
     this.seed = seed;
@@ -85,6 +107,17 @@ final class SlotSurvey implements AutoCloseable {
   /** Returns when a survey last found that a primary was one no more, or the least long. */
   long lostPrimaryNanos() {
     return lostPrimaryNanos;
+  }
+
+  /** Returns when the configured address was last found to lead to another cluster. */
+  long movedNanos() {
+    return movedNanos;
+  }
+
+  /** Returns whether a login at the configured address is overdue, though all our nodes answer. */
+  boolean isInDoubt() {
+    long sinceNanos = Math.max(seedUnknownSinceNanos, nodeWasSilentNanos);
+    return sinceNanos != NOT_WAITING && Clock.SYSTEM.nanos() - sinceNanos > LONGEST_LOGIN_NANOS;
   }
 
   /** Returns why the last survey that failed did so. */
@@ -112,6 +145,7 @@ final class SlotSurvey implements AutoCloseable {
           }
           latest = map;
           outcome.complete(map);
+          NANOSECONDS.sleep(map.beganNanos + SHORTEST_PERIOD_NANOS - Clock.SYSTEM.nanos());
           var unused = hurry.tryAcquire(periodMillis, MILLISECONDS);
         } catch (Refusal e) {
           problem = Refusal.reasonFor(e);
@@ -126,9 +160,9 @@ final class SlotSurvey implements AutoCloseable {
 
   private SlotMap survey(boolean mayRepeat) throws InterruptedException, Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
-    Hearing late = newHearing(beganNanos);
-    late.add(atSeed.lastAnswer.getAndSet(List.of()), /* isFromSeed= */ true);
+    Hearing late = hearSeed(atSeed.lastAnswer.getAndSet(List.of()));
     if (late.seedHasMoved()) {
+      leaveCluster();
       adopt(late.map());
     }
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
@@ -155,7 +189,18 @@ final class SlotSurvey implements AutoCloseable {
       }
     }
     SlotMap map = hearing.map();
+    if (hearing.seedHasMoved()) {
+      leaveCluster();
+    }
     adopt(map);
+    boolean stalled = Clock.SYSTEM.nanos() - beganNanos > 2 * LOGIN_PATIENCE_NANOS;
+    if (stalled || !map.nodes().stream().allMatch(map::answered)) {
+      nodeWasSilentNanos = Clock.SYSTEM.nanos();
+    }
+    if (isInDoubt()) {
+      throw new Refusal(
+          Fault.UNREACHED, "cannot check for a failover: logins to " + seed + " go unanswered");
+    }
     if (isEnough.test(map)) {
       return map;
     }
@@ -163,6 +208,21 @@ final class SlotSurvey implements AutoCloseable {
       return survey(/* mayRepeat= */ false);
     }
     throw new Refusal(Fault.UNREACHED, "too few of the cluster's primaries answer: " + aFailure());
+  }
+
+  private void leaveCluster() {
+    if (latest != null) {
+      latest = null;
+      movedNanos = Clock.SYSTEM.nanos();
+      lostPrimaryNanos = movedNanos;
+    }
+    seedUnknownSinceNanos = NOT_WAITING;
+  }
+
+  private Hearing hearSeed(List<Claim> answer) {
+    Hearing alone = newHearing(Clock.SYSTEM.nanos());
+    alone.add(answer, /* isFromSeed= */ true);
+    return alone;
   }
 
   private Hearing newHearing(long beganNanos) {
@@ -224,14 +284,20 @@ final class SlotSurvey implements AutoCloseable {
       threads.execute(
           () -> {
             List<Claim> answer = List.of();
+            boolean mayBeStrange = false;
             try {
               answer = read();
               failure = null;
+              mayBeStrange = node == null && hearSeed(answer).seedHasMoved();
             } catch (Refusal | RuntimeException e) {
+              mayBeStrange = e.getCause() instanceof SocketTimeoutException;
               failure = login + ": " + Refusal.reasonFor(e);
             } finally {
               if (answer.isEmpty() || gone || login.nodeId == null) {
                 disconnect();
+              }
+              if (node == null && !mayBeStrange) {
+                seedUnknownSinceNanos = NOT_WAITING;
               }
               lastAnswer.set(node == null ? answer : List.of());
               busy = false;
@@ -244,7 +310,7 @@ final class SlotSurvey implements AutoCloseable {
     private List<Claim> read() throws Refusal {
       Connection open = connection;
       if (open == null) {
-        open = login.open(Connection::new);
+        open = login.open((sockets, config) -> new Connection(() -> dial(sockets), config));
         connection = open;
         login.requireItsNode(open);
       }
@@ -256,6 +322,16 @@ final class SlotSurvey implements AutoCloseable {
                       ? claim.reachedAs(node)
                       : claim)
           .toList();
+    }
+
+    /** An address that takes no connection may be a removed node's, and hides no cluster. */
+    private Socket dial(JedisSocketFactory sockets) {
+      long beganNanos = Clock.SYSTEM.nanos();
+      Socket socket = sockets.createSocket();
+      if (node == null && seedUnknownSinceNanos == NOT_WAITING) {
+        seedUnknownSinceNanos = beganNanos;
+      }
+      return socket;
     }
 
     void hangUp() {

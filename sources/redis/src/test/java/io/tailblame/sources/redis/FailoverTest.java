@@ -204,7 +204,9 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail("an old primary cannot tell that it has been replaced")
+  @ExpectedToFail(
+      value = "an old primary cannot tell that it has been replaced",
+      withExceptions = AssertionError.class)
   void anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt() {
     try (Jedis replica = new Jedis("127.0.0.1", promoted.port());
         Jedis primary = new Jedis("127.0.0.1", old.port())) {
@@ -223,7 +225,9 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail("without INFO, a full Redis cannot be told from a full successor")
+  @ExpectedToFail(
+      value = "without INFO, a full Redis cannot be told from a full successor",
+      withExceptions = AssertionError.class)
   void aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull() {
     try (OpenSource blind = withoutInfo().openSource();
         Jedis admin = new Jedis("127.0.0.1", old.port())) {

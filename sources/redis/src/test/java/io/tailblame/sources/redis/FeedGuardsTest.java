@@ -90,7 +90,9 @@ class FeedGuardsTest {
   }
 
   @Test
-  @ExpectedToFail("past 8,192 distinct keys, a backlog takes room for each write, not for each key")
+  @ExpectedToFail(
+      value = "past 8,192 distinct keys, a backlog takes room for each write, not for each key",
+      withExceptions = AssertionError.class)
   void aFewKeysThatWereWrittenAgainAndAgainAreAllNamed() throws Exception {
     tracking.start();
 

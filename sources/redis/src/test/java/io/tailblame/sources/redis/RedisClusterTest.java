@@ -22,6 +22,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -120,7 +121,9 @@ class RedisClusterTest implements SourceContract, FeedContract {
   }
 
   @Test
-  @ExpectedToFail("no change can name a slot, so every move resets the feed")
+  @ExpectedToFail(
+      value = "no change can name a slot, so every move resets the feed",
+      withExceptions = AssertionError.class)
   void movingASlotBetweenShardsKeepsOtherEntries() {
     String stays = cluster.keyAt(1);
     try (TestCache cache = cacheWithOld(stays)) {
@@ -288,6 +291,77 @@ class RedisClusterTest implements SourceContract, FeedContract {
 
       eventually().until(() -> Outcomes.of(key).from(moving).contains("green"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {900, 1500, 60_000})
+  void theOldClusterIsNotReadPastTheBoundThoughLoginsAtTheNewOneAreSlow(int loginMillis)
+      throws IOException {
+    String key = cluster.keyAt(0);
+    write(key, "blue");
+    try (ScratchCluster green = new ScratchCluster(3);
+        Forwarder name = new Forwarder(cluster.nodes.get(0).port());
+        OpenSource moving =
+            RedisBackend.at("redis://127.0.0.1:" + name.port()).cluster().openSource();
+        TestCache cache = new TestCache(moving, since -> new CompletableFuture<>())) {
+      green.set(key, "green");
+      assertThat(cache.get(key)).isEqualTo("blue");
+
+      name.delayNewConnections(Duration.ofMillis(loginMillis));
+      name.moveTo(green.nodes.get(0).port());
+      eventually().during(Duration.ofSeconds(2)).until(() -> !cache.tryGet(key).isEmpty());
+
+      assertThat(cache.tryGet(key)).isNotEqualTo("blue");
+      name.delayNewConnections(Duration.ZERO);
+      assertThat(cache.get(key)).isEqualTo("green");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a refusal names no cluster, and may come from a node of ours",
+      withExceptions = AssertionError.class)
+  void aNewClusterThatRefusesLoginsDoesNotHideTheMove() throws IOException {
+    String key = cluster.keyAt(0);
+    write(key, "blue");
+    try (ScratchCluster green = new ScratchCluster(3);
+        Forwarder name = new Forwarder(cluster.nodes.get(0).port());
+        OpenSource moving =
+            RedisBackend.at("redis://127.0.0.1:" + name.port()).cluster().openSource()) {
+      eventually().until(() -> Outcomes.of(key).from(moving).contains("blue"));
+      green.at(0).configSet("requirepass", "other");
+      name.moveTo(green.nodes.get(0).port());
+      letTheBoundPass();
+
+      assertThat(Outcomes.of(key).from(moving)).doesNotContain("blue");
+    }
+  }
+
+  @Test
+  void aFrozenNodeAtTheConfiguredAddressFailsNoOtherPrimarysKeys() {
+    String key = cluster.keyAt(1);
+    Outcomes.of(key).from(source);
+    cluster.nodes.get(0).pause();
+    try {
+      for (long endNanos = System.nanoTime() + 3_000_000_000L; System.nanoTime() < endNanos; ) {
+        assertThat(Outcomes.of(key).from(source)).containsExactly(Outcomes.NOT_FOUND);
+      }
+    } finally {
+      cluster.nodes.get(0).resume();
+    }
+  }
+
+  @Test
+  void freshReadsCauseAtMost200SurveysASecond() {
+    String key = cluster.keyAt(1);
+    long shortestNanos = Long.MAX_VALUE;
+    for (int round = 0; round < 100; round++) {
+      long beganNanos = System.nanoTime();
+      Stream.of(key, key, key).forEach(each -> Outcomes.of(each).fresh().from(source));
+      shortestNanos = Math.min(shortestNanos, System.nanoTime() - beganNanos);
+    }
+
+    assertThat(Duration.ofNanos(shortestNanos)).isGreaterThan(Duration.ofMillis(9));
   }
 
   @Test
