@@ -95,7 +95,7 @@ final class ProtoFiles {
     FileDescriptor[] imports =
         file.getDependencyList().stream().map(this::build).toArray(FileDescriptor[]::new);
     try {
-      done = FileDescriptor.buildFrom(file, imports);
+      done = FileDescriptor.buildFrom(Editions.asProto2(file), imports);
     } catch (DescriptorValidationException | RuntimeException e) {
       // Protobuf checks only some of a file. A field with no type gives a NullPointerException.
       throw new IllegalArgumentException(name + " is invalid: " + e.getMessage(), e);
