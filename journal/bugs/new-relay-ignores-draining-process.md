@@ -10,6 +10,8 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 1,1
 
 **Still open** for a server that hears from none that saw the deploy. A service that has run alone for a day with no write, and one whose predecessor is still writing, send it the same bytes. The only safe rule is to renew nothing for 15 s after every start. That was not built: it would lose every kept cache, for logs in a database too, which have no such gap.
 
+**Third fix.** The service does know that its log is new and in memory. `ChangeEndpoint` now names `{}*` at each poll until 15 s after its first, and the manual asks other such services to do the same. That costs 15 s of lasting hits at a service's first start, which every later deploy already cost. `DeployTest.aNewChangeEndpointCoversTheOldProcessesLastWritesForALoneServer` failed without it. Other tests now use a log that has no predecessor. The bug stays open for a service that does not do this.
+
 **Rejected.** A verdict at every handover, which was written first. It would raise a critical alert at each ordinary deploy.
 
 **Test.** `DeployTest.aServerThatTurnsToARelayWhichMissedTheDeployStopsBelievingTheFeed`, `HandoversTest`. `DeployTest.aLoneServerThatStartsDuringADeploySeesTheOldProcessesLastWrite` is expected to fail.

@@ -10,12 +10,12 @@ import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.UncachedNames;
 import io.tailblame.sources.templates.BodyTemplate;
 import io.tailblame.sources.templates.HeaderSettings;
 import io.tailblame.sources.templates.KeyFormat;
 import io.tailblame.sources.templates.KeyPlaces;
 import io.tailblame.sources.templates.Placeholder;
-import java.net.InetAddress;
 import java.net.URI;
 import java.net.URL;
 import java.util.Arrays;
@@ -188,7 +188,7 @@ public final class GrpcBackend {
 
   /** Returns a source, which starts to connect. It has two threads of its own. */
   public OpenSource openSource() {
-    return openSource(InetAddress::getAllByName);
+    return openSource(UncachedNames.SYSTEM);
   }
 
   OpenSource openSource(NameWatch.Resolver names) {

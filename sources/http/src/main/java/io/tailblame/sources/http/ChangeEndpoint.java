@@ -7,6 +7,7 @@ import io.tailblame.data.Value;
 import io.tailblame.source.CarriedValue;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
+import io.tailblame.time.Clock;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Base64;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * <p>The log is in memory, so it suits a service whose writes all pass through one process. A
- * restart begins a new epoch, and caches start afresh.
+ * restart begins a new epoch, and caches start afresh. The process before may still be finishing
+ * its writes, so for 15 s from the first poll, the log names every key as changed.
  */
 public final class ChangeEndpoint {
   /** The header in which a reply gives its value's version. */
@@ -43,12 +45,26 @@ public final class ChangeEndpoint {
   public static final String ACCEPT_HEADER = Protocol.ACCEPT_HEADER;
 
   private static final long LOG_BYTES = 32 << 20;
+  private static final Key EVERY_KEY = Key.of("{}*");
 
   private final ChangeLog log =
       ChangeLog.origin(new SecureRandom().nextLong() >>> 5, LOG_BYTES).asSoleWriter();
 
   /** Whether any write may have been announced before its commit. */
   private volatile boolean provisional;
+
+  private final Clock clock;
+  private boolean predecessorMayWrite;
+  private long firstPollNanos = Long.MAX_VALUE;
+
+  public ChangeEndpoint() {
+    this(Clock.SYSTEM, /* hasPredecessor= */ true);
+  }
+
+  ChangeEndpoint(Clock clock, boolean hasPredecessor) {
+    this.clock = clock;
+    predecessorMayWrite = hasPredecessor;
+  }
 
   /**
    * Records a write or delete. Call it once reads see the write, or if its outcome is unknown. In
@@ -103,6 +119,7 @@ public final class ChangeEndpoint {
 
   /** Does the same, with values if the request's {@link #ACCEPT_HEADER} allows them. */
   public String reply(@Nullable String since, @Nullable String accept) {
+    namePredecessorsWrites();
     Changes changes = log.read(Protocol.position(since));
     String state =
         changes.from() == null ? Protocol.RESET : changes.more() ? Protocol.MORE : Protocol.CURRENT;
@@ -121,6 +138,16 @@ public final class ChangeEndpoint {
       body.append(line(key, own == null ? null : own.poll())).append('\n');
     }
     return body.toString();
+  }
+
+  /** A server that has started since the deploy cannot know that there was another process. */
+  private synchronized void namePredecessorsWrites() {
+    if (predecessorMayWrite) {
+      long nowNanos = clock.nanos();
+      firstPollNanos = Math.min(firstPollNanos, nowNanos);
+      predecessorMayWrite = nowNanos - firstPollNanos < HttpFeed.LAST_WRITES_NANOS;
+      log.appendCommitted(EVERY_KEY);
+    }
   }
 
   private static String line(Key key, @Nullable Value value) {

@@ -22,9 +22,9 @@ import io.netty.util.concurrent.Promise;
 import io.tailblame.sources.http.Addresses.Destination;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch.Resolver;
+import io.tailblame.sources.support.UncachedNames;
 import io.tailblame.time.Clock;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -95,11 +95,11 @@ final class Dialer implements AutoCloseable {
   }
 
   static Dialer on(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
-    return new Dialer(loops, channelType, false, InetAddress::getAllByName);
+    return new Dialer(loops, channelType, false, UncachedNames.SYSTEM);
   }
 
   static Dialer onItsOwnLoop() {
-    return resolvingWith(InetAddress::getAllByName);
+    return resolvingWith(UncachedNames.SYSTEM);
   }
 
   @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 brings, has no other way.

@@ -56,10 +56,15 @@ class DeployTest {
 
   private static final class Release implements AutoCloseable {
     final Service service = new Service();
-    private final ChangeEndpoint changes = new ChangeEndpoint();
+    private final ChangeEndpoint changes;
     private final Map<String, String> values;
 
     Release(Map<String, String> values) {
+      this(values, Service.settledLog());
+    }
+
+    Release(Map<String, String> values, ChangeEndpoint changes) {
+      this.changes = changes;
       this.values = values;
       service.on("/v/", this::serve);
       service.feedOn("/changes", () -> changes);
@@ -255,7 +260,28 @@ class DeployTest {
   }
 
   @Test
-  @ExpectedToFail("nothing that the new process sends shows that an old one is still at work")
+  void aNewChangeEndpointCoversTheOldProcessesLastWritesForALoneServer() {
+    ChangeEndpoint young = new ChangeEndpoint(() -> skippedNanos, /* hasPredecessor= */ true);
+    try (Release successor = new Release(database, young)) {
+      balancer.moveTo(successor.service.port());
+      try (TestCache cache = new TestCache(source, feed)) {
+        keepBusy(cache, 3);
+        assertThat(cache.tryGet("a")).isEqualTo("old");
+
+        draining.write("a", "new");
+        letTheBoundPass();
+        assertThat(cache.tryGet("a")).isEqualTo("new");
+
+        skippedNanos = HttpFeed.LAST_WRITES_NANOS;
+        cache.awaitRenewal("a");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing that the new process sends shows that an old one is still at work",
+      withExceptions = AssertionError.class)
   void aLoneServerThatStartsDuringADeploySeesTheOldProcessesLastWrite() {
     try (Release successor = new Release(database)) {
       balancer.moveTo(successor.service.port());

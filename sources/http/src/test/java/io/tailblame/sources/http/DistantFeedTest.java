@@ -54,7 +54,9 @@ class DistantFeedTest {
   }
 
   @Test
-  @ExpectedToFail("each poll opens a connection, so its evidence is older than the 490 ms allowed")
+  @ExpectedToFail(
+      value = "each poll opens a connection, so its evidence is older than the 490 ms allowed",
+      withExceptions = AssertionError.class)
   void anUnchangedKeyIsNotFetchedAgainUnderTheLongestDeadline() {
     try (Tailblame tailblame = Tailblame.builder().capacityBytes(1 << 23).build()) {
       BackendCache<String> cache =

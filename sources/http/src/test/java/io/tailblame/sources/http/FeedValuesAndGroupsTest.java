@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FeedValuesAndGroupsTest {
   private record Row(long version, String text) {}
 
-  private final ChangeEndpoint changes = new ChangeEndpoint();
+  private final ChangeEndpoint changes = Service.settledLog();
   private volatile Row row = new Row(1, "first");
 
   @AutoClose private final Service service = new Service();

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 
 class HttpContractTest implements SourceContract, FeedContract {
   private final Map<String, String> rows = new ConcurrentHashMap<>();
-  private final ChangeEndpoint changes = new ChangeEndpoint();
+  private final ChangeEndpoint changes = Service.settledLog();
   @AutoClose private final Service service = new Service();
   private final String url = service.on("/rows/", this::serve) + "{key}";
   private final String feedUrl = service.feedOn("/changes", () -> changes);

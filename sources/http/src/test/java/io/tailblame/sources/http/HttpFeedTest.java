@@ -40,7 +40,7 @@ class HttpFeedTest {
   private record Replica(Map<String, String> headers, String value) {}
 
   private final Map<String, String> values = new ConcurrentHashMap<>(Map.of("7", "old"));
-  private volatile ChangeEndpoint changes = new ChangeEndpoint();
+  private volatile ChangeEndpoint changes = Service.settledLog();
   private volatile Replica lagging;
 
   @AutoClose private final Service service = new Service();
@@ -58,7 +58,7 @@ class HttpFeedTest {
     assertThat(reader.catchUp()).containsExactly("", "a b+é\n");
     IntStream.range(0, 20_000).forEach(i -> changes.committed("k" + i));
     assertThat(reader.catchUp()).hasSize(20_000);
-    changes = new ChangeEndpoint();
+    changes = Service.settledLog();
     assertThat(reader.catchUp()).containsExactly(EVERYTHING);
   }
 
@@ -241,7 +241,7 @@ class HttpFeedTest {
     try (OpenFeed stuck = backend.feedUrl(stuckUrl).openFeed();
         TestCache cache = new TestCache(source, stuck)) {
       cache.awaitRenewal("7");
-      changes = new ChangeEndpoint();
+      changes = Service.settledLog();
       write("8", "first");
       assertThat(cache.get("8")).isEqualTo("first");
       write("8", "second");
@@ -255,7 +255,7 @@ class HttpFeedTest {
     try (TestCache cache = new TestCache(source, feed)) {
       cache.awaitRenewal("7");
       lagging = new Replica(changes.headersFor("7"), "old");
-      changes = new ChangeEndpoint();
+      changes = Service.settledLog();
       write("7", "new");
       letTheBoundPass();
       assertThat(cache.tryGet("7")).startsWith("failed: ");
@@ -272,7 +272,7 @@ class HttpFeedTest {
     assertThat(Outcomes.of("7").after(restored).from(source).get(0))
         .startsWith("failed: ")
         .contains("new epoch");
-    lagging = new Replica(new ChangeEndpoint().headersFor("7"), "old");
+    lagging = new Replica(Service.settledLog().headersFor("7"), "old");
     assertThat(Outcomes.of("7").after(restored).from(source)).containsExactly("expiring: old");
   }
 

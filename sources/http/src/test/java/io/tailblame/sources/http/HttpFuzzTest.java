@@ -112,7 +112,7 @@ class HttpFuzzTest {
 
   @Test
   void theEndpointAnswersAnySinceWithTheRightKeysOrAReset() {
-    ChangeEndpoint endpoint = new ChangeEndpoint();
+    ChangeEndpoint endpoint = Service.settledLog();
     String start = endpoint.batchHeaders().get(Protocol.POSITION_HEADER);
     List<Key> changed = List.of(Key.of("a b"), Key.of(""), Key.of("é+\n%"));
     changed.forEach(key -> endpoint.committed(key.toString()));

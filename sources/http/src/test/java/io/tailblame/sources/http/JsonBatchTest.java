@@ -376,7 +376,7 @@ class JsonBatchTest {
 
   @Test
   void aSharedPartIsRenewedOnlyInASpellingThatTheServiceHasUsed() {
-    ChangeEndpoint changes = new ChangeEndpoint();
+    ChangeEndpoint changes = Service.settledLog();
     String url =
         service.on(
             "/prices",

@@ -40,7 +40,7 @@ class ProxyTest {
 
   /** One process of a service. All have the same values, but each has its own log. */
   private final class Instance implements AutoCloseable {
-    final ChangeEndpoint changes = new ChangeEndpoint();
+    final ChangeEndpoint changes = Service.settledLog();
     final Service service = new Service();
     final String url = service.on("/v/", this::serve);
     final String feedUrl = service.feedOn("/changes", () -> changes);

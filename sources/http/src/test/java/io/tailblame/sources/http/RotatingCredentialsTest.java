@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The service takes only the latest token that its login server has issued. */
 class RotatingCredentialsTest {
@@ -111,6 +112,19 @@ class RotatingCredentialsTest {
         .hasSize(2)
         .last()
         .isEqualTo("null grant_type=client_credentials&client_id=shop&client_secret=next");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each source's new token revokes the other's, and it may ask only once a second",
+      withExceptions = AssertionError.class)
+  void twoSourcesShareAClientThatMayHaveOnlyOneToken() {
+    try (OpenSource one = backend.oauth(credentials).openSource();
+        OpenSource other = backend.openSource()) {
+      for (int round = 0; round < 10; round++) {
+        assertThat(List.of(fetch(one), fetch(other))).containsOnly("v");
+      }
+    }
   }
 
   @Test

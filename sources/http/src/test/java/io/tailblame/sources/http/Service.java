@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -82,6 +83,11 @@ final class Service implements AutoCloseable {
                       since.find() ? since.group(1) : null,
                       exchange.getRequestHeaders().getFirst(ChangeEndpoint.ACCEPT_HEADER)));
         });
+  }
+
+  /** Returns a log that names no writes of a process before it. */
+  static ChangeEndpoint settledLog() {
+    return new ChangeEndpoint(Clock.SYSTEM, /* hasPredecessor= */ false);
   }
 
   int port() {

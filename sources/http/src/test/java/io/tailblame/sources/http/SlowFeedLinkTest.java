@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** A backlog of changes, behind a link that carries 1 MB a second on each connection. */
 class SlowFeedLinkTest {
-  private final ChangeEndpoint changes = new ChangeEndpoint();
+  private final ChangeEndpoint changes = Service.settledLog();
   @AutoClose private final Service service = new Service();
   private final String url = service.on("/changes", this::trickle);
   @AutoClose private final OpenFeed feed = HttpBackend.at(url + "/{key}").feedUrl(url).openFeed();

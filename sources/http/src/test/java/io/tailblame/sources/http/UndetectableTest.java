@@ -25,9 +25,11 @@ class UndetectableTest {
   @AutoClose private final Service service = new Service();
 
   @Test
-  @ExpectedToFail("with the feed silent, a replica that has stopped looks like a quiet primary")
+  @ExpectedToFail(
+      value = "with the feed silent, a replica that has stopped looks like a quiet primary",
+      withExceptions = AssertionError.class)
   void aStoppedReplicaIsNotServedWhileTheFeedIsSilent() {
-    ChangeEndpoint primary = new ChangeEndpoint();
+    ChangeEndpoint primary = Service.settledLog();
     Map<String, String> replica = primary.headersFor("a");
     String url =
         service.on(
@@ -46,7 +48,9 @@ class UndetectableTest {
   }
 
   @Test
-  @ExpectedToFail("a cache that hides its hits and ignores the query looks like the service")
+  @ExpectedToFail(
+      value = "a cache that hides its hits and ignores the query looks like the service",
+      withExceptions = AssertionError.class)
   void aCacheThatKeysOnThePathAloneIsPassed() throws IOException {
     AtomicReference<String> value = new AtomicReference<>("old");
     String url = service.on("/v/", exchange -> reply(exchange, 200, value.get()));
@@ -64,7 +68,9 @@ class UndetectableTest {
   }
 
   @Test
-  @ExpectedToFail("a cache inside the service sends no sign of itself, so it gets no nonce")
+  @ExpectedToFail(
+      value = "a cache inside the service sends no sign of itself, so it gets no nonce",
+      withExceptions = AssertionError.class)
   void aFrameworksOwnCacheIsPassed() {
     AtomicReference<String> value = new AtomicReference<>("old");
     Map<URI, String> cached = new ConcurrentHashMap<>();
@@ -111,10 +117,12 @@ class UndetectableTest {
   }
 
   @Test
-  @ExpectedToFail("a second log that this server is never sent to cannot be seen")
+  @ExpectedToFail(
+      value = "a second log that this server is never sent to cannot be seen",
+      withExceptions = AssertionError.class)
   void aWriteThroughAnInstanceThatABalancerHidesIsNamed() {
-    ChangeEndpoint pinned = new ChangeEndpoint();
-    ChangeEndpoint hidden = new ChangeEndpoint();
+    ChangeEndpoint pinned = Service.settledLog();
+    ChangeEndpoint hidden = Service.settledLog();
     String url = service.feedOn("/changes", () -> pinned);
     HttpBackend backend = HttpBackend.at(url + "/{key}").feedUrl(url);
     try (OpenSource source = backend.openSource();
@@ -126,7 +134,9 @@ class UndetectableTest {
   }
 
   @Test
-  @ExpectedToFail("a service that works on past its timeout looks like a dead connection")
+  @ExpectedToFail(
+      value = "a service that works on past its timeout looks like a dead connection",
+      withExceptions = AssertionError.class)
   void aServiceThatIgnoresItsTimeoutGetsNoSecondFetchOfTheKey() {
     CompletableFuture<String> done = new CompletableFuture<>();
     String url = service.on("/v/", exchange -> reply(exchange, 200, done.join()));

@@ -11,8 +11,8 @@ import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Secret;
+import io.tailblame.sources.support.UncachedNames;
 import io.tailblame.time.Clock;
-import java.net.InetAddress;
 import java.net.URI;
 import java.net.URL;
 import java.util.function.Function;
@@ -43,7 +43,7 @@ public final class RedisBackend {
   private @Nullable String user;
   private @Nullable Supplier<String> password;
   private ClientTls tls = ClientTls.JVM;
-  private NameWatch.Resolver resolver = InetAddress::getAllByName;
+  private NameWatch.Resolver resolver = UncachedNames.SYSTEM;
   private String prefix = "";
   private int connections = 4;
   private boolean cluster;

@@ -55,7 +55,7 @@ public final class Lookout<T> {
   static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final long NOT_WAITING = Long.MAX_VALUE / 2;
 
-  private static final Executor THREADS =
+  static final Executor THREADS =
       new ThreadPoolExecutor(
           0,
           Integer.MAX_VALUE,

@@ -43,7 +43,7 @@ public final class NameWatch {
   private final Lookout<List<InetAddress>> addresses;
 
   public NameWatch(String... hosts) {
-    this(InetAddress::getAllByName, hosts);
+    this(UncachedNames.SYSTEM, hosts);
   }
 
   public NameWatch(Resolver resolver, String... hosts) {
@@ -80,10 +80,14 @@ public final class NameWatch {
     return new Found(byHost.getOrDefault(host, List.of()), answered && !failing.contains(host));
   }
 
-  /** Returns a host for a URL: by its name or, while DNS fails, by one of its last addresses. */
+  /**
+   * Returns a host for a URL: by its name or, while DNS fails or the JVM's cache is behind, by one
+   * of its last addresses.
+   */
   public String reachable(String host) {
     Found found = find(host);
-    if (found.resolves() || found.addresses().isEmpty()) {
+    if (found.addresses().isEmpty()
+        || (found.resolves() && !UncachedNames.isNewerThanCached(found.addresses().get(0), host))) {
       return host;
     }
     int any = ThreadLocalRandom.current().nextInt(found.addresses().size());
