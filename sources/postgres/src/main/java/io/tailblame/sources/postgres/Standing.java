@@ -16,14 +16,22 @@ import org.postgresql.PGConnection;
  * @param cluster the same for a primary and all its copies. It is empty if the user may not ask.
  * @param timeline rises at each promotion. It is 0 if it is not known. A standby's may lag.
  * @param lsn how far a primary has flushed its log
+ * @param promotedLsn how far it had replayed the log when this run was promoted, or 0
  */
-record Standing(int rank, String run, String dateStyle, String cluster, long timeline, long lsn) {
+record Standing(
+    int rank,
+    String run,
+    String dateStyle,
+    String cluster,
+    long timeline,
+    long lsn,
+    long promotedLsn) {
   static final int WRITABLE = 0;
   static final int NO_PRIMARY = 2;
-  static final Standing UNREACHED = new Standing(NO_PRIMARY, "", "", "", 0, 0);
+  static final Standing UNREACHED = new Standing(NO_PRIMARY, "", "", "", 0, 0, 0);
 
   /** Stands for a server that runs, but refuses this user's login. It may be a primary. */
-  static final Standing REFUSING = new Standing(NO_PRIMARY, "refusing", "", "", 0, 0);
+  static final Standing REFUSING = new Standing(NO_PRIMARY, "refusing", "", "", 0, 0, 0);
 
   private static final String SQL =
       """
@@ -38,7 +46,9 @@ record Standing(int rank, String run, String dateStyle, String cluster, long tim
       (pg_control_system()).system_identifier,
       CASE WHEN pg_is_in_recovery() THEN to_hex((pg_control_checkpoint()).timeline_id)
         ELSE left(pg_walfile_name('0/1'), 8) END,
-      CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END
+      CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_flush_lsn() - '0/0' END,
+      CASE WHEN pg_is_in_recovery() OR pg_last_wal_receive_lsn() IS NULL THEN 0
+        ELSE coalesce(pg_last_wal_replay_lsn() - '0/0', 0) END
       """;
 
   static Standing of(Connection connection) throws SQLException {
@@ -48,7 +58,7 @@ record Standing(int rank, String run, String dateStyle, String cluster, long tim
       if (Database.isPassing(e)) {
         throw e;
       }
-      return read(connection, "'', '0', 0"); // A hosted service may withhold those functions.
+      return read(connection, "'', '0', 0, 0"); // A hosted service may withhold those functions.
     }
   }
 
@@ -61,6 +71,7 @@ record Standing(int rank, String run, String dateStyle, String cluster, long tim
         row.get(2),
         row.get(3),
         Long.parseLong(row.get(4), 16),
-        Long.parseLong(row.get(5)));
+        Long.parseLong(row.get(5)),
+        Long.parseLong(row.get(6)));
   }
 }

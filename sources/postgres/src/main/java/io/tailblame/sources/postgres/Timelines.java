@@ -21,6 +21,12 @@ final class Timelines {
     if (before != null && !before.run().equals(primary.run()) && primary.lsn() < before.lsn()) {
       seen.tailMap(primary.timeline()).clear();
     }
+    if (primary.timeline() == 2 && primary.promotedLsn() > 0) {
+      // Its old primary got at least this far. A later timeline's parent is not known.
+      seen.putIfAbsent(
+          1L,
+          new Standing(Standing.WRITABLE, "", "", primary.cluster(), 1, primary.promotedLsn(), 0));
+    }
     seen.put(primary.timeline(), primary);
     return seen.lastKey();
   }

@@ -298,6 +298,33 @@ class FailoverTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProcessThatStartedAfterAFailoverTellsABackupFromTheOldPrimary(boolean restored)
+      throws IOException {
+    try (ScratchPostgres standby = promoteAStandbyAndWriteToIt();
+        Forwarder address = new Forwarder(standby);
+        OpenSource late =
+            PostgresBackend.at("jdbc:postgresql://127.0.0.1:" + address.port() + "/postgres")
+                .user(ScratchPostgres.USER)
+                .query(Shop.QUERY)
+                .openSource()) {
+      eventually().until(() -> Outcomes.of("1").from(late), List.of("new")::equals);
+      standby.shutDown();
+      if (restored) {
+        standby.copy("backup", "data");
+        standby.restart();
+      } else {
+        address.moveTo(old);
+      }
+
+      eventually()
+          .until(
+              () -> Outcomes.of("1").from(late).get(0),
+              outcome -> restored ? outcome.equals("old") : outcome.contains("an old primary"));
+    }
+  }
+
   @Test
   void twoWaysToOnePrimaryAreNotTwoPrimaries() {
     try (OpenSource listed = listing(name.port(), old.port()).openSource()) {

@@ -7,13 +7,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimelinesTest {
   @Test
-  @ExpectedToFail("with no earlier sight of that timeline, the backup looks like the old primary")
+  @ExpectedToFail(
+      value = "nothing shows where that timeline ended, so the backup looks like its old primary",
+      withExceptions = AssertionError.class)
   void aProcessThatStartedAfterAFailoverAcceptsABackupFromBeforeIt() {
     Timelines timelines = new Timelines();
-    timelines.latestWith(new Standing(Standing.WRITABLE, "promoted", "", "shop", 2, 9000));
+    timelines.latestWith(new Standing(Standing.WRITABLE, "promoted", "", "shop", 3, 9000, 8000));
 
     assertThat(
-            timelines.latestWith(new Standing(Standing.WRITABLE, "restored", "", "shop", 1, 100)))
+            timelines.latestWith(
+                new Standing(Standing.WRITABLE, "restored", "", "shop", 1, 100, 0)))
         .isEqualTo(1);
   }
 }
