@@ -6,8 +6,6 @@
 
 **Cause.** [A fix for bad rows](bad-rows-time-out-good-keys.md) ran the query once for each key in PL/pgSQL, and so planned it for each.
 
-**Fix.** That fix is undone, and a failed batch is halved again.
-
-**Cost.** The bug that it fixed is open.
+**Fix.** That fix is undone. Its successor plans the query once for each bad key.
 
 **Test.** `MigrationTest.aBadRowDoesNotCostAPlanForEachKey`.

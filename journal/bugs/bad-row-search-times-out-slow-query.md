@@ -7,8 +7,6 @@
 **Cause.** [The search](bad-rows-time-out-good-keys.md) worked out each value several times and kept none, and the good keys were then
 fetched again.
 
-**Fix.** The search is deleted. Halving keeps the values of each good half.
+**Fix.** That search is deleted. Its successor keeps each value that it works out.
 
-**Cost.** Halving repeats some work too, which is part of that open bug.
-
-**Test.** None that passes, since the search is gone. `MigrationTest.afterABadRowEachKeyIsWorkedOutOnceMore` is expected to fail.
+**Test.** `MigrationTest.afterABadRowEachKeyIsWorkedOutOnceMore`.

@@ -8,9 +8,10 @@
 
 **Open.** That count can lag by 10 s, or while its session stays busy. Until then the two histories give the same catalog. A count of tables made would rise with every temporary table, so a hiding table is still unseen.
 An event trigger would see both. It needs a superuser, and would be needed by nearly every user, since a new schema named after the user hides `public`.
+Dropping all entries whenever no reader has looked for a while was also considered. Every restart of a lone relay would then empty the cache, and a change that is undone between two looks would still go unseen.
 
 **Other tries.** The first fix passed its test and not the real case, since the fleet file's wiring hid the feed's position from the source. `ChangeTableFleetTest` now covers that.
 
 **Cost.** Each fetch takes the sum. One such change in 4,096 goes unseen, and the rest of the epoch's hash has 26 bits, not 38.
 
-**Test.** `TableModeTest.whatWasReadUnderAChangeThatNoReaderSawIsNotRenewed`; `ChangeTableTest.aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch`; open: `aPolicyThatComesAndGoesInABusySessionStartsAnEpoch`.
+**Test.** `TableModeTest.whatWasReadUnderAChangeThatNoReaderSawIsNotRenewed`; `ChangeTableTest.aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch`; open: `aPolicyThatComesAndGoesInABusySessionStartsAnEpoch` and `aTableThatHidesAWatchedOneWhileNoReaderRunsStartsAnEpoch`.

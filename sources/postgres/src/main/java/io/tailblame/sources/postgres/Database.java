@@ -248,9 +248,12 @@ final class Database {
     if (said == null) {
       return Refusal.reasonFor(error);
     }
-    String state = String.valueOf(said.getSQLState());
+    return reasonFor(String.valueOf(said.getSQLState()), String.valueOf(said.getMessage()));
+  }
+
+  static String reasonFor(String state, String message) {
     boolean quotable = QUOTABLE.contains(state.substring(0, 2));
-    return "PostgreSQL error " + state + (quotable ? ": " + said.getMessage() : "");
+    return "PostgreSQL error " + state + (quotable ? ": " + message : "");
   }
 
   private static @Nullable ServerErrorMessage said(SQLException error) {

@@ -35,13 +35,13 @@ final class FetchStatement {
 
   private static final String BEFORE_ROWS =
       """
-      SELECT k, matches, CASE WHEN octet_length(v) <= ? THEN v END, octet_length(v), raw FROM (
+      SELECT k, matches, CASE WHEN octet_length(v) <= %s THEN v END, octet_length(v), raw FROM (
         SELECT asked::text, asked::text = k::text COLLATE "C", v%s,
           pg_typeof(coalesce(v, NULL)) = 'bytea'::regtype
         FROM (""";
 
   /** One row too many shows that the query is wrong, and a whole table could fill the heap. */
-  private static final String AFTER_ROWS = ") q(asked, k, v) LIMIT ?) r(k, matches, v, raw)\n";
+  private static final String AFTER_ROWS = ") q(asked, k, v) LIMIT %s) r(k, matches, v, raw)\n";
 
   /** One plan for all the keys. */
   private static final String TOGETHER =
@@ -59,7 +59,7 @@ final class FetchStatement {
   /** Both forms are weighed for this many keys, so that no batch's size decides for the next. */
   private static final int KEYS_WEIGHED = 4;
 
-  private static final String KEY = "tailblame_keys.tailblame_key";
+  private static final String KEY = Sieve.EACH_KEY;
 
   /** A plan for one key. The planner sees the key, so it leaves other partitions unlocked. */
   private static final String APART = "SELECT ?::%s, * FROM (%s\n) q";
@@ -77,7 +77,8 @@ final class FetchStatement {
   /** A key's row. Its value is null if it was withheld for its size. */
   record Row(@Nullable Value value, int sizeBytes) {}
 
-  record Result(Map<String, Row> rows, Transactions.Server server) {}
+  /** A key that is in neither map has no row. */
+  record Result(Map<String, Row> rows, Map<String, String> errors, Transactions.Server server) {}
 
   /** The statement gave nothing of use, because of one of its keys or a change of shape. */
   static final class Unanswered extends Exception {
@@ -100,7 +101,6 @@ final class FetchStatement {
   private final Transactions transactions;
   private final String query;
   private final QueryShape shape;
-  private final String beforeRows;
   private final String fenced;
   private final String joined;
   private final String apart;
@@ -111,6 +111,9 @@ final class FetchStatement {
   private QueryShape.@Nullable Plan plan;
   private boolean keyNarrows;
 
+  /** Whether a {@link Sieve} has failed, as it does for a user who may not use PL/pgSQL. */
+  private boolean cannotSift;
+
   FetchStatement(Transactions transactions, String query, TimeLimit limit)
       throws SQLException, Refusal {
     this.transactions = transactions;
@@ -118,7 +121,6 @@ final class FetchStatement {
     shape = QueryShape.of(transactions, query, limit);
     String type = shape.keyType().sqlName();
     String forEach = QueryShape.replaceParameter(query, "(ARRAY[" + KEY + "])");
-    beforeRows = BEFORE_ROWS.formatted(shape.binaryValues() ? "" : "::text");
     fenced = TOGETHER.formatted(type, forEach, FENCE);
     joined = TOGETHER.formatted(type, QueryShape.forOneKey(query, KEY), "");
     apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
@@ -171,18 +173,60 @@ final class FetchStatement {
       keys.forEach(key -> parameters.addAll(List.of(key, key)));
     }
     parameters.add(keys.size() + 1);
+    try {
+      return execute(checked(rows, "?", "?"), parameters, keys, limit);
+    } catch (SQLException e) {
+      Unanswered failure = unanswered(e);
+      // A sieve would work out for each key what the join works out once.
+      if (keys.size() == 1 || rows.equals(joined) || cannotSift) {
+        throw failure;
+      }
+      return sift(keys, rows.equals(fenced), maxValueBytes, limit);
+    }
+  }
+
+  private Result sift(Set<String> keys, boolean together, int maxValueBytes, TimeLimit limit)
+      throws SQLException, Refusal, Unanswered {
+    String key = together ? Sieve.EACH_KEY : Sieve.NEXT_KEY;
+    String forKey =
+        together
+            ? QueryShape.replaceParameter(query, "(ARRAY[" + key + "])")
+            : QueryShape.forOneKey(query, key);
+    String rows =
+        checked(
+            "SELECT " + key + ", * FROM (" + forKey + "\n) q " + FENCE,
+            Integer.toString(maxValueBytes),
+            "2");
+    try {
+      return execute(
+          Sieve.around(rows, key, shape),
+          List.of((Object) keys.toArray(String[]::new)),
+          keys,
+          limit);
+    } catch (SQLException e) {
+      cannotSift = transactions.blamesStatement(e);
+      throw unanswered(e);
+    }
+  }
+
+  /** Takes a query for the key that was asked for, the key that came, and the value. */
+  private String checked(String rows, String maxValueBytes, String maxRows) {
+    return BEFORE_ROWS.formatted(maxValueBytes, shape.binaryValues() ? "" : "::text")
+        + rows
+        + AFTER_ROWS.formatted(maxRows);
+  }
+
+  private Result execute(String sql, List<Object> parameters, Set<String> keys, TimeLimit limit)
+      throws SQLException, Refusal, Unanswered {
     long nowNanos = Clock.SYSTEM.nanos();
     boolean check = nowNanos - nextCheckNanos >= 0;
-    String sql = beforeRows + rows + AFTER_ROWS;
     try (Transaction fetch = transactions.run(check ? sql + SUBSCRIBED : sql, parameters, limit)) {
-      Result result = new Result(read(fetch.results().next(), keys), fetch.server());
+      Result result = read(fetch.results().next(), keys, fetch.server());
       if (check) {
         refuseSubscribed(fetch.results().nextRow().getString(1));
         nextCheckNanos = nowNanos + CHECK_EVERY_NANOS;
       }
       return result;
-    } catch (SQLException e) {
-      throw unanswered(e);
     }
   }
 
@@ -217,10 +261,12 @@ final class FetchStatement {
     return new Unanswered(Database.reasonFor(error));
   }
 
-  private Map<String, Row> read(ResultSet result, Set<String> keys)
+  private Result read(ResultSet result, Set<String> keys, Transactions.Server server)
       throws SQLException, Unanswered {
     Map<String, Row> rows = new HashMap<>();
     Map<String, String> repeated = new HashMap<>();
+    Map<String, String> errors = new HashMap<>();
+    boolean sifted = result.getMetaData().getColumnCount() > 5;
     while (result.next()) {
       String key = result.getString(1);
       if (result.getBoolean(5) != shape.binaryValues()) {
@@ -230,14 +276,16 @@ final class FetchStatement {
       if (!result.getBoolean(2) || !keys.contains(key)) {
         throw new Unanswered("the query returned another key, or another spelling of this one");
       }
-      if (rows.put(key, row(result)) != null) {
+      if (sifted && result.getString(6) != null) {
+        errors.put(key, Database.reasonFor(result.getString(6), result.getString(7)));
+      } else if (rows.put(key, row(result)) != null) {
         repeated.put(key, SEVERAL_ROWS);
       }
     }
     if (!repeated.isEmpty()) {
       throw new Unanswered(SEVERAL_ROWS, repeated);
     }
-    return rows;
+    return new Result(rows, errors, server);
   }
 
   private static Row row(ResultSet result) throws SQLException {

@@ -230,7 +230,7 @@ final class QueryLink implements FetchThreads.Link {
   /** Returns the keys whose values did not fit. */
   private List<Wanted> answer(Map<Wanted, String> keys, FetchStatement.Result result) {
     List<Wanted> withheld = new ArrayList<>();
-    for (Wanted each : keys.keySet()) {
+    for (Wanted each : failBad(keys, result.errors())) {
       Row row = result.rows().get(keys.get(each));
       boolean renewable = renewable(each.item().batch().notBefore(), result.server());
       if (row == null) {

@@ -302,6 +302,21 @@ class ChangeTableTest extends EachVersion {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the catalog ends as it began, and a separate feed's source takes no sum of it",
+      withExceptions = AssertionError.class)
+  void aTableThatHidesAWatchedOneWhileNoReaderRunsStartsAnEpoch() throws Exception {
+    try (SteppedReader before = new SteppedReader(changes)) {
+      db.sql("CREATE SCHEMA AUTHORIZATION follower CREATE TABLE p (id int, v text)");
+      db.sql("DROP SCHEMA follower CASCADE");
+
+      try (SteppedReader after = new SteppedReader(changes)) {
+        assertThat(after.log.read(before.log.head()).from()).isNull();
+      }
+    }
+  }
+
+  @Test
   void writersKeepAnUnreadTableSmallAndItsReaderThenDropsEverything() throws Exception {
     try (SteppedReader reader = new SteppedReader(changes)) {
       db.sql("UPDATE tailblame.changes_head SET stamped_at = now() - interval '2 minutes'");

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
+import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
@@ -34,8 +37,6 @@ class MigrationTest extends EachVersion {
   private static final String DIVIDES_WITH_JSONB = DIVIDES + " AND '{}'::jsonb ?? v IS NOT NULL";
   private static final String DIVIDES_IN_PARTITIONS =
       "SELECT id, 1 / (id % 20) FROM parted WHERE id = ANY(?)";
-  private static final String HALVED =
-      "a batch is halved until its bad rows are alone, at two round trips a step";
 
   @AutoClose private OpenSource source;
 
@@ -89,21 +90,76 @@ class MigrationTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail(HALVED)
   void severalBadRowsCostTheirBatchFewRoundTrips() throws Exception {
     assertThat(roundTripsWithFiveBadKeys(DIVIDES)).isLessThan(9);
   }
 
   @Test
-  @ExpectedToFail(HALVED)
   void badRowsCostFewRoundTripsInAQueryWithAQuestionMark() throws Exception {
     assertThat(roundTripsWithFiveBadKeys(DIVIDES_WITH_JSONB)).isLessThan(9);
   }
 
   @Test
-  @ExpectedToFail(HALVED)
   void badRowsCostFewRoundTripsInAPartitionedTable() throws Exception {
     assertThat(roundTripsWithFiveBadKeys(DIVIDES_IN_PARTITIONS)).isLessThan(9);
+  }
+
+  @Test
+  void badRowsCostFewRoundTripsInAQueryWithEscapesAndAColumnThatPlpgsqlNamesToo() throws Exception {
+    String query =
+        """
+        SELECT id, {fn abs(1 / (found % 20))} || $$'?$$ || E'\\\\' || '\\'
+        FROM p, abs(id) found WHERE id = ANY(?) -- That's all; END""";
+    assertThat(roundTripsWithFiveBadKeys(query)).isLessThan(9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a join does not work the keys out in order, so its batch is halved",
+      withExceptions = AssertionError.class)
+  void badRowsCostFewRoundTripsInAQueryOfARanking() throws Exception {
+    String query =
+        "SELECT id, place / (id % 20) FROM (SELECT id, rank() OVER (ORDER BY v) place FROM p) r WHERE id = ANY(?)";
+    assertThat(roundTripsWithFiveBadKeys(query)).isLessThan(9);
+  }
+
+  @Test
+  void aKeyThatFailsAfterItsFirstRowIsNotServedAndAnAbsentKeyIsNotBlamed() {
+    open(
+        "SELECT id, v FROM p, generate_series(1, 2) n WHERE id = ANY(?) AND (n = 1 OR n / (id - 2) = 99)");
+    assertThat(fetch("0", "1", "2", "3", "4"))
+        .containsExactly(NOT_FOUND, "old", "failed: PostgreSQL error 22012", "old", NOT_FOUND);
+  }
+
+  @Test
+  void largeNullAndRepeatedValuesOfTextKeysKeepTheirMeaningBesideABadRow() {
+    open(
+        """
+        SELECT k, CASE k WHEN 'large' THEN repeat('x', 2000000) WHEN 'bad' THEN k::int::text
+          ELSE nullif(k, 'NULL') END
+        FROM unnest(?::text[]) k, generate_series(0, (k = 'twice')::int)
+        """);
+    assertThat(fetch("'\"{$$\\", "bad", "NULL", "twice", "large"))
+        .containsExactly(
+            "'\"{$$\\",
+            "failed: PostgreSQL error 22P02",
+            NOT_FOUND,
+            "failed: the query returned several rows for this key",
+            "x".repeat(2_000_000));
+  }
+
+  @Test
+  void aValueFromBesideABadRowIsRenewed() {
+    PostgresBackend backend =
+        Shop.reset(db).query("SELECT id, 2 / (id - 2) FROM p WHERE id = ANY(?)");
+    source = backend.connections(1).openSource();
+    try (OpenFeed feed = backend.openFeed()) {
+      Position position = FeedReader.caughtUp(feed).position();
+      eventually()
+          .until(
+              () -> Outcomes.of("1", "2", "3").after(position).from(source),
+              List.of("-2", "failed: PostgreSQL error 22012", "2")::equals);
+    }
   }
 
   @Test
@@ -154,7 +210,6 @@ class MigrationTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail("a key is worked out again in each half that it shares with the bad row")
   void afterABadRowEachKeyIsWorkedOutOnceMore() {
     fetchTwentyWithOneBad();
 

@@ -42,6 +42,7 @@ class SessionTest extends EachVersion {
             at(pooler.url(), "SELECT id, 6 / id FROM p WHERE id = ANY(?)").openSource()) {
       String settings =
           "SELECT string_agg(setting, ',') || (SELECT count(*) FROM pg_prepared_statements) FROM pg_settings";
+      Jdbc.execute(app, "DO 'BEGIN END'"); // PL/pgSQL's settings are listed once it is loaded.
       String before = Jdbc.rows(app, settings).toString();
       for (int round = 0; round < 8; round++) {
         assertThat(Outcomes.of("2").from(values)).containsExactly("old");

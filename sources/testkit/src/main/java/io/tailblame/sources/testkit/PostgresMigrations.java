@@ -33,6 +33,7 @@ public final class PostgresMigrations {
         "ALTER TYPE grade RENAME VALUE 'fine' TO 'good'",
         "ALTER TYPE unit RENAME VALUE 'cm' TO 'mm'",
         "ALTER TYPE size DROP ATTRIBUTE depth",
+        "ALTER TYPE size RENAME ATTRIBUTE depth TO height",
         "CREATE OR REPLACE FUNCTION taxed(int) RETURNS int RETURN 2 * $1",
         "REVOKE staff FROM clerk",
         "ALTER ROLE clerk BYPASSRLS",
