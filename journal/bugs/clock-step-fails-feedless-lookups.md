@@ -6,6 +6,8 @@
 
 **Cause.** A step is taken for a suspend, so a lookup after it cannot use a fetch from before it, and waits for a second.
 
-**Open.** No fix was tried. The size of the step bounds the time slept, so it could be taken off the evidence in place of ending it.
+**Fix.** The size of the step bounds the time slept. With no feed, a miss or a peer may use a fetch from before the step, if that is within the usual lease once the step is added to its age. Stored entries still end at a step.
 
-**Test.** `SuspendTest.aStepOfTheWallClockFailsNoLookupThatJoinsASlowFetchWithNoFeed` is expected to fail.
+**Cost.** That trusts the wall clock for the length of a brief suspend, as it was already trusted to show one. A step of over about 1.2 s still needs a second fetch, since a suspend of that length would.
+
+**Tests.** `SuspendTest.aStepOfTheWallClockFailsNoLookupThatJoinsASlowFetchWithNoFeed` and `aFetchFromBeforeABriefSuspendServesOnlyWithinItsLease`.

@@ -6,6 +6,8 @@
 
 **Cause.** An empty cache is now kept for the sake of its drops, and with it the feed's position. A server with entries has always replayed so.
 
-**Open.** No fix was tried. It could take the drops and skip the replay. Undoing that fix would bring back stale values, which is worse.
+**Fix.** With no good entry and no verdict, the next process takes only the drops.
 
-**Test.** `ReattachCasesTest.aServerThatKeptNoEntryWaitsForNoReplay` is expected to fail.
+**Cost.** That backend's samples for its miss curve start afresh.
+
+**Test.** `ReattachCasesTest.aServerThatKeptNoEntryWaitsForNoReplay`.

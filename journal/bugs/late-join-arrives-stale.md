@@ -29,3 +29,8 @@ The homes' fetches can still fall into step and leave a gap. In virtual time thr
 
 At least 18% of evenly spread lookups must therefore fail, whenever the server fetches. The margin that lets a failure arrive in time makes that 33%. Only giving up the first step would help, and that is this bug.
 A feed, a peer or a `max_staleness` of 3 s avoids the failures.
+
+**In a pool, two causes were left.** A lookup that every home had declined never asked again, though one began a new enough fetch moments later. It now asks them once more when it is overdue.
+And a fetch that had run past the usual time was guessed to take 75% of the deadline, so a home accepted lookups that its next fetch could not serve. The guess is now 90%, which costs a few more fetches at a cold start.
+Three servers at 1.3 s went from 57 failures of 900 to none, and eight from 127 of 2,400 to none. Two servers fail none at 1.1 s, but 48 of 600 at 1.2 s, where the second would have to delay its fetch to space the two evenly.
+That case and the lone server's are expected to fail in `SlowBackendTest`.

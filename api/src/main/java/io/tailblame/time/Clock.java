@@ -11,11 +11,19 @@ public interface Clock {
 
   /**
    * Returns its reading when it was last found to have stood still, as through a suspend or a VM
-   * snapshot, or {@link Long#MIN_VALUE}. Nobody knows how long ago an earlier reading was. A clock
+   * snapshot, or {@link Long#MIN_VALUE}. An earlier reading was longer ago than it seems. A clock
    * that wraps another must pass the call on.
    */
   default long wokeNanos() {
     return Long.MIN_VALUE;
+  }
+
+  /**
+   * Returns the longest that it can have stood still in the ten seconds up to {@link #wokeNanos},
+   * which must be read first. A clock that cannot tell returns a year.
+   */
+  default long sleptNanos() {
+    return MachineClock.LONGEST_SLEEP_NANOS;
   }
 
   private static Clock system() {
@@ -29,6 +37,11 @@ public interface Clock {
       @Override
       public long wokeNanos() {
         return machine.wokeNanos();
+      }
+
+      @Override
+      public long sleptNanos() {
+        return machine.sleptNanos();
       }
     };
   }

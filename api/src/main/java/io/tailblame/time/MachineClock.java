@@ -1,6 +1,8 @@
 package io.tailblame.time;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.LongSupplier;
 
@@ -14,12 +16,18 @@ final class MachineClock {
 
   private static final long COMPARE_EVERY_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Jumps that are closer together than this add up. */
+  private static final long ADDED_WITHIN_NANOS = SECONDS.toNanos(10);
+
+  static final long LONGEST_SLEEP_NANOS = DAYS.toNanos(365);
+
   /**
    * What was last seen.
    *
    * @param leadNanos the most by which the wall clock can then have led this one
    */
-  private record Comparison(long nanos, long leadNanos, long wokeNanos) {}
+  private record Comparison(
+      long nanos, long leadNanos, long leastLeadNanos, long wokeNanos, long sleptNanos) {}
 
   private final LongSupplier monotonicNanos;
   private final LongSupplier wallMillis;
@@ -30,7 +38,8 @@ final class MachineClock {
     this.monotonicNanos = monotonicNanos;
     this.wallMillis = wallMillis;
     this.originNanos = monotonicNanos.getAsLong();
-    this.last = new Comparison(0, wallNanos(), Long.MIN_VALUE);
+    long wallNanos = wallNanos();
+    this.last = new Comparison(0, wallNanos, wallNanos - nanos(), Long.MIN_VALUE, 0);
   }
 
   long nanos() {
@@ -48,14 +57,26 @@ final class MachineClock {
     return usual ? seen.wokeNanos : compare();
   }
 
+  /** See {@link Clock#sleptNanos}. */
+  long sleptNanos() {
+    return last.sleptNanos;
+  }
+
   /** Reads this clock on both sides of the other, so that a thread's own delay is no jump. */
   private synchronized long compare() {
     long beforeNanos = nanos();
     long wallNanos = wallNanos();
     long afterNanos = nanos();
     boolean jumped = wallNanos - afterNanos - last.leadNanos > JUMP_NANOS;
+    long earlierNanos = last.wokeNanos > afterNanos - ADDED_WITHIN_NANOS ? last.sleptNanos : 0;
+    long sleptNanos = earlierNanos + wallNanos - beforeNanos - last.leastLeadNanos + JUMP_NANOS;
     last =
-        new Comparison(afterNanos, wallNanos - beforeNanos, jumped ? afterNanos : last.wokeNanos);
+        new Comparison(
+            afterNanos,
+            wallNanos - beforeNanos,
+            wallNanos - afterNanos,
+            jumped ? afterNanos : last.wokeNanos,
+            jumped ? Math.min(sleptNanos, LONGEST_SLEEP_NANOS) : last.sleptNanos);
     return last.wokeNanos;
   }
 

@@ -36,6 +36,21 @@ class MachineClockTest {
   }
 
   @Test
+  void suspendsAddUpOnlyWhileTheyComeCloseTogether() {
+    assertThat(sleptAfterAJumpOf(400)).isBetween(400 * MS, 500 * MS);
+    pass(1000);
+    assertThat(sleptAfterAJumpOf(300)).isBetween(700 * MS, 900 * MS);
+    pass(11_000);
+    assertThat(sleptAfterAJumpOf(100)).isBetween(100 * MS, 200 * MS);
+  }
+
+  private long sleptAfterAJumpOf(long millis) {
+    wallMillis += millis;
+    assertThat(clock.wokeNanos()).isEqualTo(clock.nanos());
+    return clock.sleptNanos();
+  }
+
+  @Test
   void driftAndPausesAreNoSuspend() {
     for (int step = 0; step < 1000; step++) {
       pass(250);

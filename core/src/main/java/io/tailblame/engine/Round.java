@@ -7,6 +7,7 @@ import io.tailblame.data.TraceParent;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.lookup.MissRouter;
 import io.tailblame.internal.stats.Counter;
@@ -125,6 +126,10 @@ public final class Round {
     }
     if (entry.present()) {
       backend.recorder.count(Counter.EXPIRED);
+    }
+    if (oldestNanos == wokeNanos && backend.settings.feed() == null) {
+      // No feed will vouch for a fetch from before a suspend, and a second fetch may be too late.
+      oldestNanos = Math.min(wokeNanos, endsNanos - Lease.NANOS + scheduler.sleptNanos());
     }
     long droppedNanos = backend.freshness.droppedLately(key, beganNanos);
     OpenMiss miss =

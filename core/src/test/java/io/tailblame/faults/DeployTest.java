@@ -4,9 +4,12 @@ import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.store.ArenaStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +106,34 @@ class DeployTest {
 
     assertThat(cell.servers.values().stream().mapToInt(server -> server.fetches).sum() - before)
         .isLessThan(keys.size() / 10);
+  }
+
+  @Test
+  void aServerThatKeptOnlyAnotherBackendsEntriesWaitsToBeFilled() {
+    Origin fed = cell.addOrigin("prices");
+    UnaryOperator<BackendSettings> stockHasNoFeed =
+        it ->
+            it.name().equals(fed.name)
+                ? it
+                : it.withFeed(null).withMaxStalenessNanos(3600 * SECOND);
+    NAMES.forEach(name -> cell.start(name, stockHasNoFeed));
+    cell.join();
+    List<String> keys = keys("k", 12_000);
+    read("b", keys);
+    cell.servers.get("b").read(fed, "kept");
+    time.pass(3 * SECOND);
+
+    Server back = cell.start("b", 1, stop("b"), stockHasNoFeed);
+    for (Server server : cell.servers.values()) {
+      server.pool.setMembers(NAMES);
+      server.lostFrames.add(MessageKind.TRANSFER); // Its peers go on trying for a second.
+    }
+    time.pass(900 * Time.MS);
+
+    assertThat(back.pool.serving().toCompletableFuture()).isNotDone();
+    cell.servers.values().forEach(server -> server.lostFrames.clear());
+    time.pass(2 * SECOND);
+    assertThat(back.pool.serving().toCompletableFuture()).isDone();
   }
 
   @Test

@@ -80,6 +80,11 @@ final class Host implements Scheduler {
     return wokeNanos;
   }
 
+  @Override
+  public long sleptNanos() {
+    return uncountedNanos;
+  }
+
   void kill() {
     dead = true;
   }

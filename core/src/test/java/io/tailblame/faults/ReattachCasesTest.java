@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that stops cleanly, and starts again with its memory and a clock that is back at 0. */
 class ReattachCasesTest {
@@ -51,7 +50,6 @@ class ReattachCasesTest {
   }
 
   @Test
-  @ExpectedToFail("its drops are kept with the feed's position, which is then replayed")
   void aServerThatKeptNoEntryWaitsForNoReplay() {
     server.drop(origin, "same");
     server.drop(origin, "changed");

@@ -146,13 +146,28 @@ class SlowBackendTest {
   }
 
   @Test
-  @ExpectedToFail("The homes' fetches of a key can fall into step, and leave a gap between them")
   void lateJoinersAreServedThoughAFetchTakesNearlyTheDeadline() {
     lateJoinersOnEveryServerAreServedByTheKeysHomes(3, 1300);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Two servers' fetches are not spaced evenly",
+      withExceptions = AssertionError.class)
+  void lateJoinersInACellOfTwoAreServedThoughAFetchTakesNearlyTheDeadline() {
+    lateJoinersOnEveryServerAreServedByTheKeysHomes(2, 1200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One fetch is too old for them, and the next too late",
+      withExceptions = AssertionError.class)
+  void lateJoinersAreServedWithNoPeer() {
+    lateJoinersOnEveryServerAreServedByTheKeysHomes(1, 1100);
+  }
+
   @ParameterizedTest(name = "{0} servers, {1} ms")
-  @CsvSource({"3, 950", "3, 1100", "8, 1100"})
+  @CsvSource({"3, 950", "3, 1100", "8, 1100", "2, 1000", "2, 1100", "3, 1200", "8, 1300"})
   void lateJoinersOnEveryServerAreServedByTheKeysHomes(int servers, int fetchMillis) {
     IntStream.range(0, servers).forEach(nth -> cell.start("s" + nth, SlowBackendTest::patient));
     cell.join();
@@ -164,7 +179,6 @@ class SlowBackendTest {
       time.pass(50 * MS);
     }
     time.pass(2 * SECOND);
-
     assertThat(reads.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
   }
 

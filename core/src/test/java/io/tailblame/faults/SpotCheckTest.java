@@ -112,6 +112,42 @@ class SpotCheckTest {
     assertThat(count(Counter.OMITTED_CHANGES)).isZero();
   }
 
+  /** The feed's own probes get through first, while the service's producer is still backing off. */
+  @Test
+  void aFeedThatStalledIsNotAccusedOfTheWritesThatTheStallHeldUp() {
+    Server server = start(1, settings -> settings);
+    writesAStep = 0;
+    missesAStep = 10;
+    for (int round = 0; round < 3; round++) {
+      run(20);
+      server.feedReplies.hold();
+      IntStream.range(0, KEYS).forEach(key -> origin.writeUnannounced("key" + key));
+      time.pass(3 * SECOND);
+      server.feedReplies.heal();
+      run(8);
+      IntStream.range(0, KEYS).forEach(key -> origin.announce("key" + key));
+    }
+
+    assertThat(count(Counter.OMITTED_CHANGES)).isZero();
+  }
+
+  @Test
+  void aFeedThatOmitsChangesIsCaughtThoughItKeepsStalling() {
+    Server server = start(1, settings -> settings);
+    writesAStep = 0;
+    missesAStep = 10;
+    run(20);
+    IntStream.range(0, KEYS).forEach(key -> origin.writeUnannounced("key" + key));
+    for (int stall = 0; stall < 5; stall++) {
+      server.feedReplies.hold();
+      time.pass(3 * SECOND);
+      server.feedReplies.heal();
+      run(5);
+    }
+
+    assertThat(count(Counter.OMITTED_CHANGES)).isPositive();
+  }
+
   /** Every key is stale and stays as it is, so the first check must find it. */
   @Test
   void aCellWhoseLookupsAllHitCatchesItTogetherAtItsNextCheck() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -156,7 +157,6 @@ class SuspendTest {
   }
 
   @Test
-  @ExpectedToFail("After a step of the wall clock, a lookup with no feed waits for two fetches")
   void aStepOfTheWallClockFailsNoLookupThatJoinsASlowFetchWithNoFeed() {
     Server server = cell.start("a", settings -> settings.withFeed(null));
     server.fetchReplies.delay(280 * MS, 0);
@@ -165,6 +165,29 @@ class SuspendTest {
     stepWallClock(server);
 
     assertThat(server.read(origin, KEY).content).isEqualTo("v0");
+  }
+
+  @ParameterizedTest(name = "asked of {0}, after {1} ms")
+  @CsvSource({"a, 100, 1", "b, 100, 1", "a, 1600, 2", "b, 1600, 2"})
+  void aFetchFromBeforeABriefSuspendServesOnlyWithinItsLease(
+      String asked, int sleptMs, int fetches) {
+    List.of("a", "b").forEach(name -> cell.start(name, settings -> settings.withFeed(null)));
+    cell.join();
+    Server home = cell.servers.get("b");
+    home.fetchReplies.hold();
+    home.send(origin, KEY);
+    time.pass(5 * MS);
+    origin.write(KEY);
+    home.host.suspendFor(sleptMs * MS);
+    home.host.resume(cell.random);
+    time.after(20 * MS, home.fetchReplies::heal);
+
+    assertThat(cell.servers.get(asked).read(origin, KEY).content).startsWith("v");
+    assertThat(home.fetches + cell.servers.get("a").fetches).isEqualTo(fetches);
+    for (int step = 0; step < 200; step++) {
+      cell.servers.get(asked).read(origin, KEY); // The cell judges how long the old value lasts.
+      time.pass(10 * MS);
+    }
   }
 
   /** To the server, this is a suspend that took no time. */

@@ -37,6 +37,11 @@ final class LoopScheduler implements Scheduler {
   }
 
   @Override
+  public long sleptNanos() {
+    return others.sleptNanos();
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     for (EventExecutor loop : loops) {
       if (loop.inEventLoop() && !loop.isShuttingDown()) {

@@ -134,6 +134,11 @@ public final class Cell implements AutoCloseable {
       }
 
       @Override
+      public long sleptNanos() {
+        return clock.sleptNanos();
+      }
+
+      @Override
       public Timer schedule(long delayNanos, Runnable task) {
         Future<?> timer = loop.schedule(() -> Tasks.runLogged(task), delayNanos, NANOSECONDS);
         return () -> timer.cancel(false);

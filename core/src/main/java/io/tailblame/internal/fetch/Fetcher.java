@@ -228,9 +228,9 @@ public final class Fetcher {
     long nowNanos = clock.nanos();
     long outNanos = nowNanos - flight.sentNanos;
     long usualNanos = times.medianNanos();
-    // Only fetches of 60 to 90% of the deadline matter here, so one that runs long may be such.
+    // Only fetches of 60 to 90% of the deadline matter here, so one that runs long may take 90%.
     long fetchNanos =
-        outNanos < usualNanos ? usualNanos : Math.max(outNanos, limits.deadlineNanos() * 3 / 4);
+        outNanos < usualNanos ? usualNanos : Math.max(outNanos, limits.deadlineNanos() * 9 / 10);
     return flight.sentNanos + 2 * fetchNanos + fetchNanos / 20 > waiter.expiresNanos
         && nowNanos + Math.max(outNanos, usualNanos) < waiter.expiresNanos;
   }

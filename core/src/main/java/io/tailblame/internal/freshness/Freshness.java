@@ -58,6 +58,9 @@ public final class Freshness {
   /** Changed entries are found this many at a time, so that their waits for memory overlap. */
   private static final int KEYS_A_STEP = 32;
 
+  /** The lock is held for this many changed groups at a time. */
+  private static final int GROUPS_A_STEP = 1024;
+
   /** A full store is offered one new copy in this many. */
   private static final int COPIES_AN_OFFER = 8;
 
@@ -562,12 +565,10 @@ public final class Freshness {
       }
       if (!answer.keys().isEmpty()) {
         RecentChanges.KeySet named = new RecentChanges.KeySet(answer.keys());
-        List<Key> wildcards =
-            named.hasWildcards()
-                ? answer.keys().stream().filter(Wildcards::isWildcard).toList()
-                : List.of();
-
-        note(named, wildcards, answer.to());
+        long notedNanos = note(named, answer.to());
+        if (named.hasWildcards()) {
+          changeGroupsAmong(answer.keys(), notedNanos, before.evidenceNanos());
+        }
         change(answer.keys(), CarriedValues.latestIn(answer), before);
       }
       long evidenceNanos = Math.min(sentNanos - answer.ageNanos(), uncheckedSinceNanos);
@@ -653,10 +654,17 @@ public final class Freshness {
     }
   }
 
-  private synchronized void note(RecentChanges.KeySet keys, List<Key> wildcards, Position to) {
-    changes.add(keys, to, clock.nanos());
-    if (!wildcards.isEmpty()) {
-      changeGroups(wildcards, clock.nanos(), feed.evidenceNanos());
+  /** Returns an instant by which every value that was not checked against them had been stored. */
+  private synchronized long note(RecentChanges.KeySet keys, Position to) {
+    long nowNanos = clock.nanos();
+    changes.add(keys, to, nowNanos);
+    return nowNanos;
+  }
+
+  private void changeGroupsAmong(List<Key> keys, long notedNanos, long evidenceNanos) {
+    for (int from = 0; from < keys.size(); from += GROUPS_A_STEP) {
+      List<Key> step = keys.subList(from, Math.min(from + GROUPS_A_STEP, keys.size()));
+      changeGroups(step.stream().filter(Wildcards::isWildcard).toList(), notedNanos, evidenceNanos);
     }
   }
 

@@ -57,7 +57,7 @@ public final class KeptEntries {
               if (same || KeptNote.isReadable(note)) {
                 drops[0] = KeptNote.read(note).drops();
               }
-              return hasFeed && same;
+              return hasFeed && same && KeptNote.read(note).isWorthAReplay();
             });
     return new Opened(partition, drops[0]);
   }

@@ -46,6 +46,11 @@ record KeptNote(
     return new KeptNote(position, goodEntries, verdict, drops, in);
   }
 
+  /** Returns whether it has an entry to renew, or a verdict to go on with. */
+  boolean isWorthAReplay() {
+    return goodEntries > 0 || verdict.mark() != 0 || verdict.leftNanos() > 0;
+  }
+
   /** Writes a note that is of no dataset. */
   static byte[] ofDropsAlone(byte[] drops) {
     return new KeptNote(new Position(0, 0), 0, new Verdict(0, 0), drops, ByteBuffer.allocate(0))

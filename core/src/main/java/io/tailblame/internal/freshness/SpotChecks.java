@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Now and then it has an entry that is in use fetched again. Any value that arrives for a
  * renewed entry is compared with it, and if they differ the key is a suspect. It is cleared if the
- * feed names it within 2 s. Otherwise it is fetched once more: a value that has differed again is
- * one that always does, and a value that has not is an omitted change.
+ * feed names it within 2 s, or within 15 s of the end of a stall. Otherwise it is fetched once
+ * more: a value that has differed again is one that always does, and a value that has not is an
+ * omitted change.
  */
 public final class SpotChecks {
   /** Each fetch earns this much of a check. */
@@ -44,6 +45,13 @@ public final class SpotChecks {
 
   private static final int MAX_SUSPECTS = 16;
   private static final long EXPLAINED_WITHIN_NANOS = SECONDS.toNanos(2);
+
+  /** A feed whose evidence is this old renews nothing for a usual lookup. */
+  private static final long STALLED_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** Writers may be backing off for this long after what carries their changes has come back. */
+  private static final long RECOVERY_NANOS = SECONDS.toNanos(15);
+
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(60);
 
   /** A fetch that was asked for has begun by this much later, or was passed over. */
@@ -59,6 +67,9 @@ public final class SpotChecks {
 
     /** The feed has not named the key between its entry's fetch and here. */
     Position unnamedUpTo;
+
+    /** The end of the first stall that may have held its change up. Later stalls excuse nothing. */
+    long stallEndedNanos = Long.MIN_VALUE;
 
     /** When the feed's 2 s were seen to be over, and when the second fetch was asked for. */
     long unexplainedNanos = Long.MAX_VALUE;
@@ -93,6 +104,10 @@ public final class SpotChecks {
   /** The last key that was fetched for a first look. */
   private @Nullable Key taken;
 
+  /** The last tick at which the feed was stalled. */
+  private long stalledNanos = Long.MIN_VALUE;
+
+  private boolean stalled;
   private double saved;
   private long creditedFetches;
   private long busyTicks;
@@ -274,15 +289,31 @@ public final class SpotChecks {
                 || nowNanos - each.foundNanos > GIVE_UP_NANOS);
     suspectCount = suspects.size();
     Position position = feed.position();
+    noteStall(feed, nowNanos);
     for (Suspect each : suspects) {
       each.unnamedUpTo = position == null ? each.unnamedUpTo : position;
-      if (feed.evidenceNanos() >= each.foundNanos + EXPLAINED_WITHIN_NANOS) {
+      if (feed.evidenceNanos() >= each.foundNanos + EXPLAINED_WITHIN_NANOS
+          && feed.evidenceNanos() >= each.stallEndedNanos + RECOVERY_NANOS
+          && !stalled) {
         each.unexplainedNanos = Math.min(each.unexplainedNanos, nowNanos);
       }
     }
     judge.tick(nowNanos);
     due = next(picker.take(random.nextLong()));
     return judge.trust();
+  }
+
+  private void noteStall(FeedState feed, long nowNanos) {
+    stalled = Math.max(feed.firstNanos(), feed.evidenceNanos()) < nowNanos - STALLED_NANOS;
+    if (stalled) {
+      stalledNanos = nowNanos;
+      return;
+    }
+    for (Suspect each : suspects) {
+      if (each.stallEndedNanos + RECOVERY_NANOS < each.foundNanos) {
+        each.stallEndedNanos = stalledNanos;
+      }
+    }
   }
 
   private @Nullable Key next(@Nullable Key picked) {

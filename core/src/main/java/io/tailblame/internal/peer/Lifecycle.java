@@ -96,7 +96,7 @@ final class Lifecycle {
 
   /** A feed that began or was reset in this process renews nothing that the last one left. */
   private static boolean keptItsEntries(PooledBackend backend) {
-    return !backend.hasFeed || backend.freshness.feed().firstNanos() == Lease.NO_EVIDENCE;
+    return !backend.isWorthMoving() || backend.freshness.feed().firstNanos() == Lease.NO_EVIDENCE;
   }
 
   private boolean gathered(List<PooledBackend> backends, long nowNanos) {

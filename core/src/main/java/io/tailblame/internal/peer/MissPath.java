@@ -111,6 +111,20 @@ final class MissPath implements Setback.Listener {
     }
   }
 
+  /**
+   * A search for which every home's fetch began too early may be served by one that began since.
+   */
+  void askHomesAgain(Search search, long nowNanos) {
+    if (search.waiting(nowNanos) && search.tried().contains(cell.self.name)) {
+      for (String name : search.tried()) {
+        Peer home = cell.get(name);
+        if (home != null && home.holdsKeys()) {
+          client.askHome(home, search, nowNanos);
+        }
+      }
+    }
+  }
+
   /** Returns whether an ask from a peer, or else from another cell, would be passed on. */
   boolean leadsOn(PooledBackend backend, Key key, boolean fromOtherCell) {
     return (fromOtherCell ? cell.homeOf(key) : fleet.get().cellToAsk(backend, key, List.of()))

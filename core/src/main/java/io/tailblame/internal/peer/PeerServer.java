@@ -31,7 +31,21 @@ final class PeerServer {
   private static final int LARGE_BYTES = 16 << 10;
 
   /** The ask that is being answered. */
-  private record Request(String from, long id, MessageKind kind, long arrivedNanos) {}
+  private record Request(
+      String from, long id, MessageKind kind, long arrivedNanos, long wokeNanos, long sleptNanos) {
+    /**
+     * Lets a fetch from before a brief suspend serve it, if that is still within the usual lease.
+     */
+    long oldestFetchNanos(Need need, long oldestNanos) {
+      return oldestNanos <= wokeNanos && need.maxAgeNanos() <= Lease.NANOS
+          ? Math.min(wokeNanos, arrivedNanos - need.maxAgeNanos() + sleptNanos)
+          : oldestNanos;
+    }
+
+    long ageOf(long evidenceNanos) {
+      return arrivedNanos - evidenceNanos + (evidenceNanos < wokeNanos ? sleptNanos : 0);
+    }
+  }
 
   private final Object lock;
   private final Clock clock;
@@ -79,9 +93,10 @@ final class PeerServer {
       BackendTable backends,
       long nowNanos,
       Dispatch dispatch) {
-    Request request = new Request(from, in.getLong(), kind, nowNanos);
-    long mostAgeNanos =
-        nowNanos - Math.max(nowNanos - Lease.LONGEST_BOUND_NANOS, clock.wokeNanos());
+    long wokeNanos = clock.wokeNanos();
+    Request request =
+        new Request(from, in.getLong(), kind, nowNanos, wokeNanos, clock.sleptNanos());
+    long mostAgeNanos = nowNanos - Math.max(nowNanos - Lease.LONGEST_BOUND_NANOS, wokeNanos);
     beginReply(request);
     for (int index = 0; in.hasRemaining(); index++) {
       Frame.checkCount(index);
@@ -220,7 +235,7 @@ final class PeerServer {
       out.declined();
     } else {
       out.found(
-          request.arrivedNanos() - evidenceNanos,
+          request.ageOf(evidenceNanos),
           goodAt,
           packed -> backend.freshness.packer().plain(key, packed));
     }
@@ -236,7 +251,7 @@ final class PeerServer {
         Request request, int index, Key key, Need need, long oldestNanos, PooledBackend backend) {
       super(
           key,
-          oldestNanos,
+          backend.hasFeed ? oldestNanos : request.oldestFetchNanos(need, oldestNanos),
           request.arrivedNanos() + need.remainingNanosOr(backend.deadlineNanos()));
       this.backend = backend;
       this.request = request;

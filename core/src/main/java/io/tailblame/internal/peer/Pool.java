@@ -287,6 +287,8 @@ public final class Pool implements Pooling {
         () -> {
           if (search.pooled.fetcher().isUnusuallySlow(search.key, search.quickNanos())) {
             retryAtPeer(search);
+          } else {
+            owned((nowNanos, dispatch) -> path.askHomesAgain(search, nowNanos));
           }
         });
   }

@@ -24,7 +24,7 @@ public interface Pooling {
   /** Has a peer fetch for a search whose fetch here has failed, if the budget of retries allows. */
   void retryAtPeer(Search search);
 
-  /** Soon does the same for an overdue search, if its fetch here is stuck. It takes no lock. */
+  /** Soon turns to peers for an overdue search that waits for a fetch here. It takes no lock. */
   void retryIfStuck(Search search);
 
   /** Notes that the backend's answer has been stored here. */

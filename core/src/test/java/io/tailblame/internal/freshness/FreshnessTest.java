@@ -17,6 +17,7 @@ import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.lang.reflect.Proxy;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +43,8 @@ class FreshnessTest {
           new EntryListener() {},
           new SpotChecks("stock", recorder, 1),
           new MemoryBudget(1 << 20, 1 << 20),
-          () -> 0);
+          () -> this.nowNanos);
+  private long nowNanos;
 
   @Test
   void valuesArriveInTheMiddleOfABatchOfChangesAndAreJudgedByIt() {
@@ -53,6 +55,41 @@ class FreshnessTest {
     assertThat(isRenewed(FIRST)).isFalse();
     assertThat(isRenewed(LAST)).isFalse();
     assertThat(isRenewed(UNCHANGED)).isTrue();
+  }
+
+  @Test
+  void valuesArriveInTheMiddleOfManyChangedGroupsAndAreJudgedByThemAll() {
+    Key ofFirstGroup = Key.of("{0}a");
+    Key ofLastGroup = Key.of("{2999}a");
+    Evidenced old = new Evidenced(Value.wrap(new byte[1]), 1000, BEFORE);
+    List<Key> groups =
+        new AbstractList<>() {
+          @Override
+          public Key get(int index) {
+            if (!renews(ofFirstGroup) && renews(ofLastGroup) && !Thread.holdsLock(freshness)) {
+              freshness.admit(Key.of("{2999}b"), old, Lease.FOREVER, Tier.HOME);
+            }
+            return Key.of("{" + index + "}*");
+          }
+
+          @Override
+          public int size() {
+            return 3000;
+          }
+        };
+    freshness.apply(null, 0, Changes.startAt(BEFORE));
+    nowNanos = 2000;
+    freshness.admit(ofFirstGroup, old, Lease.FOREVER, Tier.HOME);
+    freshness.admit(ofLastGroup, old, Lease.FOREVER, Tier.HOME);
+
+    freshness.apply(BEFORE, 2000, new Changes(BEFORE, AFTER, groups, 0, false));
+
+    assertThat(isRenewed(Key.of("{2999}b"))).isFalse();
+    assertThat(renews(ofLastGroup)).isFalse();
+  }
+
+  private boolean renews(Key key) {
+    return freshness.peek(key, new HeapSink()).renewed();
   }
 
   /**
