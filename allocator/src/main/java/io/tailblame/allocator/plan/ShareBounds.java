@@ -100,7 +100,7 @@ final class ShareBounds {
     this.pooled = pooled;
     capacityBytes = outlook.capacityBytes();
     held = model.homeBytes() / capacityBytes;
-    least = LEAST_OF_EQUAL / outlook.backends();
+    least = Math.min(rule.ceiling(), LEAST_OF_EQUAL / outlook.backends());
     copy = share == null ? model.copyBytes() / capacityBytes : Split.part(share.copyMillionths());
     guaranteed = share == null ? held : Split.part(share.terms().leastMillionths());
     allowed = share == null ? 1 : Split.part(share.terms().mostMillionths());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Named.named;
 
+import io.tailblame.allocator.observe.ToyFleet;
 import io.tailblame.allocator.plan.StoreFleet.Backend;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -118,6 +119,17 @@ class DisturbanceTest {
     fleet.run(480);
 
     assertThat(stock.held()).as("all its keys take 0.72").isGreaterThan(0.7);
+  }
+
+  @Test
+  void aNewCeilingIsReachedHoweverLowItIs() {
+    StoreFleet fleet = threeBackends();
+    fleet.run(60);
+    fleet.allocator.configure(
+        ToyFleet.SETTINGS.withRule("ads", BackendRule.FREE.withLimits(0, 0.001)));
+    fleet.run(300);
+
+    assertThat(fleet.last.allocation().shares().get("ads").millionths()).isLessThanOrEqualTo(1000);
   }
 
   @Test
