@@ -210,7 +210,7 @@ public final class Controller {
     Decision decision =
         election.role() == Role.LISTENING
             ? noMove(nowNanos)
-            : learner.step(observation, asServersRunIt(nowNanos).allocation());
+            : learner.step(observation, asServersRunIt(nowNanos).allocation(), election.role());
     if (election.role() == Role.LEADING
         && (!decision.allocation().equals(inForce.allocation()) || needsNewVersion(nowNanos))) {
       var version = new PolicyVersion(running.nextCounter(), self.name(), self.incarnation());

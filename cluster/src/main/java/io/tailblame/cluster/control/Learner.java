@@ -37,8 +37,11 @@ final class Learner {
     settings = next;
   }
 
-  Decision step(Observation observation, Allocation current) {
-    steps++;
+  /**
+   * A standby that hears few servers counts no step, or its learning would replace the leader's.
+   */
+  Decision step(Observation observation, Allocation current, Role role) {
+    steps += role == Role.LEADING || observation.isMostlyHeard() ? 1 : 0;
     return allocator.step(observation, current);
   }
 

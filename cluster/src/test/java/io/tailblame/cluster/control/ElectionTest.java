@@ -280,6 +280,21 @@ class ElectionTest {
     assertThat(controller.status().policyLagNanos()).isBetween(7_000_000_000L, 10_000_000_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aStandbyThatHearsFewServersNeverHasLearningThatWouldReplaceTheLeaders(long seed) {
+    SimulatedFleet fleet = settled(seed, 2);
+    ControllerProcess leader = fleet.leaders().get(0);
+    ControllerProcess standby = fleet.controllers.get(1 - fleet.controllers.indexOf(leader));
+    fleet.servers.stream().skip(1).forEach(server -> fleet.cutBothWays(standby, server));
+    fleet.time.runMillis(20_000);
+
+    for (int tenth = 0; tenth < 300; tenth++) {
+      fleet.time.runMillis(100);
+      assertThat(standby.lastLearned.steps()).isLessThanOrEqualTo(leader.lastLearned.steps());
+    }
+  }
+
   @Test
   void whatWasLearnedOutlivesEveryController() {
     SimulatedFleet fleet = settled(1, 2);
