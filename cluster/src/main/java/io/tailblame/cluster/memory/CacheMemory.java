@@ -33,6 +33,9 @@ public final class CacheMemory implements AutoCloseable {
   /** A backend takes up to 90 KB of a trailer, so this is enough for about forty. */
   private static final int LEAST_TRAILER_ROOM_BYTES = 7 << 19;
 
+  /** So much of that room stays free, for the policy's file and its replacement. */
+  private static final int POLICY_ROOM_BYTES = 128 << 10;
+
   private final ArenaStore store;
   private final @Nullable Path policyFile;
   private @Nullable Attachment attachment;
@@ -120,7 +123,7 @@ public final class CacheMemory implements AutoCloseable {
       // From here until a clean stop the file has no trailer, which is how a crash shows.
       file.setLength(arenaBytes);
       SharedFile.Mapping mapping = file.map(ArenaStore.CHUNK_BYTES);
-      if (!file.reserveAfterTheEnd(trailerRoomBytes)) {
+      if (!file.reserveAfterTheEnd(trailerRoomBytes - POLICY_ROOM_BYTES)) {
         LOG.warn(
             "The cache may not outlive this process, unless its tmpfs has {} MB free at the stop",
             trailerRoomBytes >> 20);

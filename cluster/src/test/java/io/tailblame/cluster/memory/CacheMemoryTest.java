@@ -404,6 +404,23 @@ class CacheMemoryTest {
     }
   }
 
+  @Test
+  void aTmpfsOfTheCachesOwnSizeHasRoomForItsPolicy() throws Exception {
+    assertThat(outputOf(javaWithTmpfs(64), SavesPolicy.class)).contains("saved");
+  }
+
+  static final class SavesPolicy {
+    private SavesPolicy() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 64 << 20)) {
+        Path policy = Files.write(memory.policyFile(), new byte[40_000]);
+        Files.copy(policy, Path.of(policy + ".new"));
+        System.out.println("saved");
+      }
+    }
+  }
+
   private static Process run(List<String> prefix, String... command) throws IOException {
     return new ProcessBuilder(Stream.concat(prefix.stream(), Stream.of(command)).toList())
         .redirectErrorStream(true)
