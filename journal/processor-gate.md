@@ -259,3 +259,18 @@ The changes to peers between those two commits were not timed apart, and the two
 We suspected them, since 9f1e3959 had once reached 10,100 pages a second. So five sidecar ramps ran side by side, twice, each on three cores.
 The highest rates were at most 5,000 with 9f1e3959, at most 6,000 with the last build, and at most 4,500 with that build's rests switched off.
 The host withheld 1,789 core-seconds, and every ramp's load fell behind. So these are not capacities. They show no loss from those changes, but are too noisy to rule one out.
+
+## What the fixes since 0.7.0 cost
+
+The gate, the admission queue and the deadlines all changed after 0.7.0. So `scripts/overload scenarios/highest-rate.yaml 16000 --servers 8` ran on 3 cores of a machine that did nothing else, alternately with 0.7.0 and with 27b9bbfd, three times each.
+Each figure is the pages a second that were served within the goal.
+
+| | sidecars | 0.7.0 | embedded | 0.7.0 |
+| --- | --- | --- | --- | --- |
+| The highest rate that meets the goal | 11,600, 8,000, 7,500 | 8,000, 11,600, 0 | 12,100, 9,500, 7,500 | 9,000, 8,500, 0 |
+| Offered 16,000 | 11,600, 12,500, 15,600 | 9,800, 11,600, 7,600 | 12,300, 11,600, 14,000 | 10,000, 12,200, 8,700 |
+| Offered 21,800 | 12,700, 12,800, 13,800 | 11,100, 12,500, 8,500 | 9,300, 10,000, 12,200 | 8,800, 10,100, 6,700 |
+| Offered 31,800 | 10,700, 11,900, 12,000 | 9,300, 10,200, 570 | 8,900, 8,600, 10,700 | 8,600, 9,600, 4,900 |
+
+The host took 1,106 core-seconds from 0.7.0's third run, and 229 from the new code's, so the third pair says little. In the other two, goodput is level.
+In one of them, the new sidecars fetched for 4.8% of their lookups at 16,000 pages a second, against 3.3 and 3.4%. In the other they fetched for 3.5%.
