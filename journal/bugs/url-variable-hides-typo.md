@@ -9,9 +9,10 @@ source ended there.
 
 **Fix.** Each type gives an example of its URLs, which is parsed in the stand-in's place.
 
-**Open.** A new variable in a field that is no URL or plain text, such as `connections`, still ends the check of its source. No fix was tried.
+A number is taken to be the least that its field allows.
+
+**Open.** A new variable in a choice, a flag or a duration still ends the check of its source. Its value can decide which other fields are allowed, so a guess could refuse a good edit.
 
 **Cost.** None.
 
-**Test.** `FleetWatcherTest.aMistakeBesideANewVariableIsStillRefused`. `aMistakeAfterANewVariableThatIsNoUrlIsRefusedToo` is expected to
-fail.
+**Test.** `FleetWatcherTest.aMistakeBesideANewVariableIsStillRefused` and `aMistakeAfterANewVariableThatIsNoUrlIsRefusedToo`. `aMistakeAfterANewVariableInAChoiceIsRefusedToo` is expected to fail.

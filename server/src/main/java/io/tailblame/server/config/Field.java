@@ -521,6 +521,9 @@ public final class Field implements Setting {
 
   private BigDecimal decimal(BigDecimal min, BigDecimal max, String kind) {
     String text = text().strip();
+    if (readStandIn) {
+      return min; // So that the fields after this one are checked too.
+    }
     if (!NUMBER.matcher(text).matches()) {
       throw invalid("write " + kind + " in digits, with no commas");
     }

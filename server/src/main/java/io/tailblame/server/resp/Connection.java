@@ -204,12 +204,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (event instanceof ChannelInputShutdownEvent) {
       halfClosed = true;
       HalfClose.keepWritable(channel);
-      end();
+      inputEnded();
     } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
-      end();
+      inputEnded();
     } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       begin();
     }
+  }
+
+  /** A client that gives up looks like one that only half closes, and is far more common. */
+  private void inputEnded() {
+    outbox.countWaitingAsFailed();
+    end();
   }
 
   private void onClosed() {

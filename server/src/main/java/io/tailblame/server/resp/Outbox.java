@@ -89,6 +89,15 @@ final class Outbox {
     return waiting > 0;
   }
 
+  /** Counts the pages that still wait for misses as failed. They are answered all the same. */
+  void countWaitingAsFailed() {
+    for (Reply reply : replies) {
+      if (reply.waiting() && reply.lookups != null) {
+        reply.lookups.fail();
+      }
+    }
+  }
+
   boolean isEmpty() {
     return replies.isEmpty() && unfinished == null;
   }

@@ -119,14 +119,26 @@ class FleetWatcherTest {
   }
 
   @Test
-  @ExpectedToFail("a new variable in a number or a choice ends the check of its source")
   void aMistakeAfterANewVariableThatIsNoUrlIsRefusedToo() throws IOException {
+    assertTheMistakeIsFound(
+        "redis", "url: 'redis://host', connections: '${NOT_SET_HERE}', lable: b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new variable in a choice ends the check of its source",
+      withExceptions = AssertionError.class)
+  void aMistakeAfterANewVariableInAChoiceIsRefusedToo() throws IOException {
+    assertTheMistakeIsFound(
+        "http", "url: 'http://host/{key}', cache_buster: '${NOT_SET_HERE}', lable: b");
+  }
+
+  private void assertTheMistakeIsFound(String type, String source) throws IOException {
     FleetWatcher watcher = watcher(true);
-    String source = "url: 'redis://host', connections: '${NOT_SET_HERE}', lable: b";
 
     Files.writeString(
         directory.resolve("fleet.yaml"),
-        FILE + "- {name: b, type: redis, source: {" + source + "}}");
+        FILE + "- {name: b, type: " + type + ", source: {" + source + "}}");
     watcher.poll(fleet -> {}, fleet -> {});
     watcher.poll(fleet -> {}, fleet -> {});
 

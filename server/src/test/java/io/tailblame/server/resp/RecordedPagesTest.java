@@ -16,7 +16,6 @@ import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each page is recorded once, from its arrival, with the outcome that its client saw. */
 class RecordedPagesTest {
@@ -79,7 +78,6 @@ class RecordedPagesTest {
   }
 
   @Test
-  @ExpectedToFail("until it is written to, it looks like a half-closed client that awaits a reply")
   void aPageWhoseClientClosesItsSocketHasFailed() throws IOException {
     assertAnAbandonedPageHasFailed(false);
   }
@@ -93,6 +91,7 @@ class RecordedPagesTest {
       client.socket.setSoLinger(reset, 0);
       client.close();
       await().until(() -> !reset || rig.server.clients().connections() == 0);
+      rig.connect().call("PING"); // The one event loop has then seen the close.
 
       rig.slow.release();
 
