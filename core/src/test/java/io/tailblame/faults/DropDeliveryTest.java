@@ -4,6 +4,8 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.source.ForwardingSource;
@@ -382,6 +384,25 @@ class DropDeliveryTest {
     fleet.start("a1", UnaryOperator.identity());
     fleet.join();
     fill();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsThroughABackendThatHasBeenRemovedStillCount(boolean addedAgain) {
+    start("a1", "a2");
+    Backend removed = server("a1").backend(origin);
+    server("a1").engine.removeBackend(origin.name);
+    if (addedAgain) {
+      server("a1").add(origin, UnaryOperator.identity());
+      fill();
+    }
+
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      removed.drop(Key.of(key));
+    }
+
+    assertEndedInTimeAt(addedAgain ? "a1" : "a2");
   }
 
   @Test

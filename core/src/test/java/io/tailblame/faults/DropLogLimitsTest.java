@@ -5,6 +5,7 @@ import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -136,6 +137,42 @@ class DropLogLimitsTest {
     time.pass(3 * SECOND);
 
     assertThat(back.peek(origin, KEYS)).hasSameSizeAs(KEYS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void aNewServerCountsNoResetForDropsFromBeforeItHeldAnything(int thousandsOfOthers) {
+    dropper.drop(origin, "{}*");
+    dropOthers(thousandsOfOthers, 10);
+    time.pass(5 * SECOND);
+
+    Server newcomer = cell.start("e", it -> it.withMaxStalenessNanos(600 * SECOND));
+    time.pass(SECOND);
+    cell.join();
+
+    assertThat(newcomer.engine.measure().backends().get(origin.name).count(Counter.FEED_RESETS))
+        .isZero();
+  }
+
+  @Test
+  void withNoFeedANewServerTakesItsPeersValuesFromBeforeLostDrops() {
+    UnaryOperator<BackendSettings> longer =
+        it -> it.withFeed(null).withMaxStalenessNanos(3600 * SECOND);
+    List.of("b", "c", "d").forEach(name -> cell.start(name, longer));
+    cell.join();
+    read(cell.servers.get("b"));
+    origin.writeUnannounced(KEYS[0]);
+    dropper.drop(origin, KEYS[0]);
+    dropOthers(40, 10);
+    time.pass(5 * SECOND);
+    cell.servers.remove("a").stop();
+    Server newcomer = cell.start("e", longer);
+    cell.join();
+    time.pass(3 * SECOND);
+    cell.servers.values().forEach(server -> server.fetches = 0);
+
+    assertThat(read(newcomer)).startsWith("v1", "v0");
+    assertThat(cell.servers.values().stream().mapToInt(server -> server.fetches).sum()).isOne();
   }
 
   private void dropOthers(int thousands, int millisPerThousand) {

@@ -164,6 +164,16 @@ class MissedVerdictTest {
   }
 
   @Test
+  void aServerThatHasCaughtTheFeedTakesNoValueOnItsWordFromAPeer() {
+    cell.servers.values().forEach(server -> server.lostFrames.add(MessageKind.SPOT_CHECK));
+    MENDED.forEach(origin::writeUnannounced);
+    reachAVerdict();
+    time.pass(3 * SECOND);
+
+    MENDED.forEach(key -> assertThat(server("finder").read(origin, key).content).isEqualTo("v1"));
+  }
+
+  @Test
   void aMissedVerdictIsMadeUpForOnce() {
     aServerThatWasCutOffGivesUpItsOldEntries(3);
 
@@ -180,6 +190,12 @@ class MissedVerdictTest {
   }
 
   private void passAVerdict() {
+    reachAVerdict();
+    time.pass(32 * SECOND);
+    assertThat(disbelieves(server("finder"))).isFalse();
+  }
+
+  private void reachAVerdict() {
     Server finder = server("finder");
     String key = "checked" + verdicts++;
     lookUp(finder, key);
@@ -189,8 +205,6 @@ class MissedVerdictTest {
       lookUp(finder, key);
     }
     assertThat(disbelieves(finder)).isTrue();
-    time.pass(32 * SECOND);
-    assertThat(disbelieves(finder)).isFalse();
   }
 
   private void assertSoonMended() {

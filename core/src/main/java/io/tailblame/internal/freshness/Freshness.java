@@ -78,8 +78,8 @@ public final class Freshness {
   private final RecentDrops drops;
   private final RecentDrops peersDrops;
 
-  /** See {@link #barFetchesFrom}. */
-  private final RecentDrops keptDrops;
+  /** Bars only what this server fetches. See {@link #barOldValues}. */
+  private final RecentDrops oldDrops;
 
   private final GroupChanges groups;
   private final Refill refill;
@@ -106,6 +106,9 @@ public final class Freshness {
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
 
+  /** Until it has, there is no entry for a drop to end. */
+  private volatile boolean hasStored;
+
   /** When the last fetch began for which the source knew of no lag. It may find some later. */
   private final AtomicLong unlaggedNanos = new AtomicLong(Long.MIN_VALUE);
 
@@ -130,7 +133,7 @@ public final class Freshness {
     Allowance allowance = new Allowance(memory);
     this.drops = new RecentDrops(allowance);
     this.peersDrops = new RecentDrops(allowance);
-    this.keptDrops = new RecentDrops(allowance);
+    this.oldDrops = new RecentDrops(allowance);
     this.groups = new GroupChanges(allowance);
     this.unheardNanos = hasFeed ? RecentDrops.HEARD_NANOS : 0;
     this.source = source;
@@ -336,6 +339,9 @@ public final class Freshness {
       partition.takeOver(key, arrival.value(), stamp);
     } else {
       partition.write(key, arrival.value(), stamp, tier);
+    }
+    if (!hasStored) {
+      hasStored = true;
     }
     listener.settled(key);
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes(), handedOver);
@@ -642,6 +648,7 @@ public final class Freshness {
 
   /** Goes on from where an earlier process was. See {@link KeptEntries}. */
   void resumeAt(Position position) {
+    hasStored = true;
     synchronized (applying) {
       restartAt(position);
       feed = FeedState.NONE.restartedAt(position, Lease.NO_EVIDENCE);
@@ -670,7 +677,7 @@ public final class Freshness {
 
   private synchronized void changeGroups(List<Key> wildcards, long notedNanos, long evidenceNanos) {
     wildcards.forEach(wildcard -> groups.add(wildcard, notedNanos, evidenceNanos));
-    if (notedNanos >= openedNanos && wildcards.contains(Wildcards.EVERYTHING)) {
+    if (hasStored && notedNanos >= openedNanos && wildcards.contains(Wildcards.EVERYTHING)) {
       wasReset("a change or a drop named every key");
     }
   }
@@ -778,7 +785,7 @@ public final class Freshness {
    * @param latestNanos nor later than this
    */
   public synchronized void droppedByPeer(Key key, long earliestNanos, long latestNanos) {
-    barValuesFrom(key, latestNanos);
+    peersDrops.add(key, latestNanos);
     if (!mayHoldValuesFrom(latestNanos)) {
       return;
     }
@@ -800,21 +807,18 @@ public final class Freshness {
     }
   }
 
-  /** Does that only for the values from before an instant that arrive later, as a replica's may. */
-  public synchronized void barValuesFrom(Key key, long nanos) {
-    peersDrops.add(key, nanos);
-  }
-
   /**
-   * Does it only for the values that this server fetches, and leaves peers to answer for theirs.
+   * Keeps out the values that a drop ended, if it has none of them. Such a drop may seem much later
+   * and wider than it was, so it bars a peer's value only while that may be serving out its lease.
+   * After that, a peer that has heard has no such value, and one that has not is not trusted.
    */
-  public synchronized void barFetchesFrom(Key key, long nanos) {
-    keptDrops.add(key, nanos);
+  public synchronized void barOldValues(Key key, long nanos) {
+    (nanos > clock.nanos() - 2 * Lease.NANOS ? peersDrops : oldDrops).add(key, nanos);
   }
 
   /** Returns the least evidence, from {@code nanos} on, that gets a fetched value past that bar. */
   public long fetchNeedsNanos(Key key, long nanos) {
-    return keptDrops.latest(key, nanos);
+    return oldDrops.latest(key, nanos);
   }
 
   /** Returns false only if no drop of the key has been made or heard here since an instant. */
@@ -824,6 +828,12 @@ public final class Freshness {
 
   /** Ends every value that may be from before the last of some drops whose keys are not known. */
   public void missedDrops(long latestNanos) {
+    synchronized (this) {
+      if (!hasStored) {
+        barOldValues(Wildcards.EVERYTHING, latestNanos);
+        return;
+      }
+    }
     if (feed.position() == null || !mayHoldValuesFrom(latestNanos)) {
       droppedByPeer(Wildcards.EVERYTHING, Lease.NO_EVIDENCE, latestNanos);
       return;
@@ -863,7 +873,7 @@ public final class Freshness {
     long nowNanos = clock.nanos();
     drops.trim(leaseNanos, nowNanos);
     peersDrops.trim(leaseNanos, nowNanos);
-    keptDrops.trim(leaseNanos, nowNanos);
+    oldDrops.trim(leaseNanos, nowNanos);
     groups.trim(nowNanos);
   }
 
@@ -871,7 +881,7 @@ public final class Freshness {
   public synchronized void close() {
     drops.close();
     peersDrops.close();
-    keptDrops.close();
+    oldDrops.close();
     groups.close();
   }
 }

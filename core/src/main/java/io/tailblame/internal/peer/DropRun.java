@@ -1,8 +1,6 @@
 package io.tailblame.internal.peer;
 
-import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Freshness;
-import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -79,24 +77,11 @@ record DropRun(
     dropsAfter(heard).forEach(drop -> drop.applyTo(freshness));
   }
 
-  /** Keeps out the values that its drops ended, for a run that an earlier process kept. */
-  void barOldValues(Freshness freshness, long nowNanos) {
+  /** Keeps out the values that its drops ended, which a replica may still have. */
+  void barOldValues(Freshness freshness) {
     if (followsLoss) {
-      bar(freshness, Wildcards.EVERYTHING, lostNanos, nowNanos);
+      freshness.barOldValues(Wildcards.EVERYTHING, lostNanos);
     }
-    drops.forEach(drop -> bar(freshness, drop.key(), drop.madeNanos(), nowNanos));
-  }
-
-  /**
-   * A kept drop may seem much later and wider than it was, so it bars a peer's value only while
-   * that may be serving out its lease. After that, a peer that has heard has no such value, and a
-   * peer that has not heard is not trusted.
-   */
-  private static void bar(Freshness freshness, Key key, long madeNanos, long nowNanos) {
-    if (madeNanos > nowNanos - 2 * Lease.NANOS) {
-      freshness.barValuesFrom(key, madeNanos);
-    } else {
-      freshness.barFetchesFrom(key, madeNanos);
-    }
+    drops.forEach(drop -> freshness.barOldValues(drop.key(), drop.madeNanos()));
   }
 }

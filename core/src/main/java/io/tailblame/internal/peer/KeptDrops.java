@@ -78,7 +78,7 @@ final class KeptDrops {
     }
     boolean onlyKept = log.section(backend.nameId).streams.isEmpty();
     for (DropRun each : kept) {
-      each.barOldValues(backend.freshness, nowNanos);
+      each.barOldValues(backend.freshness);
       if (each.through() > log.heard(each.streamId())) {
         log.add(each, nowNanos);
       }

@@ -7,6 +7,7 @@ import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.freshness.Trust;
 import io.tailblame.internal.stats.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -180,6 +181,11 @@ final class PeerClient {
     if (ask.peer.isBeforeFormatFour()
         && search.pooled.freshness.fetchNeedsNanos(search.key, evidenceNanos) > evidenceNanos) {
       return null; // An older release may serve a dropped value though it has heard.
+    }
+    if (!fetched
+        && arrival.goodAt() != null
+        && search.pooled.freshness.feed().trust() != Trust.BELIEVED) {
+      return null; // The peer has yet to hear the verdict, and gives the feed's word.
     }
     long heard = ask.peer.heardThrough(search.pooled, ask.heardThrough);
     long trustedNanos = search.pooled.trustedUntilNanos(search.key, heard, ask.sentNanos);

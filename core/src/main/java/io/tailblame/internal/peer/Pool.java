@@ -445,14 +445,16 @@ public final class Pool implements Pooling {
   @Override
   public void dropped(PooledBackend backend, Key key) {
     synchronized (lock) {
-      if (closed || allBackends.forDrops(backend.nameId) != null) {
-        Key told = backend.shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
-        long nowNanos = scheduler.nanos();
-        boolean due = drops.hasDropsOnlyHere();
-        drops.announce(backend.nameId, new Drop(told, nowNanos, 0, Drop.Cause.CALLED), nowNanos);
-        if (!due && drops.hasDropsOnlyHere()) {
-          afterDropsLeave(() -> {});
-        }
+      PooledBackend current = allBackends.forDrops(backend.nameId);
+      if (current != null && current != backend) {
+        current.freshness.drop(key); // The caller's backend has been replaced.
+      }
+      Key told = backend.shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
+      long nowNanos = scheduler.nanos();
+      boolean due = drops.hasDropsOnlyHere();
+      drops.announce(backend.nameId, new Drop(told, nowNanos, 0, Drop.Cause.CALLED), nowNanos);
+      if (!due && drops.hasDropsOnlyHere()) {
+        afterDropsLeave(() -> {});
       }
     }
   }

@@ -1,0 +1,11 @@
+# A server that had caught a feed took old values from a peer that woke
+
+**Found by** an independent, model-run check of clients' records. For a quarter of a second, the server that made the verdict served values that were 14 to 18 s stale.
+
+**Cause.** The woken peer's feed renewed its entries before it acted on the verdict, and the asker took that evidence at face value.
+
+**Fix.** While a server does not believe a feed, it refuses a peer's stored value that comes with the feed's position. Acting on a verdict as it is heard would not do, since a new link's first asks come before the verdict.
+
+**Cost.** A few more fetches as a verdict begins and ends. A value with a time to live carries no position, so it can still pass in the second before the peer hears.
+
+**Test.** `MissedVerdictTest.aServerThatHasCaughtTheFeedTakesNoValueOnItsWordFromAPeer`.
