@@ -12,3 +12,6 @@ answer, and a cut route looks so until 280 ms. So every miss would have to be fe
 **Cost.** None.
 
 **Test.** `SickHomeTest.lookupsAreServedWhenTheHomeCrashesDuringSlowFetches` and `lookupsAreServedWhenTheHomesRouteIsCutDuringSlowFetches` are expected to fail.
+
+**Tried and taken back.** The asker fetched beside its home whenever the backend took over a fifth of the deadline. Both tests passed, and so did `FleetHomesTest.aCellWhoseFetchesTurnLateFailsNoneOfOthersFirstLookups`.
+But with no fault, three servers made 9,956 fetches for 6,000 lookups. A backend that was already too slow got 68% more fetches, and a herd was fetched by every server. That is lasting harm to the very backends that set the tail, to save under a second's lookups in a rare fault.
