@@ -10,6 +10,8 @@
 
 **Still open.** A crash before the first repeat loses the eviction. Only a row that commits before the scope begins would close that. Spring suspends alike for `REQUIRES_NEW`, so every audit row would wait for a second connection, which once [froze apps](full-database-freezes-app.md). `watch` covers it.
 
+**Tried, and not kept.** Each suspension queued its evictions and waited for them to commit. A write with an audit row then took 2.5, 2.5 and 2.8 ms, against 2.1, 1.8 and 2.9 ms, on a local PostgreSQL with no fsync. But every such write would wait for the cache's own connection while it holds its locks, so the wait needs a limit, and past that limit the eviction is lost as before. Nor can a row that is sent first cover a long statement that the database finishes after the crash.
+
 **Cost.** A slow inner transaction causes the repeats too.
 
 **Test.** `LateEvictionsTest.eachWriteIsSeenWhileItsMethodsTransactionIsSuspended`; expected to fail, `BesideCaffeineTest.aWriteThatSuspendsItsMethodsTransactionCommitsWithAnEviction`.

@@ -9,4 +9,6 @@ Spring tells no listener of an empty scope, or of that manager. The middle scope
 
 **Weighed, from Spring's source.** A proxy around each manager bean would see its empty scopes. But the manager's methods are final, so the proxy could not be injected by class, which would stop apps.
 
+Watching only once a manager that is no bean has been seen would mend this case. But in the other thread nothing ever sees that manager, so its stale values would come back.
+
 **Test.** `NestedTransactionsTest.twoEmptyScopesOfTemplatesAreNotWatched`, expected to fail. `aTransactionThatATemplatesEmptyScopeHasSuspendedIsWatched` is the other thread.

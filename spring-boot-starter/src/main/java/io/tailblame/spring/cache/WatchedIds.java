@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -28,9 +29,11 @@ final class WatchedIds {
     for (Map.Entry<String, String> table : watch.entrySet()) {
       String column = table.getValue().strip().replaceFirst("^exact +", "");
       if (!column.equals("*")) {
-        String query =
-            "SELECT t.%s FROM %s t LIMIT 0"
-                .formatted(column, table.getKey().replaceFirst("^\\w+$", quote + "$0" + quote));
+        String name = table.getKey().replaceFirst("^\\w+$", quote + "$0" + quote);
+        if (!quote.isEmpty() && isPadded(connection, name, column)) {
+          return id -> false;
+        }
+        String query = "SELECT t.%s FROM %s t LIMIT 0".formatted(column, name);
         try (Statement statement = connection.createStatement();
             ResultSet none = statement.executeQuery(query)) {
           named = named.and(printedBy(none.getMetaData()));
@@ -38,6 +41,13 @@ final class WatchedIds {
       }
     }
     return named;
+  }
+
+  /** JDBC does not show MySQL's {@code ZEROFILL}. */
+  private static boolean isPadded(Connection mysql, String table, String column)
+      throws SQLException {
+    return Jdbc.rows(mysql, "SHOW COLUMNS FROM " + table).stream()
+        .anyMatch(it -> column.equalsIgnoreCase(it.get(0)) && it.get(1).contains("zerofill"));
   }
 
   private static Predicate<Object> printedBy(ResultSetMetaData column) throws SQLException {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.sources.testkit.ScratchMysql;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,21 @@ class AppMysqlTest {
 
           assertThat(shop.carriedCount()).isOne();
         }
+      }
+    }
+  }
+
+  @Test
+  void noIdIsRenewedIfItsColumnIsPaddedWithZeros() throws SQLException {
+    try (ScratchMysql mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB);
+        Connection connection = mariaDb.connect()) {
+      mariaDb.sql(
+          "CREATE TABLE `order` (id int UNSIGNED, padded int(6) ZEROFILL, price decimal(6) ZEROFILL)");
+
+      for (String column : List.of("id", "PADDED", "price")) {
+        assertThat(WatchedIds.of(connection, Map.of("order", column)).test(17))
+            .as(column)
+            .isEqualTo(column.equals("id"));
       }
     }
   }
