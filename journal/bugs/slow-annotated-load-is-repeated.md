@@ -10,6 +10,6 @@
 
 **Weighed, not built.** Failing the waiters, or waiting with no limit, would fail or hang calls that succeed with Caffeine.
 
-**Cost.** A load on a dead connection holds its waiters for up to 5 s. A load that parks on a future, as the JDK's HTTP client does, is still shared for only 0.5 s.
+**Cost.** A load on a dead connection holds its waiters for up to 5 s. A load that parks on a lock or a future is still shared for only 0.5 s, since it may be waiting for its waiter. The JDK's and Spring's HTTP clients and gRPC's blocking calls park too, and are known by their stack. Only the first of those is tested.
 
-**Test.** `LoadsTest.aMissWaitsForALoadThatIsOnlySlow`, and `aMissStopsWaitingForALoadThatMayBeWaitingForIt` for the guard.
+**Test.** `LoadsTest.aMissWaitsForALoadThatIsOnlySlow` and `aMissWaitsForALoadThatIsParkedInAnHttpClient`, with `aMissStopsWaitingForALoadThatMayBeWaitingForIt` for the guard.

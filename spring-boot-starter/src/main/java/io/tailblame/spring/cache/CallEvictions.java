@@ -34,12 +34,18 @@ final class CallEvictions {
   private List<Eviction> doubts = List.of();
   private List<Eviction> announced = List.of();
   private long announcedNanos;
+  private boolean isDeferred;
 
   /** Whether a write may have committed while an eviction was in doubt. */
   private boolean mayHaveWritten;
 
-  /** Says that Spring's interceptor has been given its caches, of which these are tailblame's. */
-  void noteGiven(Collection<TailblameCache> caches) {
+  /**
+   * Says that Spring's interceptor has been given its caches, of which these are tailblame's.
+   *
+   * @param deferring whether a decorator keeps their evictions until after a commit
+   */
+  void noteGiven(Collection<TailblameCache> caches, boolean deferring) {
+    isDeferred |= deferring;
     if (given == null) {
       given = new LinkedHashSet<>();
     }
@@ -102,9 +108,7 @@ final class CallEvictions {
       boolean commitIsToCome = TransactionEvictions.isOpen();
       if (!springHasEvicted && (mayHaveWritten || commitIsToCome)) {
         TransactionEvictions.announce(doubt.forCertain(), /* onlyAtCommit= */ !mayHaveWritten);
-      } else if (commitIsToCome
-          && heard.stream().noneMatch(it -> it.cache().equals(doubt.cache()))) {
-        // A decorator may be keeping Spring's eviction until after the commit.
+      } else if (commitIsToCome && isDeferred) {
         TransactionEvictions.announce(holdOf(doubt.cache()), /* onlyAtCommit= */ true);
       }
     }

@@ -9,6 +9,8 @@ import io.tailblame.time.Clock;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A miss whose thread is working out the value. Other threads may only wait for it. */
@@ -21,6 +23,11 @@ final class OpenLoad {
 
   /** An older load may be stuck on a dead connection, where a new one would not be. */
   private static final long LIFETIME_NANOS = SECONDS.toNanos(5);
+
+  /** These park their caller while it waits for another process. */
+  private static final Pattern CLIENTS =
+      Pattern.compile(
+          "(jdk.internal.net.http|org.springframework.http.client|io.grpc.stub.ClientCalls)\\b");
 
   final TailblameCache cache;
   final CacheKey key;
@@ -104,12 +111,14 @@ final class OpenLoad {
 
   /** A thread that runs, sleeps or reads a socket has no blocker. */
   private boolean isAtWork() {
-    if (owner.equals(Thread.currentThread())
-        || owner.getState() == Thread.State.BLOCKED
-        || LockSupport.getBlocker(owner) != null) {
+    if (owner.equals(Thread.currentThread()) || owner.getState() == Thread.State.BLOCKED) {
       return false;
     }
+    boolean isParked = LockSupport.getBlocker(owner) != null;
     StackTraceElement[] stack = owner.getStackTrace();
+    if (isParked) {
+      return Stream.of(stack).anyMatch(frame -> CLIENTS.matcher(frame.getClassName()).lookingAt());
+    }
     return stack.length > 0 && !stack[0].getClassName().equals(Object.class.getName());
   }
 

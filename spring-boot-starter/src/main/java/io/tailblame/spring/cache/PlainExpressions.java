@@ -14,13 +14,13 @@ import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.context.expression.MethodBasedEvaluationContext;
 import org.springframework.core.DefaultParameterNameDiscoverer;
-import org.springframework.expression.PropertyAccessor;
 import org.springframework.expression.spel.ExpressionState;
 import org.springframework.expression.spel.SpelNode;
 import org.springframework.expression.spel.ast.CompoundExpression;
 import org.springframework.expression.spel.ast.Elvis;
 import org.springframework.expression.spel.ast.InlineList;
 import org.springframework.expression.spel.ast.Literal;
+import org.springframework.expression.spel.ast.MethodReference;
 import org.springframework.expression.spel.ast.NullLiteral;
 import org.springframework.expression.spel.ast.OpEQ;
 import org.springframework.expression.spel.ast.OpNE;
@@ -37,7 +37,7 @@ import org.springframework.expression.spel.support.StandardEvaluationContext;
  * their {@link PlainGetters}, and operators on plain values. It belongs to the call's thread.
  */
 final class PlainExpressions {
-  private static final List<PropertyAccessor> GETTERS = List.of(new PlainGetters());
+  private static final PlainGetters GETTERS = new PlainGetters();
   private static final Map<String, SpelNode> PARSED = new ConcurrentHashMap<>();
 
   private final StandardEvaluationContext context;
@@ -80,7 +80,8 @@ final class PlainExpressions {
             return value;
           }
         };
-    context.setPropertyAccessors(readsProperties ? GETTERS : List.of());
+    context.setPropertyAccessors(readsProperties ? List.of(GETTERS) : List.of());
+    context.setMethodResolvers(readsProperties ? List.of(GETTERS) : List.of());
   }
 
   /** Returns null if the value cannot be known in this way. */
@@ -110,6 +111,7 @@ final class PlainExpressions {
     }
     if (node instanceof Literal
         || node instanceof PropertyOrFieldReference
+        || (node instanceof MethodReference && children.isEmpty())
         || node instanceof CompoundExpression
         || node instanceof InlineList) {
       return true;

@@ -21,10 +21,14 @@ import org.springframework.asm.MethodVisitor;
 import org.springframework.asm.Opcodes;
 import org.springframework.asm.SpringAsmInfo;
 import org.springframework.asm.Type;
+import org.springframework.core.convert.TypeDescriptor;
 import org.springframework.expression.AccessException;
 import org.springframework.expression.EvaluationContext;
+import org.springframework.expression.MethodExecutor;
+import org.springframework.expression.MethodResolver;
 import org.springframework.expression.PropertyAccessor;
 import org.springframework.expression.TypedValue;
+import org.springframework.expression.spel.support.ReflectiveMethodResolver;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.util.StringUtils;
@@ -33,9 +37,11 @@ import org.springframework.util.StringUtils;
  * Reads a property from its field, if that is public or its getter's bytecode only returns it. No
  * getter is called, so no proxy is loaded and nothing is locked. Thread-safe.
  */
-final class PlainGetters implements PropertyAccessor {
+final class PlainGetters implements PropertyAccessor, MethodResolver {
   /** The length of {@code aload_0, getfield, return}. */
   private static final int GETTER_BYTES = 5;
+
+  private static final String CALL = "()";
 
   private static final ClassValue<Map<String, Optional<Field>>> FIELDS =
       new ClassValue<>() {
@@ -72,6 +78,19 @@ final class PlainGetters implements PropertyAccessor {
     throw new AccessException("properties are only read");
   }
 
+  /** Takes a call with no arguments. The JDK's plain values have none of the app's code. */
+  @Override
+  public @Nullable MethodExecutor resolve(
+      EvaluationContext context, Object target, String name, List<TypeDescriptor> arguments)
+      throws AccessException {
+    if (CacheKey.isPlain(target) && !(target instanceof Enum)) {
+      return new ReflectiveMethodResolver().resolve(context, target, name, arguments);
+    }
+    return canRead(context, target, name + CALL)
+        ? (in, of, none) -> read(in, of, name + CALL)
+        : null;
+  }
+
   private static Optional<Field> fieldOf(@Nullable Object target, String property) {
     return target == null || target instanceof Class
         ? Optional.empty()
@@ -83,6 +102,10 @@ final class PlainGetters implements PropertyAccessor {
 
   /** Looks in the order that Spring's own accessor does. */
   private static Optional<Field> find(Class<?> type, String property) {
+    if (property.endsWith(CALL)) {
+      return Optional.ofNullable(ClassUtils.getMethodIfAvailable(type, property.replace(CALL, "")))
+          .flatMap(PlainGetters::returnedBy);
+    }
     String suffix = StringUtils.capitalize(property);
     Optional<Method> getter =
         Stream.of("get" + property, "get" + suffix, "is" + property, "is" + suffix, property)

@@ -40,9 +40,16 @@ final class SpringsCaches {
         && PACKAGES_OF_PLAIN_STORES.contains(cache.getNativeCache().getClass().getPackageName());
   }
 
+  static boolean waitsForCommit(Cache cache) {
+    return cache
+        .getClass()
+        .getName()
+        .equals(PACKAGE + "transaction.TransactionAwareCacheDecorator");
+  }
+
   /** Takes off the decorator that waits for a commit, as tailblame does anyway. */
   static Cache undecorated(Cache cache) {
-    return cache.getClass().getName().equals(PACKAGE + "transaction.TransactionAwareCacheDecorator")
+    return waitsForCommit(cache)
         ? (Cache) requireNonNull(new BeanWrapperImpl(cache).getPropertyValue("targetCache"))
         : cache;
   }

@@ -75,7 +75,8 @@ final class Takeover {
               .map(caches()::recognise)
               .filter(Objects::nonNull)
               .map(CachePart::whole)
-              .toList());
+              .toList(),
+          given.stream().anyMatch(SpringsCaches::waitsForCommit));
     }
     return given;
   }

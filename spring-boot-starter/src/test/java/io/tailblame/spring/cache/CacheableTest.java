@@ -189,7 +189,7 @@ class CacheableTest {
 
   @Test
   void aWatchedCachesEvictionsAlsoReachInstancesThatDoNotWatchYet() {
-    writersApp.getBean(CacheManager.class).getCache("watched").evict(id);
+    writer.writing(() -> writersApp.getBean(CacheManager.class).getCache("watched").evict(id));
 
     assertThat(postgres.sql("SELECT array_agg(key) FROM tailblame.evictions"))
         .contains("watched::{" + id + "}");

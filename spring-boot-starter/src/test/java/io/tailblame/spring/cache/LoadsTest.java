@@ -9,6 +9,13 @@ import io.tailblame.Tailblame;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import io.tailblame.spring.cache.Shop.Sales;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +174,33 @@ class LoadsTest {
           Thread.sleep(1500);
           return "shared";
         });
+
+    assertThat(waiter.get()).isEqualTo("shared");
+  }
+
+  @Test
+  void aMissWaitsForALoadThatIsParkedInAnHttpClient() throws Exception {
+    FutureTask<String> waiter = new FutureTask<>(() -> sales.find(1, () -> "its own"));
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + silent.getLocalPort()))
+              .timeout(Duration.ofMillis(1500))
+              .build();
+      Runnable slowCall =
+          () ->
+              assertThatThrownBy(() -> client.send(request, BodyHandlers.discarding()))
+                  .isInstanceOf(HttpTimeoutException.class);
+      slowCall.run(); // So that its classes are loaded.
+
+      sales.find(
+          1,
+          () -> {
+            new Thread(waiter).start();
+            slowCall.run();
+            return "shared";
+          });
+    }
 
     assertThat(waiter.get()).isEqualTo("shared");
   }

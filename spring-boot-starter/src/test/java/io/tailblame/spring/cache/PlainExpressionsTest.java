@@ -56,6 +56,7 @@ class PlainExpressionsTest {
           'all'; all
           "#p0"; 1
           "#p1.id"; 7
+          "#p1.getOwner().name().toUpperCase()"; ANN
           "#p1.sku + '-' + #a0"; a7-1
           {#p0, #p1.owner.name}; [1, ann]
           !#p1.live or #p0 > 1; false
@@ -71,7 +72,9 @@ class PlainExpressionsTest {
       strings = {
         "#p1.doubled",
         "#p1.number",
-        "#p1.getId()",
+        "#p1.getDoubled()",
+        "#p1.toString()",
+        "#p1.sku.getClass().getName()",
         "#p1['doubled']",
         "#p2.id",
         "#p3",

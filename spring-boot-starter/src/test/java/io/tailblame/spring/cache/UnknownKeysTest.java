@@ -244,6 +244,13 @@ class UnknownKeysTest {
   }
 
   @Test
+  void aConditionThatProvesFalseBeforeTheCallersCommitNeedsNoHold() {
+    shop.in(REQUIRED, () -> writes.ifLarge(new Sale(1), () -> shop.insert(1)));
+
+    assertThat(rowsOf(shop)).isEmpty();
+  }
+
+  @Test
   void aWriteThatIsRefusedAtItsCommitSendsNothing() {
     Work twice = () -> List.of(1, 1).forEach(shop::insert);
 
