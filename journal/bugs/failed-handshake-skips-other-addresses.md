@@ -9,3 +9,5 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 10 
 **Test.** `AddressesTest.anAddressWhoseHandshakeFailsIsPassedOver`.
 
 **Cost.** A wrong certificate is tried at every address before the lookup fails.
+
+Two later reruns on busy cores timed lookups out. That did not come again, and its cause is not known. With 18 busy loops on three cores, the slowest of 40 lookups took 124 ms, against 116 ms with no failed handshake and 55 ms on quiet cores.

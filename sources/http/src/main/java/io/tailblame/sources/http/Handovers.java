@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * alert.
  */
 final class Handovers {
+  static final String REASON =
+      "the service has had two logs at once, and a relay or server that started during a deploy,"
+          + " or missed a rollback, knows of only one. This ends about 20 s after the deploy";
+
   /** A feed that saw the deploy vouches no sooner than this, though it saw it before we did. */
   private static final long EARLIEST_END_NANOS = HttpFeed.LAST_WRITES_NANOS - SECONDS.toNanos(1);
 

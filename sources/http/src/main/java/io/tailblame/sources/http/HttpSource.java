@@ -170,7 +170,7 @@ final class HttpSource implements OpenSource {
 
   @Override
   public boolean distrustsFeed() {
-    return log.hasRivals();
+    return log.hasRivals(requests.example().getRawAuthority());
   }
 
   @Override

@@ -14,9 +14,12 @@ import io.tailblame.time.Clock;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a source knows of its service's log, from the feed and from the answers to its fetches. Any
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * fails too, a service that has been seen to answer from such a copy is not believed.
  */
 final class ServiceLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ServiceLog.class);
+
   /** A healthy relay's evidence is younger than this whenever it is polled. */
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(750);
 
@@ -41,6 +46,7 @@ final class ServiceLog {
   private final RivalLogs rivals = new RivalLogs();
   private final Handovers handovers = new Handovers();
   private final SettlingKeys settling;
+  private final AtomicBoolean wasDistrusted = new AtomicBoolean();
 
   /** The last request for the head that was sent, and the one that waits for it to end. */
   private volatile CompletableFuture<Boolean> lastHead = completedFuture(false);
@@ -156,8 +162,17 @@ final class ServiceLog {
     return handovers.waitsUntilNanos(clock.nanos());
   }
 
-  boolean hasRivals() {
-    return rivals.found(clock.nanos()) || handovers.isIgnored(clock.nanos());
+  /** Returns whether the feed is not to be believed, and logs why as that begins. */
+  boolean hasRivals(String service) {
+    boolean seen = rivals.found(clock.nanos());
+    boolean distrusted = seen || handovers.isIgnored(clock.nanos());
+    if (!wasDistrusted.getAndSet(distrusted) && distrusted) {
+      LOG.warn(
+          "The feed of {} is not believed: {}",
+          service,
+          seen ? RivalLogs.REASON : Handovers.REASON);
+    }
+    return distrusted;
   }
 
   /** See {@link Positions#floorAt}. */

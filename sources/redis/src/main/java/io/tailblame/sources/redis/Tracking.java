@@ -74,9 +74,11 @@ final class Tracking implements Follower.Session {
     long beganNanos = Clock.SYSTEM.nanos();
     requireSamePrimary(); // This also starts a look, if one is due.
     long sentNanos = clock.nanos();
-    byte[] info = (byte[]) redis.send(Command.INFO, "server", "stats", "commandstats");
+    byte[] info = (byte[]) redis.send(Command.INFO, "server", "stats", "commandstats", "memory");
     long answeredNanos = clock.nanos();
-    Statistics now = Statistics.in(new String(info, UTF_8));
+    String report = new String(info, UTF_8);
+    Headroom.require(report);
+    Statistics now = Statistics.in(report);
     Heard earlier = heard;
     heard = new Heard(allowance);
     try {

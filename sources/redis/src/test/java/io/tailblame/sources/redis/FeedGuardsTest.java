@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
@@ -16,6 +17,7 @@ import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.ScratchRedis;
@@ -220,5 +222,38 @@ class FeedGuardsTest {
     writes.run();
     tracking.catchUp();
     return log.read(before);
+  }
+
+  /** Gives Redis 8 MB to spare, and rewrites one key while the feed reads nothing. */
+  private void writeMuchWhilePaused(String policy) throws InterruptedException {
+    redis.set("kept", "v");
+    redis.configSet("maxmemory", "10mb");
+    redis.configSet("maxmemory-policy", policy);
+    try {
+      tracking.start();
+    } catch (Refusal e) {
+      assertThat(e).hasMessageContaining("raise maxmemory");
+      tracking.close();
+    }
+    String key = "k".repeat(50_000);
+    for (int write = 0; write < 600; write++) {
+      redis.set(key, "v");
+    }
+  }
+
+  @Test
+  void aPausedFeedFailsNoWriteOfARedisThatIsNearlyFull() throws InterruptedException {
+    writeMuchWhilePaused("noeviction");
+
+    assertThat(redis.info("errorstats")).doesNotContain("OOM");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Redis counts its buffer for the feed toward maxmemory",
+      withExceptions = AssertionError.class)
+  void aPausedFeedMakesRedisEvictNothing() {
+    assertThatCode(() -> writeMuchWhilePaused("allkeys-lru")).doesNotThrowAnyException();
+    assertThat(redis.get("kept")).isEqualTo("v");
   }
 }

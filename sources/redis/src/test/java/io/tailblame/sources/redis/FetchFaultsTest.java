@@ -22,7 +22,10 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.args.ClientType;
+import redis.clients.jedis.params.ClientKillParams;
 
 class FetchFaultsTest {
   @AutoClose private final ScratchRedis server = new ScratchRedis();
@@ -67,6 +70,19 @@ class FetchFaultsTest {
           .until(() -> Outcomes.of("a").faultsFrom(source), List.of(Fault.OVERLOAD)::equals);
       redis.scriptKill();
       eventually().until(script::isDone);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a connection that has just answered is not tested before its next use",
+      withExceptions = AssertionError.class)
+  void aConnectionThatRedisHasJustClosedFailsNoFetch() {
+    try (OpenSource source = backend.openSource()) {
+      for (int round = 0; round < 20; round++) {
+        assertThat(Outcomes.of("a").from(source)).containsExactly(NOT_FOUND);
+        redis.clientKill(new ClientKillParams().type(ClientType.NORMAL));
+      }
     }
   }
 

@@ -10,7 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -31,19 +32,16 @@ public final class Reread<T> implements Supplier<T> {
   private static final Logger LOG = LoggerFactory.getLogger(Reread.class);
   private static final long POLL_MILLIS = 250;
   private static final int MAX_BYTES = 1 << 20;
-  private static final ScheduledThreadPoolExecutor THREAD =
-      new ScheduledThreadPoolExecutor(1, Tasks.daemons("tailblame-secrets"));
 
-  static {
-    THREAD.setKeepAliveTime(4 * POLL_MILLIS, MILLISECONDS);
-    THREAD.allowCoreThreadTimeOut(true);
-  }
+  /** A poll that hangs, as on a network's disk, keeps its thread, and the others get another. */
+  private static final Executor LATER =
+      CompletableFuture.delayedExecutor(POLL_MILLIS, MILLISECONDS, Lookout.THREADS);
 
   private final List<Path> files;
   private final Function<List<byte[]>, T> parser;
   private volatile T value;
 
-  // After the constructor, only the background thread touches these.
+  // After the constructor, only one poll at a time touches these.
   private final Retries retries = new Retries();
   private byte[][] seen;
   private byte[][] parsed;
@@ -68,18 +66,15 @@ public final class Reread<T> implements Supplier<T> {
     return reread;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A poll logs its own failure.
   private static void pollLater(WeakReference<Reread<?>> held) {
-    THREAD.schedule(
+    LATER.execute(
         () -> {
           Reread<?> reread = held.get();
           if (reread != null) {
             Tasks.runLogged(reread::poll);
             pollLater(held);
           }
-        },
-        POLL_MILLIS,
-        MILLISECONDS);
+        });
   }
 
   @Override
@@ -114,7 +109,7 @@ public final class Reread<T> implements Supplier<T> {
   }
 
   private static byte[] read(Path file) {
-    if (!Files.isRegularFile(file)) { // Opening a pipe could hold up every other file.
+    if (!Files.isRegularFile(file)) { // Opening a pipe could hang.
       throw new IllegalArgumentException(file + " is missing, or is not a regular file");
     }
     try (InputStream in = Files.newInputStream(file)) {

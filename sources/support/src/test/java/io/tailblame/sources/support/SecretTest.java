@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,28 @@ class SecretTest {
     Files.writeString(file, "second");
 
     eventually().until(secret::get, "second"::equals);
+  }
+
+  @Test
+  void aFileThatHangsHoldsUpNoOther() throws IOException {
+    Path slow = Files.writeString(file.resolveSibling("slow"), "");
+    CompletableFuture<Boolean> hangs = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    Supplier<Boolean> hanging =
+        Reread.of(
+            List.of(slow),
+            read -> read.get(0).length > 0 && hangs.complete(true) && released.join());
+    Supplier<String> secret = Secret.inFile(Files.writeString(file, "first"));
+    try {
+      Files.writeString(slow, "changed");
+      eventually().until(hangs::isDone);
+      Files.writeString(file, "second");
+
+      eventually().until(secret::get, "second"::equals);
+      assertThat(hanging.get()).isFalse();
+    } finally {
+      released.complete(true);
+    }
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A paused feed pushed Redis past its `maxmemory`
+
+**Found by** an independent, model-run test of the clients and connectors, as a lead. With 8 MB to spare and the server paused, 6 of 8 bulk rewrites failed under `noeviction`. Under `allkeys-lru`, Redis evicted 242,068 keys and 4 failed. With no pause it evicted none.
+
+**Cause.** Redis buffers invalidations for a subscriber, up to 32 MB by default, and counts them as used memory.
+
+**Fix.** `Headroom` stops the feed while a Redis with `noeviction` has under 64 MB to spare.
+
+**Left.** A Redis that evicts is always full, so the same rule would take away its feed for good. No client can lower its own buffer's limit, and a paused one cannot hang up. `FeedGuardsTest.aPausedFeedMakesRedisEvictNothing` is expected to fail.
+
+**Cost.** A small or nearly full Redis with `noeviction` has no lasting hits.
+
+**Test.** `FeedGuardsTest.aPausedFeedFailsNoWriteOfARedisThatIsNearlyFull` failed without the fix.
