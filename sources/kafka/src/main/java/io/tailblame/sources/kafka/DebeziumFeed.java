@@ -2,6 +2,7 @@ package io.tailblame.sources.kafka;
 
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Secret;
+import io.tailblame.sources.support.UncachedNames;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -137,7 +138,7 @@ public final class DebeziumFeed {
     return new DebeziumPipeline(
         prefix,
         tables,
-        new ProbeTable(url, user, password, tables, publication),
+        new ProbeTable(url, user, password, tables, publication, UncachedNames.SYSTEM),
         capturesPublication);
   }
 }

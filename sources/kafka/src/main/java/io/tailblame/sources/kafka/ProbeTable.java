@@ -1,5 +1,6 @@
 package io.tailblame.sources.kafka;
 
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
@@ -146,7 +147,7 @@ final class ProbeTable {
   private static final Shared<ProbeWriter> WRITERS = new Shared<>();
 
   final ProbeWriter writer;
-  private final String url;
+  private final DatabaseUrl url;
   private final String user;
   private final Password password;
   private final SortedMap<String, KeyPattern> watched;
@@ -157,8 +158,9 @@ final class ProbeTable {
       String user,
       @Nullable Supplier<String> password,
       SortedMap<String, KeyPattern> watched,
-      @Nullable String publication) {
-    this.url = url;
+      @Nullable String publication,
+      NameWatch.Resolver resolver) {
+    this.url = new DatabaseUrl(url, resolver);
     this.user = user;
     this.password = new Password(url.replaceFirst("\\?.*", ""), password);
     this.watched = watched;
@@ -204,8 +206,9 @@ final class ProbeTable {
     if (secret != null) {
       login.setProperty("password", secret);
     }
+    String dialled = url.toDial();
     // DriverManager.getConnection would quote the URL, with any secret in it.
-    return DriverManager.getDriver(url).connect(url, login);
+    return DriverManager.getDriver(dialled).connect(dialled, login);
   }
 
   /** Writes a probe, and returns its transaction. */

@@ -11,6 +11,7 @@ import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,15 @@ class ProbeTableTest {
 
     assertThatThrownBy(() -> history("id")).hasMessageContaining("the feed's publication");
     assertThat(history(watching("id").publication("p"))).isNotEmpty();
+  }
+
+  @Test
+  void aLoginGetsPastTheJvmsCacheOfItsName() throws Exception {
+    String url = DATABASE.url().replace("127.0.0.1", "localhost");
+    var table = new ProbeTable(url, "cache", null, new TreeMap<>(), null, DatabaseUrlTest::resolve);
+    try (Connection connection = table.connect()) {
+      assertThat(connection.getMetaData().getURL()).contains("//LOCALHOST:");
+    }
   }
 
   @Test

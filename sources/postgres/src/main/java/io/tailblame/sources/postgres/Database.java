@@ -10,8 +10,8 @@ import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
+import io.tailblame.sources.support.UncachedNames;
 import io.tailblame.sources.support.sql.Jdbc;
-import java.net.InetAddress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -67,7 +67,7 @@ final class Database {
   private final Hosts hosts;
 
   Database(String url, @Nullable String user, @Nullable Supplier<String> password) {
-    this(url, user, password, InetAddress::getAllByName);
+    this(url, user, password, UncachedNames.SYSTEM);
   }
 
   Database(

@@ -73,6 +73,9 @@ final class RowTrigger {
               WHEN 'inet'::regtype THEN concat(%1$s)::inet::text
               WHEN 'bpchar'::regtype THEN rtrim(concat(%1$s)) ELSE concat(%1$s) END""";
 
+  private static final String OTHER_PATH =
+      ". If you have, it may have had another search path, so name the table with its schema";
+
   private RowTrigger() {}
 
   static String sql(ChangeSchema schema, String table, KeyTemplate key) {
@@ -88,7 +91,8 @@ final class RowTrigger {
           body.contains("WHEN datatype_mismatch THEN")
               ? "is from tailblame 0.7.0 or earlier, and can fail your writes, backups and migrations"
               : "is missing, disabled or outdated";
-      throw new Refusal("the trigger on " + table + " " + fault + "; " + ChangeSchema.FIX);
+      throw new Refusal(
+          "the trigger on " + table + " " + fault + "; " + ChangeSchema.FIX + OTHER_PATH);
     }
   }
 

@@ -43,6 +43,19 @@ class TableModeTest {
   }
 
   @Test
+  void aFeedWhoseRoleFindsAnotherTableThanTheScriptDidAsksForTheSchema() {
+    PostgresBackend backend =
+        Shop.reset(db).role("tenant").table(TableColumns.column("p", "id", "v"));
+    db.sql(
+        "CREATE ROLE tenant; CREATE SCHEMA AUTHORIZATION tenant CREATE TABLE p (id int, v text)");
+    PostgresChangeTable changes = backend.changeTable("changes");
+    db.sql(changes.sql());
+
+    assertThatThrownBy(() -> new SteppedReader(changes).close())
+        .hasMessageContaining("name the table with its schema");
+  }
+
+  @Test
   void oneColumnIsServedAsItIsAndAnExpressionIsRefused() {
     PostgresBackend backend = Shop.reset(db);
     try (OpenSource source = backend.table(TableColumns.column("p", "id", "v")).openSource()) {

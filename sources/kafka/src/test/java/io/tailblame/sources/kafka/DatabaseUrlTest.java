@@ -1,0 +1,30 @@
+package io.tailblame.sources.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+
+class DatabaseUrlTest {
+  @Test
+  void onlyTheHostsNamesAreRespelt() {
+    var url =
+        new DatabaseUrl(
+            "jdbc:postgresql://shop:1,127.0.0.1:2,[::1]:3,gone,shop-2/shop?options=a,shop",
+            DatabaseUrlTest::resolve);
+
+    assertThat(url.toDial())
+        .isEqualTo("jdbc:postgresql://SHOP:1,127.0.0.1:2,[::1]:3,gone,SHOP-2/shop?options=a,shop");
+  }
+
+  static InetAddress[] resolve(String host) throws UnknownHostException {
+    if (host.equals("gone")) {
+      throw new UnknownHostException(host);
+    }
+    return new InetAddress[] {
+      InetAddress.getByAddress(host.toUpperCase(Locale.ROOT), new byte[] {127, 0, 0, 1})
+    };
+  }
+}
