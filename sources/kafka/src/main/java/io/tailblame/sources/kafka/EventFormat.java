@@ -77,6 +77,11 @@ final class EventFormat {
     return version == null && key.fields().stream().allMatch(field -> field.get(0).equals("key"));
   }
 
+  /** Returns the format in which the same records only name their keys. */
+  EventFormat withoutValues() {
+    return new EventFormat(key, null);
+  }
+
   /** Adds the change that a record tells of. With no usable version, that carries no value. */
   void read(ConsumerRecord<byte[], byte[]> record, ChangeSet changes) throws LostChanges {
     Opened event =

@@ -40,6 +40,10 @@ final class PartitionChanges {
   private static final long LEAST_KEPT_NANOS = SECONDS.toNanos(2);
 
   private final EventFormat format;
+
+  /** Records from before our first probe may tell of writes that a restore has since undone. */
+  private final EventFormat replayFormat;
+
   private final Clock clock;
   private final ChangeLog log;
   private final long epoch;
@@ -66,6 +70,7 @@ final class PartitionChanges {
       Clock clock) {
     this.room = room;
     this.format = format;
+    replayFormat = format.withoutValues();
     this.reason = reason;
     this.clock = clock;
     log = ChangeLog.mirror(clock, LOG_BYTES);
@@ -113,7 +118,7 @@ final class PartitionChanges {
 
   /** Returns false if the process has no room for what is now unpublished. */
   boolean takeEvent(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
-    format.read(record, unpublished);
+    (provenNanos == Probes.NEVER ? replayFormat : format).read(record, unpublished);
     if (unpublished.size() >= Changes.MAX_KEYS || unpublished.weight() >= unpublishedBytes) {
       publish();
     }

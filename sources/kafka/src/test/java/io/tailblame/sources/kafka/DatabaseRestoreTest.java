@@ -12,6 +12,7 @@ import io.tailblame.Tailblame;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.server.EmbeddedServer;
+import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
@@ -94,6 +95,28 @@ class DatabaseRestoreTest {
     database.sql("DROP TABLE prices; CREATE TABLE prices AS SELECT 'restored' AS price");
     try (OpenFeed third = open("prices")) {
       assertThat(new FeedReader(third, kept).catchUp()).contains(FeedReader.EVERYTHING);
+    }
+  }
+
+  @Test
+  void aNewRelayReplaysNoValueThatARestoreUndid() {
+    KafkaFeed events =
+        KafkaFeed.ofService(kafka.cluster())
+            .topicWithValues(topic, "$key", "$header.version")
+            .database(database.url(), "cache", null);
+    Position afterTheRestore;
+    kafka.send(topic, "key", "undone", "version", "2");
+    database.sql("DROP TABLE prices; CREATE TABLE prices AS SELECT 'restored' AS price");
+    try (OpenFeed first = events.openFeed()) {
+      afterTheRestore = FeedReader.caughtUp(first).position();
+    }
+
+    try (OpenFeed second = events.openFeed()) {
+      FeedReader.caughtUp(second);
+      Changes replayed = second.changesSince(afterTheRestore).join();
+
+      assertThat(replayed.from()).isEqualTo(afterTheRestore);
+      assertThat(replayed.values()).isEmpty();
     }
   }
 
