@@ -720,3 +720,15 @@ The new targets found two faults, and both are fixed.
 
 Then 33 test classes with fuzz targets passed with `-Dfuzz.seed=2 -Dfuzz.cases=100000`. A slow target runs a fraction of those cases.
 The Spring cache's entries have no target of their own: Kryo reads them.
+
+## Trials with the warm-up on
+
+`event-values` ended with no verdict once servers warmed up, because a restarted server had 60 s to open its port. A server may open it only after its warm-up, which on three shared cores took about that long.
+Each start of a server now has the 115 s that its readiness already had. No promise's limit changed.
+
+These then ran with seed 1, on three cores of a busy machine.
+
+| trial | hit on own server | values judged | broken |
+| --- | --- | --- | --- |
+| `events` | 98.37% | 1,109,440 | `NO_SLACK` 1: a page timed out after 517 ms, while another server was starting |
+| `event-values` | 99.60% | 1,149,183 | none |
