@@ -32,6 +32,22 @@ Past 128 such sessions, two share a row and may wait for each other.
 
 Each restart leaves the waiting rows behind. A reader that starts clears them once there are 5,000 and the server has taken a write. The figures under "Measured" are from before this design, and were not taken again.
 
+### What that costs a writer
+
+A bulk update on MariaDB once took 44 s, against 18 s with the triggers of 0.7.0. To trace that, one statement updated 131,072 rows of two integers, with no reader, on a busy machine. The set-ups took turns.
+
+| set-up | three runs, in seconds |
+| --- | --- |
+| No trigger | 0.15, 0.25, 0.21 |
+| 0.7.0 | 2.20, 2.16, 1.87 |
+| **Now** | 3.97, 3.05, 3.45 |
+| Now, with no trigger that stamps each row | 3.00, 2.07, 2.89 |
+| Now, with no check of the session before the insert | 2.63, 2.37, 3.16 |
+| Now, with neither | 2.43, 2.54, 2.14 |
+
+All of it is processor time, and it is in step with the rows: single runs gave 3.0 times 0.7.0's for half as many rows, and 1.8 times for twice as many. MySQL gave 1.4 times.
+The stamp and the check are what keep replicas and recoveries whole, so the cost stays.
+
 ## What fires no trigger
 
 Tried on MySQL 8.4 and MariaDB 10.11:

@@ -8,9 +8,14 @@
 
 **Fix.** In part. The trigger takes a named lock, which needs no table. The feed stops while any connection holds such a lock, and starts a new epoch afterwards.
 
-**What is left.** A connection that ends between its first such write and the next poll leaves no sign. The only lasting sign that needs no table is one of the server's counters, such as that of `EXTRACTVALUE`. Any app that
+That missed a connection which ended between its first such write and the next poll. The only lasting sign that needs no table is one of the server's counters, such as that of `EXTRACTVALUE`. Any app that
 used the same counter would lose all its hits, so that was not built.
 
-**Test.** `SealSetupTest.aProcedureThatBeganBeforeTheSetUpStopsTheFeedUntilItsConnectionEnds`. `suchAProcedureIsNoticedThoughItsConnectionEndsBetweenTwoRounds` is expected to fail.
+So the set-up also finds who could make such a write. A connection that is seen idle after the last trigger was made runs no older procedure. The rest go in the comment of the catalog's procedure, and those that still exist are part of the epoch.
+The end of each drops the entries once, whether it wrote or not.
+
+**What is left.** A connection that is reset, and so loses its lock, between its first such write and the next poll. Its writes are missed until it ends.
+
+**Test.** `SealSetupTest.aProcedureThatBeganBeforeTheSetUpStopsTheFeedUntilItsConnectionEnds` and `suchAProcedureIsNoticedThoughItsConnectionEndsBetweenTwoRounds`. `suchAProcedureIsNoticedThoughItsLocksAreReleasedBetweenTwoRounds` is expected to fail.
 
 **Cost.** A pooled connection that ran such a job, or wrote while a restore had dropped the change table, stops the feed until the pool closes it.

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,13 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
           AND (Value = 0 /*!80000 OR @@gtid_mode = 'ON' AND GTID_SUBSET(@@gtid_executed, @@gtid_purged) */ )
       """;
 
+  private static final String FILTERS = "it filters what it replicates; rebuild it as a whole copy";
+
+  /** Hosted replicas leave out some of the server's own tables. */
+  private static final Pattern SERVERS_OWN =
+      Pattern.compile(
+          "((mysql|sys|information_schema|performance_schema|innodb_memcache)(\\.[^,]*)?(,|$))*");
+
   /** Something without which a heartbeat would prove nothing about a replica's other rows. */
   private record ReplicaNeed(String test, String otherwise) {}
 
@@ -83,7 +91,7 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
               """
               TRUE /*M! AND CONCAT_WS('', @@replicate_do_db, @@replicate_ignore_db, @@replicate_do_table,
                 @@replicate_ignore_table, @@replicate_wild_do_table, @@replicate_wild_ignore_table) = '' */""",
-              "it filters what it replicates; rebuild it as a whole copy"));
+              FILTERS));
 
   static String script(@Nullable String user) {
     return SCRIPT + MysqlText.grants(user, List.of("SELECT, INSERT, UPDATE, DELETE ON " + TABLE));
@@ -114,10 +122,23 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
           throw new Refusal(need.otherwise());
         }
       }
+      requireNoFilter(connection);
       return connection;
     } catch (SQLException | Refusal e) {
       Jdbc.closeQuietly(connection);
       throw e;
+    }
+  }
+
+  /** These six columns list, by turns, what is replicated and what is left out. */
+  private static void requireNoFilter(Connection connection) throws SQLException, Refusal {
+    for (List<String> status : MysqlPrimary.replicaStatus(connection)) {
+      for (int column = 12; column < 18; column += 2) {
+        String leftOut = status.get(column + 1).replace("\\", "");
+        if (!status.get(column).isEmpty() || !SERVERS_OWN.matcher(leftOut).matches()) {
+          throw new Refusal(FILTERS);
+        }
+      }
     }
   }
 

@@ -130,15 +130,20 @@ final class MysqlPrimary implements PrimaryWatch.Login<String> {
     if (!Jdbc.rows(connection, multiPrimary).isEmpty()) {
       throw new Refusal(Fault.UNREACHED, MANY_PRIMARIES);
     }
+    if (replicaStatus(connection).stream().anyMatch(MysqlPrimary::isReplicating)) {
+      throw new Refusal(Fault.UNREACHED, REPLICA);
+    }
+  }
+
+  /** Returns a row for each channel, or none if the user may not ask. */
+  static List<List<String>> replicaStatus(Connection connection) throws SQLException {
     try {
-      if (Jdbc.rows(connection, "SHOW REPLICA STATUS").stream()
-          .anyMatch(MysqlPrimary::isReplicating)) {
-        throw new Refusal(Fault.UNREACHED, REPLICA);
-      }
+      return Jdbc.rows(connection, "SHOW REPLICA STATUS");
     } catch (SQLException e) {
-      if (!"42000".equals(e.getSQLState())) { // The user may not ask, or the server is too old.
-        throw e;
+      if ("42000".equals(e.getSQLState())) {
+        return List.of();
       }
+      throw e;
     }
   }
 

@@ -45,7 +45,9 @@ final class SealCatalog {
         SELECT 'waiting', '', ID FROM information_schema.PROCESSLIST
         WHERE STATE LIKE 'Waiting for%%' AND LOWER(INFO) REGEXP '(^|[^[:alnum:]_])(view|rename|exchange)[[:space:]`]'
           AND LOWER(LEFT(INFO, 2000)) NOT REGEXP '^([[:space:](]|/[*][^*!]*[*]/)*(select|insert|update|delete|replace|load|with|call)';
-        SELECT 'unlogged', '', ID FROM information_schema.PROCESSLIST WHERE IS_USED_LOCK(CONCAT('%1$s ', ID));
+        SELECT 'unlogged', '', ID FROM information_schema.PROCESSLIST WHERE IS_USED_LOCK(CONCAT('%1$s ', ID, IF(VERSION() LIKE '%%MariaDB%%', CONCAT(' ', DATABASE()), '')));
+        SELECT 'busy', '', ID FROM information_schema.PROCESSLIST WHERE FIND_IN_SET(ID, (SELECT ROUTINE_COMMENT
+          FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_NAME = '%1$s_catalog'));
         SET @tailblame_ids = '%2$s';
         IF VERSION() NOT LIKE '%%MariaDB%%' THEN
           SET @tailblame_files = REPLACE(REPLACE(@tailblame_ids, '.INNODB_SYS_TABLES', '.INNODB_TABLESPACES_BRIEF'), ' TABLE_ID,', '');

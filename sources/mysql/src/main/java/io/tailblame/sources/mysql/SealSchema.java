@@ -147,14 +147,15 @@ record SealSchema(String table, SortedMap<String, WatchedKey> watched) {
    * A write goes through though its key's column has been renamed, or its key has no Unicode
    * spelling: it names every key. It also goes through if the procedure or a table is missing, as
    * after a restore. The feed sees that for itself. But MariaDB also hides them from a stored
-   * program that began before the trigger was made. Only a lock can then tell the feed.
+   * program that began before the trigger was made. Only a lock can then tell the feed. Its name
+   * has the database, since a copy's triggers may lack their procedure.
    */
   private static final String TRIGGER_START =
       """
       BEGIN
         DECLARE named LONGBLOB;
         DECLARE CONTINUE HANDLER FOR 1054, 1300, 1977 SET named = '{}*';
-        DECLARE CONTINUE HANDLER FOR 1146, 1305 DO VERSION() LIKE '%%MariaDB%%' AND GET_LOCK(CONCAT('%s ', CONNECTION_ID()), 0);
+        DECLARE CONTINUE HANDLER FOR 1146, 1305 DO VERSION() LIKE '%%MariaDB%%' AND GET_LOCK(CONCAT('%s ', CONNECTION_ID(), ' ', DATABASE()), 0);
       """;
 
   /**

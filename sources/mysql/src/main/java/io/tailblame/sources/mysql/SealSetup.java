@@ -44,6 +44,8 @@ record SealSetup(SealSchema schema) {
    */
   private static final String START =
       """
+      -- The catalog's procedure will need its maker's PROCESS right, and so does this.
+      SET @tailblame_checked = (SELECT COUNT(*) FROM information_schema.INNODB_TRX);;
       SET @tailblame_mode = @@sql_mode, @tailblame_wait = @@lock_wait_timeout;;
       SET @tailblame_checked = COALESCE(
         %s,
@@ -100,6 +102,24 @@ record SealSetup(SealSchema schema) {
       PREPARE tailblame_step FROM @tailblame_step;;
       EXECUTE tailblame_step;;
       """;
+
+  /**
+   * In MariaDB, a stored program that began before a trigger was made logs no key. So the catalog's
+   * comment lists the connections that are not seen idle in a second, and the end of each starts an
+   * epoch. Until then, a lock shows such a write.
+   */
+  private static final String LIST_BUSY_IN_MARIADB =
+      """
+      BEGIN NOT ATOMIC
+        DECLARE busy TEXT DEFAULT 'all';
+        FOR look IN 1..100 DO
+          SET STATEMENT group_concat_max_len = 60000 FOR SELECT IFNULL(GROUP_CONCAT(ID), '') INTO busy
+            FROM information_schema.PROCESSLIST WHERE ID <> CONNECTION_ID() AND (busy = 'all' OR FIND_IN_SET(ID, busy))
+              AND COMMAND NOT REGEXP '^(Sleep|Daemon|Binlog|Slave)';
+          DO busy <> '' AND SLEEP(0.01);
+        END FOR;
+        EXECUTE IMMEDIATE CONCAT('ALTER PROCEDURE %s_catalog COMMENT ', QUOTE(busy));
+      END""";
 
   /**
    * Returns a script for the {@code mysql} client, with this reader's rights. A procedure that is
@@ -192,7 +212,7 @@ record SealSetup(SealSchema schema) {
               .formatted(each.name(), each.timing(), each.event(), each.table(), each.body());
       sql.append(change(each.table(), create, lull));
     }
-    return sql + lull.drop() + END;
+    return sql + lull.drop() + END + onMariaDb(LIST_BUSY_IN_MARIADB.formatted(schema.table()));
   }
 
   /** No transaction of the user's reads the change table itself. */
@@ -206,12 +226,16 @@ record SealSetup(SealSchema schema) {
 
   /** MySQL's client may strip MariaDB's comments, but not from a string. */
   private static String onEither(String ddl) {
+    return onMariaDb(ddl) + "/*!80000 " + ddl.replaceAll("/\\*M!.*?\\*/", "") + " */";
+  }
+
+  private static String onMariaDb(String statement) {
     return """
         SET @tailblame_step = IF(VERSION() LIKE '%%MariaDB%%', %s, 'DO 0');;
         PREPARE tailblame_step FROM @tailblame_step;;
         EXECUTE tailblame_step;;
-        /*!80000 %s */"""
-        .formatted(MysqlText.asString(ddl), ddl.replaceAll("/\\*M!.*?\\*/", ""));
+        """
+        .formatted(MysqlText.asString(statement));
   }
 
   private String rows() {

@@ -15,10 +15,12 @@ import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   private ScratchMysql replica;
@@ -72,6 +74,56 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
             () -> MysqlHeartbeat.connectToReplica(new MysqlLogin(replica.url(), "follower", null)))
         .hasMessageContaining(mysql ? "order" : "filters");
     replica.sql(set + (mysql ? "ON" : "''"));
+  }
+
+  @Test
+  void aFilterOfMysqlsIsRefusedUnlessItLeavesOutOnlyTheServersOwnTables() {
+    assumeTrue(flavour == Flavour.MYSQL);
+    for (String filter :
+        List.of(
+            "DO_DB = (other)",
+            "IGNORE_TABLE = (mysql.plugin, shop.p)",
+            "WILD_IGNORE_TABLE = ('s%.p')")) {
+      assertThat(refusalUnder(filter, ScratchMysql.USER))
+          .as(filter)
+          .hasMessageContaining("filters");
+    }
+    assertThat(refusalUnder("WILD_IGNORE_TABLE = ('mysql.%', 'sys.%')", ScratchMysql.USER))
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MySQL hides its filters from that user",
+      withExceptions = AssertionError.class)
+  void aFilterIsRefusedThoughTheUserLacksReplicationClient() {
+    assumeTrue(flavour == Flavour.MYSQL);
+
+    assertThat(refusalUnder("IGNORE_TABLE = (shop.p)", "follower")).hasMessageContaining("filters");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MySQL hides replication from that user",
+      withExceptions = AssertionError.class)
+  void aWritableReplicaIsNoPrimaryThoughTheUserLacksReplicationClient() {
+    assumeTrue(flavour == Flavour.MYSQL);
+    awaitReplica();
+    replica.sql("SET GLOBAL read_only = 0");
+    MysqlPrimary mistaken = new MysqlPrimary(new MysqlLogin(replica.url(), "follower", null));
+
+    assertThatThrownBy(() -> mistaken.connect().connection.close())
+        .hasMessageContaining("use the primary");
+  }
+
+  private Throwable refusalUnder(String filter, String user) {
+    awaitReplica();
+    String change = "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_" + filter;
+    replica.sql(change);
+    MysqlLogin login = new MysqlLogin(replica.url(), user, null);
+    Throwable refusal = catchThrowable(() -> MysqlHeartbeat.connectToReplica(login).close());
+    replica.sql(change.replaceFirst("\\(.*", "()"));
+    return refusal;
   }
 
   /** One server plays both parts, so that as a replica it has yet to hear of the domain. */

@@ -247,13 +247,64 @@ class SealSetupTest extends EachFlavour {
   }
 
   private void end(Connection worker) throws Exception {
-    String lock = "tailblame_changes " + Jdbc.ask(worker, "SELECT CONNECTION_ID()");
+    String id = Jdbc.ask(worker, "SELECT CONNECTION_ID()");
     worker.close();
-    eventually().until(() -> db.sql("SELECT IS_FREE_LOCK('" + lock + "')").equals("1"));
+    eventually()
+        .until(
+            () ->
+                db.sql("SELECT 1 FROM information_schema.PROCESSLIST WHERE ID = " + id).isEmpty());
   }
 
   @Test
-  @ExpectedToFail(value = "its lock goes with it", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "only the lock showed its writes", withExceptions = AssertionError.class)
+  void suchAProcedureIsNoticedThoughItsLocksAreReleasedBetweenTwoRounds() throws Exception {
+    try (Connection worker = db.connect();
+        Connection holder = db.connect()) {
+      FutureTask<?> job = startJob(worker, holder);
+      try (Sealer reader = new Sealer(installChangeTable())) {
+        Jdbc.execute(holder, "DO RELEASE_LOCK('job')");
+        job.get();
+        Jdbc.execute(worker, "DO RELEASE_ALL_LOCKS()");
+
+        assertThat(reader.dropped()).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void theEndOfAConnectionThatWasIdleAtTheSetUpDropsNothing() throws Exception {
+    try (Connection idle = db.connect();
+        Sealer reader = new Sealer(installChangeTable())) {
+      end(idle);
+
+      assertThat(reader.dropped()).isEmpty();
+    }
+  }
+
+  @Test
+  void aWriteToACopyThatLacksTheProceduresLeavesTheFeedRunning() throws Exception {
+    try (Sealer reader = new Sealer(installChangeTable());
+        Connection tester = db.connect()) {
+      String body =
+          Jdbc.rows(tester, "SHOW TRIGGERS WHERE `Table` = 'p' AND Event = 'INSERT'").get(0).get(3);
+      Jdbc.execute(tester, "CREATE DATABASE staging; CREATE TABLE staging.p LIKE p");
+      Jdbc.execute(
+          tester, "CREATE TRIGGER staging.t AFTER INSERT ON staging.p FOR EACH ROW " + body);
+      Jdbc.execute(tester, "INSERT INTO staging.p VALUES (1, '')");
+
+      assertThat(reader.dropped()).isEmpty();
+    }
+  }
+
+  @Test
+  void aMakerWithoutProcessIsRefusedBeforeAnythingIsMade() {
+    db.sql("GRANT ALL ON shop.* TO follower; SET GLOBAL log_bin_trust_function_creators = 1");
+
+    assertThatThrownBy(changes()::install).hasMessageContaining("PROCESS");
+    assertThat(db.sql("SHOW TRIGGERS; SHOW TABLES LIKE 'tailblame%'")).isEmpty();
+  }
+
+  @Test
   void suchAProcedureIsNoticedThoughItsConnectionEndsBetweenTwoRounds() throws Exception {
     try (Connection worker = db.connect();
         Connection holder = db.connect()) {

@@ -9,6 +9,7 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -180,6 +181,47 @@ class WithAndWithoutTest extends EachFlavour {
 
     assertTwinsAlikeEverywhere();
     assertThat(catchThrowable(() -> new Sealer(changes))).hasMessageContaining("run the SQL");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LOCK TABLES also locks the change table, which the triggers share",
+      withExceptions = AssertionError.class)
+  void aLockOnOneWatchedTableHoldsUpNoWriteToAnother() throws Exception {
+    db.sql("CREATE TABLE loaded (id INT)");
+    db.sql(changes.watch("loaded", "id").sql());
+    try (Connection loader = db.connect()) {
+      Jdbc.execute(loader, "SET autocommit = 0; LOCK TABLES loaded WRITE");
+
+      assertAlike(
+          db, "SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1; UPDATE $ SET v = 'new'");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a dump names the administrator as each trigger's definer",
+      withExceptions = AssertionError.class)
+  void theDatabasesOwnerCanLoadTheTriggersThatItsDumpHas() throws Exception {
+    db.sql("GRANT ALL ON shop.* TO follower; SET GLOBAL log_bin_trust_function_creators = 1");
+    try (Connection owner = DriverManager.getConnection(db.url(), "follower", "")) {
+      for (List<String> trigger : Jdbc.rows(owner, "SHOW TRIGGERS LIKE 'p'")) {
+        String dumped = Jdbc.rows(owner, "SHOW CREATE TRIGGER " + trigger.get(0)).get(0).get(2);
+        db.sql("DROP TRIGGER " + trigger.get(0));
+
+        assertThat(catchThrowable(() -> Jdbc.execute(owner, dumped))).isNull();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a reader deletes rows", withExceptions = AssertionError.class)
+  void rewritingTheSameRowsForDaysTakesNoMoreRoomThoughNoReaderRuns() {
+    String aDay = "SET timestamp = @@timestamp + 86400; UPDATE p SET v = NOW();";
+
+    db.sql(aDay.repeat(1000));
+
+    assertThat(db.sql("SELECT COUNT(*) FROM tailblame_changes")).asInt().isLessThan(1000);
   }
 
   @Test
