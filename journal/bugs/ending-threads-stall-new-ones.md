@@ -9,5 +9,5 @@ The product had the same fault. The threads of a burst fall idle together, and s
 **Fix.** Idle threads end 10 ms apart. The test waits until the system no longer lists the threads of the test before it, and reports a failed lookup at once.
 After a burst of 2,000, with three JVMs on two busy cores, the slowest `Thread.start` took 1,469, 1,561 and 1,889 ms before, and 108, 378 and 396 ms after.
 **Tried first.** Each idle thread booked an instant at which to end. A thread that then took a task left its booking behind, so repeated bursts put off the end of idle threads without bound.
-**Cost.** The last of 2,000 idle threads stays for 30 s, not 10. Closing a cache still ends its threads together.
-**Test.** `AppThreadsTest.threadsThatFallIdleTogetherEndOneAtATime` and `earlierBurstsDoNotPutOffTheEndOfIdleThreads`. `threadsOfAClosedCacheEndOneAtATime` is expected to fail.
+**Cost.** The last of 2,000 idle threads stays for 30 s, not 10. When a cache closes with over a hundred such threads, they end 10 ms apart too. Its close then takes its full wait of a second, and the last of 2,000 outlives it by 19 s.
+**Test.** `AppThreadsTest.threadsThatFallIdleTogetherEndOneAtATime`, `earlierBurstsDoNotPutOffTheEndOfIdleThreads` and `threadsOfAClosedCacheEndOneAtATime`.

@@ -26,6 +26,9 @@ final class AppThreads {
    */
   private static final long ENDS_APART_NANOS = MILLISECONDS.toNanos(10);
 
+  /** At a close, so many threads may end together. */
+  private static final int FEW = 100;
+
   /** The class loader of the thread that built the cache, which is the app's. */
   final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
 
@@ -36,6 +39,9 @@ final class AppThreads {
 
   /** The threads that are waiting for their turn to end. Each may yet take a task instead. */
   private final AtomicInteger ending = new AtomicInteger();
+
+  /** If a close has found more than a few threads, the turns to end that none has taken yet. */
+  private final AtomicInteger lastTurns = new AtomicInteger();
 
   private volatile boolean retired;
 
@@ -61,6 +67,11 @@ final class AppThreads {
     for (Runnable task = first; task != null; task = next()) {
       task.run();
     }
+    try {
+      NANOSECONDS.sleep(lastTurns.getAndUpdate(left -> Math.max(0, left - 1)) * ENDS_APART_NANOS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private @Nullable Runnable next() {
@@ -83,10 +94,12 @@ final class AppThreads {
   }
 
   /**
-   * Makes each thread end as soon as it is idle, and waits for that until a reading of {@link
-   * System#nanoTime}. Later tasks still run, so that no future is left incomplete.
+   * Makes each thread end once it is idle and has had its turn, and waits for that until a reading
+   * of {@link System#nanoTime}. Later tasks still run, so that no future is left incomplete.
    */
   void retire(long untilNanos) {
+    threads.removeIf(each -> !each.isAlive());
+    lastTurns.set(threads.size() > FEW ? threads.size() : 0);
     retired = true;
     wakeTheIdle();
     try {

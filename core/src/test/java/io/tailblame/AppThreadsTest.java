@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class AppThreadsTest {
@@ -35,7 +34,6 @@ class AppThreadsTest {
   }
 
   @Test
-  @ExpectedToFail("closing ends every thread at once, so that none outlives the cache")
   void threadsOfAClosedCacheEndOneAtATime() throws InterruptedException {
     Semaphore database = blockABurst();
     threads.retire(System.nanoTime());
