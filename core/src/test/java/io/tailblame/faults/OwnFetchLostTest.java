@@ -12,6 +12,7 @@ import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +114,23 @@ class OwnFetchLostTest {
     server.fetchReplies.delay(400 * MS, 0);
 
     assertThat(cell.servers.get(asker).read(origin, KEY).content).isEqualTo("v0");
+  }
+
+  @Test
+  void anOutageThatIsOverLeavesRetriesForTheNextFault() {
+    cell.servers.values().forEach(each -> each.refused = 1);
+    server.fetchReplies.delay(20 * MS, 0);
+    server.send(origin, IntStream.range(0, 200).mapToObj(i -> "down" + i).toArray(String[]::new));
+    time.pass(SECOND);
+    cell.servers.values().forEach(each -> each.refused = 0);
+    readFor(3 * SECOND);
+
+    server.broken = 1;
+    List<Read> page =
+        server.send(origin, IntStream.range(0, 60).mapToObj(i -> "k" + i).toArray(String[]::new));
+    time.pass(SECOND);
+
+    assertThat(page).allMatch(read -> read.content.equals("v0"));
   }
 
   @Test

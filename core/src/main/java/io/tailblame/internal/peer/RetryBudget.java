@@ -15,10 +15,11 @@ import java.util.Map;
  *
  * <p>A retry takes a ticket for its key, and gives the ticket back if it brings a value in time. So
  * retries go on for as long as the trouble is one server's. Other tickets come back at one a
- * second, oldest first. So a backend that fails for everyone soon gets one retry a second from each
- * server, and a bad key holds one ticket however hot it is. A home can fail a whole page at once,
- * so errors that find no ticket are queued. They are retried as tickets come back, or all at once
- * after a run of successes, and stand once many have failed.
+ * second, oldest first, and all at once when no lookup has needed a retry for 2 s. So a backend
+ * that fails for everyone soon gets one retry a second from each server, and a bad key holds one
+ * ticket however hot it is. A home can fail a whole page at once, so errors that find no ticket are
+ * queued. They are retried as tickets come back, or all at once after a run of successes, and stand
+ * once many have failed.
  */
 final class RetryBudget {
   private static final int TICKETS = 64;
@@ -30,11 +31,13 @@ final class RetryBudget {
   private static final int ENOUGH_HELPED = 16;
 
   private static final long REFILL_NANOS = SECONDS.toNanos(1);
+  private static final long CALM_NANOS = SECONDS.toNanos(2);
 
   /** The keys that hold tickets, oldest first, each with whether its retry has failed. */
   private final Map<Key, Boolean> taken = new LinkedHashMap<>();
 
   private long refilledNanos;
+  private long wantedNanos;
   private int helpedInARow;
 
   /** When the last lookup that took a ticket ends. */
@@ -71,6 +74,10 @@ final class RetryBudget {
     while (!queued.isEmpty() && queued.getFirst().expiresNanos < nowNanos) {
       queued.removeFirst();
     }
+    if (nowNanos - wantedNanos > CALM_NANOS) {
+      taken.clear();
+    }
+    wantedNanos = nowNanos;
     while (!taken.isEmpty() && nowNanos - refilledNanos >= REFILL_NANOS) {
       taken.remove(taken.keySet().iterator().next());
       refilledNanos += REFILL_NANOS;
