@@ -15,7 +15,7 @@ Spring's cache interceptor is outside its transaction by default, so `Cache.evic
 | Put the transaction outside the cache | Every hit on a `@Transactional` method would take a connection, and a service with a class-wide writing transaction would store nothing. |
 | Wrap each evicting method in a transaction of ours | It changes when the app's writes roll back. |
 | Commit an intent before the write, and clear it after | A slow writer looks like a dead one, so an intent can never safely expire. |
-| A second copy of Spring's interceptor, inside the transaction, that sees only evictions | Built. Keys, conditions and `#result` mean what Spring says they mean. |
+| A second copy of Spring's interceptor, inside the transaction, that sees only evictions | Built, and later [cut down to run none of the app's code](bugs/apps-code-runs-before-commit.md). |
 
 A test compares the `xmin` of the row and of the write, on Spring Boot 3.5 to 4.2, since the order of the two advisors rests on the order in which their beans are defined.
 

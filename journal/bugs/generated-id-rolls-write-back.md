@@ -6,8 +6,8 @@
 
 **Cause.** The key was evaluated inside the transaction, before JPA gave the id, and its exception escaped.
 
-**Fix.** An early evaluation that fails evicts the whole cache.
+**Fix.** An early evaluation that fails evicted the whole cache at first. The commit now carries [a hold](apps-code-runs-before-commit.md), and Spring gives the key.
 
-**Cost.** Each such write empties its cache.
+**Cost.** Each such write takes a second transaction.
 
 **Test.** `BesideCaffeineTest.aWriteEndsAsWithCaffeineAndIsEvicted`.

@@ -30,6 +30,9 @@ import org.springframework.util.StringUtils;
 final class AppChangeTables implements AutoCloseable {
   private record Followed(ChangeTable table, OpenFeed feed) {}
 
+  /** Whether the app's connections begin at that isolation level. */
+  final boolean readsUncommitted;
+
   private final CacheableProperties properties;
   private final AppSources sources;
   private final HikariDataSource pool;
@@ -53,6 +56,8 @@ final class AppChangeTables implements AutoCloseable {
     name = requireNonNull(properties.changeTable()).strip();
     try (Connection connection = sources.primary.getConnection()) {
       database = AppDatabase.of(pool, connection);
+      readsUncommitted =
+          connection.getTransactionIsolation() == Connection.TRANSACTION_READ_UNCOMMITTED;
       // The user may be in the URL. MySQL's own driver adds the host to the name.
       user =
           StringUtils.hasText(pool.getUsername())

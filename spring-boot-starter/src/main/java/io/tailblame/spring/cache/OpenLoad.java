@@ -18,6 +18,9 @@ final class OpenLoad {
   /** The age of a value that must not be stored. */
   static final long UNDATED = Long.MIN_VALUE;
 
+  /** What a load is built from, if it may have read rows that will be rolled back. */
+  static final String UNCOMMITTED = "uncommitted rows";
+
   /** How long a miss waits for a load that may need something that it holds, such as a lock. */
   static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
 

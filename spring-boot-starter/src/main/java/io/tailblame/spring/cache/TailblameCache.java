@@ -184,6 +184,9 @@ final class TailblameCache {
               key,
               lookup,
               key.part() == Parts.NONE ? OpenLoad.UNDATED : snapshotNanos(lookup));
+      if (TransactionEvictions.readsUncommitted()) {
+        load.read(OpenLoad.UNCOMMITTED, OpenLoad.UNDATED);
+      }
       if (!willEnd) {
         lookup.close();
         return new Found(null, load);
@@ -323,6 +326,10 @@ final class TailblameCache {
   }
 
   private long spanOf(OpenLoad load) {
+    if (OpenLoad.UNCOMMITTED.equals(load.builtFrom())) {
+      explain("does not renew what is read under READ_UNCOMMITTED", "no rollback evicts it");
+      return 0;
+    }
     if (load.builtFrom() != null) {
       explain(
           "does not renew values that are built from other cached ones",

@@ -206,6 +206,9 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     if (table.sources().isRouted) {
       return "the DataSource routes to several databases, and only one has the change table";
     }
+    if (table.readsUncommitted) {
+      return "the pool reads uncommitted rows, and no rollback evicts those. Use READ_COMMITTED";
+    }
     String ambiguous = table.ambiguousTableOf(name);
     if (ambiguous != null) {
       return "several schemas have a table %1$s. Watch it in each schema that the app reads, as in watch.[public.%1$s]"

@@ -1,17 +1,21 @@
 package io.tailblame.spring.cache;
 
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchMysql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.transaction.support.TransactionTemplate;
 
 @Timeout(120)
 class AppMysqlTest {
@@ -65,5 +69,40 @@ class AppMysqlTest {
             .isEqualTo(column.equals("id"));
       }
     }
+  }
+
+  @Test
+  void aRowThatWasReadUncommittedDoesNotOutlastItsRollback() throws SQLException {
+    try (ScratchMysql mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB);
+        Shop dirty =
+            Shop.start(
+                mariaDb.url(),
+                ScratchMysql.USER,
+                "spring.datasource.hikari.transaction-isolation=TRANSACTION_READ_UNCOMMITTED");
+        Shop shop = Shop.start(mariaDb.url(), ScratchMysql.USER);
+        Connection writer = mariaDb.connect()) {
+      mariaDb.sql(Shop.SCHEMA);
+      shop.awaitRenewals();
+      TransactionTemplate report = shop.transactions();
+      report.setReadOnly(true);
+      report.setIsolationLevel(Connection.TRANSACTION_READ_UNCOMMITTED);
+      Supplier<List<Integer>> counts =
+          () ->
+              List.of(
+                  report.execute(callers -> shop.sales().find(2, () -> countSales(shop))),
+                  shop.sales().find(3, () -> report.execute(own -> countSales(shop))),
+                  dirty.sales().find(4, () -> countSales(dirty)));
+      Jdbc.execute(writer, "BEGIN; INSERT INTO sales VALUES (1)");
+      assertThat(counts.get()).containsExactly(1, 1, 1);
+
+      Jdbc.execute(writer, "ROLLBACK");
+      letTheBoundPass();
+
+      assertThat(counts.get()).containsExactly(0, 0, 0);
+    }
+  }
+
+  private static int countSales(Shop shop) {
+    return shop.jdbc().queryForObject("SELECT count(*) FROM sales", Integer.class);
   }
 }
