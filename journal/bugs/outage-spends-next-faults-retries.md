@@ -8,7 +8,10 @@
 
 **Cost.** A backend that fails in bursts over 2 s apart can get 64 retries from each server in each burst.
 
+**A twin.** The next run of that trial failed nothing at the replica, but four keys of one page as a home was cut off from the primary. An overdue lookup that found no ticket was not queued, as one with an error is, so only 64 could be retried at once.
+It is now queued. That fits the run, and `SickHomeTest.aLargePageIsServedWhenTheHomesRouteIsFirstCut` shows it.
+
 **Also seen.** In one `longer-bound` trial before this fix, on four very busy cores, three pages timed out in the first 110 ms after a home was cut off from its database.
-All were on a server that had started 4 s earlier, so its retries may have had to log in first. That is not proven. The trial's four late pages all came within about 2 s of the audit's own longest stall.
+All were on a server that had started 4 s earlier, so either it had over 64 at once, or its retries had to log in first. Neither is proven. The trial's four late pages all came within about 2 s of the audit's own longest stall.
 
 **Test.** `OwnFetchLostTest.anOutageThatIsOverLeavesRetriesForTheNextFault`.

@@ -77,6 +77,20 @@ class SickHomeTest {
   }
 
   @Test
+  void aLargePageIsServedWhenTheHomesRouteIsFirstCut() {
+    start("b").fetchReplies.hold();
+    cell.join();
+    asker.fetchReplies.delay(20 * MS, 0);
+
+    List<Read> reads =
+        asker.send(
+            origin, IntStream.range(0, 600).mapToObj(rank -> "k" + rank).toArray(String[]::new));
+    time.pass(SECOND);
+
+    assertThat(reads).allMatch(this::served);
+  }
+
+  @Test
   void aLargePageCostsABackendThatFailsForEveryoneFewRetries() {
     start("b").refused = 1;
     asker.refused = 1;

@@ -17,9 +17,9 @@ import java.util.Map;
  * retries go on for as long as the trouble is one server's. Other tickets come back at one a
  * second, oldest first, and all at once when no lookup has needed a retry for 2 s. So a backend
  * that fails for everyone soon gets one retry a second from each server, and a bad key holds one
- * ticket however hot it is. A home can fail a whole page at once, so errors that find no ticket are
- * queued. They are retried as tickets come back, or all at once after a run of successes, and stand
- * once many have failed.
+ * ticket however hot it is. A home can fail a whole page at once, so retries that find no ticket
+ * are queued. They are retried as tickets come back, or all at once after a run of successes, and
+ * stand once many have failed.
  */
 final class RetryBudget {
   private static final int TICKETS = 64;
@@ -53,7 +53,7 @@ final class RetryBudget {
       boolean afterError = search.firstError != null;
       if (!(afterError && manyHaveFailed()) && !taken.containsKey(search.key)) {
         if (taken.size() == TICKETS) {
-          return afterError && nowNanos < trialEndsNanos && queued.add(retry);
+          return nowNanos < trialEndsNanos && queued.add(retry);
         }
         taken.put(search.key, false);
         trialEndsNanos = Math.max(trialEndsNanos, search.expiresNanos);
@@ -102,6 +102,9 @@ final class RetryBudget {
   private void startQueued(Dispatch dispatch) {
     while (!queued.isEmpty() && (taken.size() < TICKETS || helpedInARow >= ENOUGH_HELPED)) {
       Retry next = queued.removeFirst();
+      if (!next.waiting(next.expiresNanos - 1)) {
+        continue; // Its first fetch has ended it.
+      }
       if (taken.size() < TICKETS) {
         taken.putIfAbsent(next.key, false);
       }
