@@ -17,6 +17,7 @@ final class ConnectorWatch {
   /** The tables that need an event from each run of the connector. */
   private final Set<String> doubted;
 
+  private final String slot;
   private final SortedSet<String> unproven;
   private Set<Long> senders = Set.of();
 
@@ -32,7 +33,8 @@ final class ConnectorWatch {
    */
   private int looksSincePass = -1;
 
-  ConnectorWatch(Set<String> doubted) {
+  ConnectorWatch(String slot, Set<String> doubted) {
+    this.slot = slot;
     this.doubted = doubted;
     unproven = new TreeSet<>(doubted);
   }
@@ -63,7 +65,20 @@ final class ConnectorWatch {
       unproven.addAll(doubted);
       looksSincePass = -1;
     } else if (needsTrial && looksSincePass >= 0) {
-      needsTrial = ++looksSincePass < 2;
+      if (++looksSincePass >= 2) {
+        requireSlot(view);
+        needsTrial = false;
+      }
+    }
+  }
+
+  /** A connector that reads a standby would restart unseen. */
+  private void requireSlot(DatabaseView view) throws LostChanges {
+    DatabaseView.Slot own = view.slots().get(slot);
+    if (own == null || own.sender() == 0) {
+      throw new LostChanges(
+          "the connector runs, but does not read the slot %s on the primary. Have it read the primary, and give its slot.name as the feed's slot"
+              .formatted(slot));
     }
   }
 

@@ -34,6 +34,7 @@ public final class DebeziumFeed {
   private final SortedMap<String, KeyPattern> watched = new TreeMap<>();
   private @Nullable Supplier<String> password;
   private @Nullable String publication;
+  private String slot = "debezium";
   private boolean capturesPublication;
 
   private DebeziumFeed(KafkaCluster cluster, String prefix, String url, String user) {
@@ -74,6 +75,12 @@ public final class DebeziumFeed {
    */
   public DebeziumFeed publication(String name) {
     publication = name;
+    return this;
+  }
+
+  /** Gives the connector's {@code slot.name}, if that is not {@code debezium}. */
+  public DebeziumFeed slot(String name) {
+    slot = name;
     return this;
   }
 
@@ -139,6 +146,7 @@ public final class DebeziumFeed {
         prefix,
         tables,
         new ProbeTable(url, user, password, tables, publication, UncachedNames.SYSTEM),
+        slot,
         capturesPublication);
   }
 }

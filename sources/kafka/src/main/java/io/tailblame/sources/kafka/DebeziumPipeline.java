@@ -13,12 +13,14 @@ import java.util.TreeSet;
  * The topics of a Debezium connector for PostgreSQL, which our probes reach by way of a table.
  *
  * @param watched how each table's rows spell their keys
+ * @param slot the connector's replication slot
  * @param capturesPublication whether a table that is published is known to be captured
  */
 record DebeziumPipeline(
     String prefix,
     SortedMap<String, KeyPattern> watched,
     ProbeTable probeTable,
+    String slot,
     boolean capturesPublication)
     implements Pipeline {
   String transactionTopic() {

@@ -84,7 +84,9 @@ final class DebeziumReader implements TopicReader {
     this.reason = reason;
     this.clock = clock;
     connector =
-        new ConnectorWatch(pipeline.capturesPublication() ? Set.of() : pipeline.watched().keySet());
+        new ConnectorWatch(
+            pipeline.slot(),
+            pipeline.capturesPublication() ? Set.of() : pipeline.watched().keySet());
     identity =
         topics.stream().map(topic -> topic.id() + "/" + topic.partitionCount()).toList()
             + " "

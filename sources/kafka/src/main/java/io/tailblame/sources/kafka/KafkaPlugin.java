@@ -84,6 +84,7 @@ public final class KafkaPlugin implements FeedPlugin {
     }
     tables.forEach((table, key) -> key.parse(text -> changes.watch(table, text)));
     feed.find("publication").ifPresent(name -> changes.publication(name.text()));
+    feed.find("slot").ifPresent(name -> changes.slot(name.text()));
     if (feed.get("captures_publication").or("false").flag()) {
       changes.capturesPublication();
     }

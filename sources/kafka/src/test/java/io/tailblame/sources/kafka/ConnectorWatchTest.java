@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectorWatchTest {
-  private ConnectorWatch watch = new ConnectorWatch(Set.of("t"));
+  private ConnectorWatch watch = new ConnectorWatch("debezium", Set.of("t"));
 
   /** A transaction's id is the time at which it ends. */
   private void see(int nanos, long connectorsSender, long othersSender) throws LostChanges {
@@ -40,6 +42,19 @@ class ConnectorWatchTest {
 
     takeEvent(200, 1);
     assertThat(watch.capturesAll()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 8})
+  void aConnectorThatReadsAStandbyIsRefusedWhoeverReadsThePrimary(long othersSender)
+      throws LostChanges {
+    see(100, 0, othersSender);
+    watch.takeProbe(ProbeTable.stamp(110, true), ProbeTable.TRIAL_EVENTS);
+    takeEvent(115, 1);
+    see(120, 0, othersSender);
+
+    assertThatThrownBy(() -> see(130, 0, othersSender)).hasMessageContaining("read the primary");
+    assertThat(watch.capturesAll()).isFalse();
   }
 
   @Test
@@ -76,7 +91,7 @@ class ConnectorWatchTest {
 
   @Test
   void aConnectorThatCapturesItsPublicationNeedsOnlyATrialAfterARestart() throws LostChanges {
-    watch = new ConnectorWatch(Set.of());
+    watch = new ConnectorWatch("debezium", Set.of());
     passATrial(100, 7);
     see(300, 9, 0);
 
