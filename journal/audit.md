@@ -732,3 +732,12 @@ These then ran with seed 1, on three cores of a busy machine.
 | --- | --- | --- | --- |
 | `events` | 98.37% | 1,109,440 | `NO_SLACK` 1: a page timed out after 517 ms, while another server was starting |
 | `event-values` | 99.60% | 1,149,183 | none |
+
+## The `debezium` trial, again
+
+An earlier run on cold, busy cores had broken `FEEDS_RETURN`, `CONTAINED` and `DEADLINE`. None of those recurred in two runs of seed 1 on four shared cores, so their cause is not known.
+
+| commit | servers | faults | broken |
+| --- | --- | --- | --- |
+| 246fd8bb | warm | 62 | none |
+| 44391b4d | cold | 66 | `NO_SLACK` 1: a timeout came 14 ms late while the source's replies were held |

@@ -255,6 +255,23 @@ class PlanTest extends EachVersion {
   }
 
   @Test
+  void aBadRowLocksNoOtherKeysPartition() throws SQLException {
+    db.sql("CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY LIST (id)");
+    for (int id = 0; id < 20; id++) {
+      db.sql(
+          "CREATE TABLE o%d PARTITION OF orders FOR VALUES IN (%<d); INSERT INTO orders VALUES (%<d)"
+              .formatted(id));
+    }
+    try (Connection other = db.connect()) {
+      Jdbc.execute(other, "BEGIN; LOCK o0, o9");
+      try (OpenSource source = open("SELECT id, 2 / (id - 2) FROM orders WHERE id = ANY(?)")) {
+        assertThat(Outcomes.of("1", "2", "3").lasting(Duration.ofSeconds(10)).from(source))
+            .containsExactly("-2", "failed: PostgreSQL error 22012", "2");
+      }
+    }
+  }
+
+  @Test
   void aJoinOfManyTablesIsNotPlannedForEachKey() throws SQLException, Refusal {
     db.sql("CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY HASH (id)");
     for (int part = 0; part < 32; part++) {
