@@ -149,7 +149,7 @@ final class OpenBackends implements AutoCloseable {
       resources.close();
       throw e;
     }
-    firstSecrets.putIfAbsent(name, plan.config().secrets());
+    firstSecrets.merge(name, plan.config().secrets(), (was, now) -> now.covers(was) ? was : now);
     open.put(name, new Open(plan, plan.config().secrets(), resources, node.scheduler().nanos()));
   }
 

@@ -100,6 +100,16 @@ class OpenBackendsTest {
   }
 
   @Test
+  void aHeaderThatHasBeenTakenAwayHoldsUpNoLaterEditInPlace() {
+    String other = HEADER.replace("Tenant", "Shop");
+    edit(Duration.ZERO, Fleets.renamed(WEB + HEADER));
+    edit(Duration.ofMinutes(2), Fleets.renamed(WEB + other));
+    edit(Duration.ofMinutes(2), Fleets.writtenInPlace(WEB + other.replace("one", "two")));
+
+    assertThat(opened).hasSize(3);
+  }
+
+  @Test
   void aBackendThatAnotherHasFollowedInTheFileIsNotOpenedAgain() {
     edit(Duration.ZERO, Fleets.writtenInPlace(FIRST));
     edit(Duration.ofSeconds(5), Fleets.writtenInPlace(FIRST + NEXT));
