@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectorWatchTest {
   private ConnectorWatch watch = new ConnectorWatch("debezium", Set.of("t"));
@@ -55,6 +56,16 @@ class ConnectorWatchTest {
 
     assertThatThrownBy(() -> see(130, 0, othersSender)).hasMessageContaining("read the primary");
     assertThat(watch.capturesAll()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a quiet table looks just like one that is left out",
+      withExceptions = AssertionError.class)
+  void aQuietTableCostsItsBackendNoHits() throws LostChanges {
+    passATrial(100, 7);
+
+    assertThat(watch.capturesAll()).isTrue();
   }
 
   @Test

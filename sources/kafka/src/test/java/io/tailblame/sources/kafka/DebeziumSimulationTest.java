@@ -19,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A database whose commits show late and whose ids wrap around, a connector that repeats itself,
@@ -49,14 +51,23 @@ class DebeziumSimulationTest {
     final DebeziumReader[] relays = new DebeziumReader[2];
     final int[][] offsets = new int[2][TOPICS.size()];
 
+    final boolean capturesPublication;
+
     World(long seed) {
+      this(seed, true);
+    }
+
+    World(long seed, boolean capturesPublication) {
+      this.capturesPublication = capturesPublication;
       random = new SplittableRandom(seed);
       startRelay(0);
       startRelay(1);
     }
 
     void startRelay(int relay) {
-      relays[relay] = new DebeziumReader(pipelineOfAnotherProcess(), List.of(), "", () -> nowNanos);
+      relays[relay] =
+          new DebeziumReader(
+              pipelineOfAnotherProcess(capturesPublication), List.of(), "", () -> nowNanos);
       Arrays.setAll(offsets[relay], partition -> partitions.get(partition).size());
     }
 
@@ -100,14 +111,23 @@ class DebeziumSimulationTest {
 
     void probe(int relay) throws LostChanges {
       int xid = nextXid++;
+      boolean trial = !capturesPublication && relays[relay].connector.needsTrial();
+      int events = trial ? ProbeTable.TRIAL_EVENTS : 1;
       String columns =
           "'beat': %d, 'reader': '%s', 'nanos': %d"
-              .formatted(++beat, relays[relay].name(), ProbeTable.stamp(nowNanos, false));
-      log(1, ROW.formatted(columns, Integer.toUnsignedString(xid), 1));
-      log(0, END.formatted(Integer.toUnsignedString(xid), 1, ProbeTable.NAME));
+              .formatted(++beat, relays[relay].name(), ProbeTable.stamp(nowNanos, trial));
+      for (int order = 1; order <= events; order++) {
+        String row = order < events ? ROW.replace("'u'", "'c'") : ROW;
+        log(1, row.formatted(columns, Integer.toUnsignedString(xid), order));
+      }
+      log(0, END.formatted(Integer.toUnsignedString(xid), events, ProbeTable.NAME));
       Set<Integer> running = new HashSet<>(open);
       running.addAll(loggedButUnseen.keySet());
-      relays[relay].see(new DatabaseView("", xid, nextXid, running, 0, Map.of()));
+      var view =
+          new DatabaseView(
+              "", xid, nextXid, running, 0, Map.of("debezium", new DatabaseView.Slot(7, 0)));
+      relays[relay].connector.see(view, false, nowNanos);
+      relays[relay].see(view);
     }
 
     void log(int partition, String json) {
@@ -137,10 +157,12 @@ class DebeziumSimulationTest {
     }
   }
 
-  @Test
-  void noRelayVouchesPastAWriteThatItHasNotNamedSinceReadsSawIt() throws LostChanges {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noRelayVouchesPastAWriteThatItHasNotNamedSinceReadsSawIt(boolean capturesPublication)
+      throws LostChanges {
     for (int seed = 0; seed < 60; seed++) {
-      World world = new World(seed);
+      World world = new World(seed, capturesPublication);
       for (int step = 1; step <= 6000; step++) {
         world.step(step % 1000 < 700);
         if (step % 1000 == 850) {
@@ -236,11 +258,10 @@ class DebeziumSimulationTest {
   }
 
   /** Readers of one URL would share their probes. */
-  private static DebeziumPipeline pipelineOfAnotherProcess() {
+  private static DebeziumPipeline pipelineOfAnotherProcess(boolean capturesPublication) {
     String url = "jdbc:postgresql://127.0.0.1:1/" + UUID.randomUUID();
-    return DebeziumFeed.of(KafkaCluster.at("127.0.0.1:1"), "s", url, "u")
-        .watch("t", "id")
-        .capturesPublication()
-        .pipeline();
+    DebeziumFeed feed =
+        DebeziumFeed.of(KafkaCluster.at("127.0.0.1:1"), "s", url, "u").watch("t", "id");
+    return (capturesPublication ? feed.capturesPublication() : feed).pipeline();
   }
 }
