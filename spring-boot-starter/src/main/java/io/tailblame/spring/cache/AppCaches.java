@@ -50,7 +50,7 @@ final class AppCaches implements AutoCloseable {
     managers.forEach(manager -> standIns.enter(manager, movable, survey::isBean));
     for (String name : names) {
       if (inPlaceOf(fallback.get(), name) instanceof CachePart part
-          && !survey.isBean(part.store())) {
+          && (part.replaced() == null || !survey.isBean(part.replaced()))) {
         part.whole().parts().hear(part.store());
       }
     }

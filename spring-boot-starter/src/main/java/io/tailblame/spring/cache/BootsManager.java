@@ -14,13 +14,17 @@ import org.slf4j.LoggerFactory;
 import org.springframework.beans.BeanUtils;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.DirectFieldAccessor;
-import org.springframework.beans.InvalidPropertyException;
+import org.springframework.beans.factory.BeanCreationException;
 import org.springframework.beans.factory.BeanFactory;
+import org.springframework.boot.context.properties.bind.Bindable;
+import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.util.LambdaSafe;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
+import org.springframework.cache.support.CompositeCacheManager;
 import org.springframework.cache.support.NoOpCacheManager;
 import org.springframework.core.ResolvableType;
+import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
@@ -42,11 +46,15 @@ final class BootsManager {
 
   private final BeanFactory beans;
   private final String type;
+  private final List<String> names;
 
-  /** Takes {@code spring.cache.type}. */
-  BootsManager(BeanFactory beans, String type) {
+  BootsManager(BeanFactory beans, Environment environment) {
     this.beans = beans;
-    this.type = type;
+    this.type = environment.getProperty("spring.cache.type", "");
+    this.names =
+        Binder.get(environment)
+            .bind("spring.cache.cache-names", Bindable.listOf(String.class))
+            .orElseGet(List::of);
   }
 
   /** Returns a manager of local caches, in the class that the app expects. */
@@ -72,8 +80,11 @@ final class BootsManager {
               ResolvableType.forClassWithGenerics(CacheLoader.class, Object.class, Object.class))
           .ifUnique(it -> new BeanWrapperImpl(manager).setPropertyValue("cacheLoader", it));
     }
+    if (!names.isEmpty()) {
+      new BeanWrapperImpl(manager).setPropertyValue("cacheNames", names);
+    }
     customize(manager, "CacheManagerCustomizer");
-    return manager;
+    return new CompositeCacheManager(manager, plain()); // A list of names need not be complete.
   }
 
   @SuppressWarnings("unchecked")
@@ -102,9 +113,12 @@ final class BootsManager {
       Object builder =
           BeanUtils.instantiateClass(
               classOf(REDIS + "cache.RedisCacheManager$RedisCacheManagerBuilder"));
+      @SuppressWarnings("unchecked")
+      var byName = (Map<String, Object>) requireNonNull(field(builder, "initialCaches"));
+      names.forEach(name -> byName.put(name, defaultsOf(builder)));
       customize(builder, "RedisCacheManagerBuilderCustomizer");
-      settings.add(requireNonNull(field(builder, "defaultCacheConfiguration")));
-      settings.addAll(((Map<?, ?>) requireNonNull(field(builder, "initialCaches"))).values());
+      settings.add(defaultsOf(builder));
+      settings.addAll(byName.values());
       return Stream.concat(
               Stream.ofNullable(field(builder, "cacheWriter")),
               settings.stream().flatMap(BootsManager::makersOfKeys))
@@ -112,9 +126,15 @@ final class BootsManager {
           .filter(name -> !name.startsWith(REDIS))
           .findFirst()
           .orElse(null);
-    } catch (InvalidPropertyException e) {
+    } catch (BeanCreationException tooSoon) {
+      throw tooSoon;
+    } catch (RuntimeException e) {
       return "a setting that cannot be read (%s)".formatted(e.getMessage());
     }
+  }
+
+  private static Object defaultsOf(Object builder) {
+    return requireNonNull(field(builder, "defaultCacheConfiguration"));
   }
 
   private static Stream<Object> makersOfKeys(Object settings) {

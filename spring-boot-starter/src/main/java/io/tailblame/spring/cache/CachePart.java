@@ -27,10 +27,17 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
   @Override
   public @Nullable ValueWrapper get(Object key) {
     ValueWrapper hit = whole.get(whole.numberOf(store), key);
-    Cache apps = replaced;
-    return hit == null && apps != null && SpringsCaches.nativeOf(apps) instanceof LoadingCache
-        ? whole.natives.use(SpringsCaches.undecorated(apps), () -> apps.get(key))
-        : hit;
+    // An annotation has its method to run. The app's own code may rely on the loader.
+    if (hit == null
+        && replaced != null
+        && CallScope.ofAnnotation() == null
+        && SpringsCaches.nativeOf(replaced) instanceof LoadingCache) {
+      whole.explain(
+          "has no bound on the values of its CacheLoader",
+          "Caffeine keeps those itself. Pass the loader to Cache.get");
+      return replaced.get(key);
+    }
+    return hit;
   }
 
   @Override

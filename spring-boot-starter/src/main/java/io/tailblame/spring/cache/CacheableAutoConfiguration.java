@@ -110,7 +110,7 @@ public class CacheableAutoConfiguration {
         environment,
         table.getIfAvailable(),
         replaced,
-        new BootsManager(beans, environment.getProperty("spring.cache.type", "")));
+        new BootsManager(beans, environment));
   }
 
   @Bean

@@ -35,11 +35,10 @@ final class Imitations {
   private static final Set<String> VIEWS =
       Set.of("asMap", "keySet", "entrySet", "values", "synchronous");
 
-  private static final Pattern COUNTS =
-      Pattern.compile("size|estimatedSize|mappingCount|isEmpty|stats|policy|cleanUp|toString");
-
-  /** These neither evict nor find keys to evict. */
-  private static final Pattern LOOKUPS = Pattern.compile("(get|contains).*");
+  /** The methods of a native cache that neither evict nor find keys to evict. */
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          "(get|contains).*|size|estimatedSize|mappingCount|isEmpty|stats|policy|cleanUp|toString");
 
   /** No proxy can be defined in the JDK's own package. */
   @SuppressWarnings("serial")
@@ -67,8 +66,7 @@ final class Imitations {
         apps instanceof ConcurrentMapCache
             ? ConcurrentMap.class
             : async == null ? CAFFEINES : AsyncCache.class;
-    Object store =
-        clearing(called.whole(), apps, type, requireNonNullElse(async, apps.getNativeCache()));
+    Object store = clearing(called.whole(), type, requireNonNullElse(async, apps.getNativeCache()));
     Enhancer subclass = new Enhancer();
     subclass.setSuperclass(apps.getClass());
     InvocationHandler toPart =
@@ -103,26 +101,21 @@ final class Imitations {
    * Returns a proxy of a native cache, or of a view of it. That holds none of tailblame's keys, so
    * changing or listing it stands for all.
    */
-  private static Object clearing(TailblameCache whole, Cache apps, Class<?> type, Object view) {
+  private static Object clearing(TailblameCache whole, Class<?> type, Object view) {
     MethodInterceptor advice =
         call -> {
           Method method = call.getMethod();
-          NativeCaches.Use<Object, Throwable> use =
-              () -> AopUtils.invokeJoinpointUsingReflection(view, method, call.getArguments());
-          if (COUNTS.matcher(method.getName()).matches()) {
-            return use.run();
-          }
-          if (VIEWS.contains(method.getName()) && method.getReturnType().isInterface()) {
-            return clearing(whole, apps, method.getReturnType(), requireNonNull(use.run()));
-          }
-          if (!LOOKUPS.matcher(method.getName()).matches()) {
+          boolean isView = VIEWS.contains(method.getName()) && method.getReturnType().isInterface();
+          if (!isView && !HARMLESS.matcher(method.getName()).matches()) {
             whole.explain(
                 "is cleared on every instance by calls to its native cache",
                 method.getName()
                     + " may be part of an eviction. Call evict, or ask only for sizes");
             whole.announce(CacheKey.EVERY_KEY);
           }
-          return whole.natives.use(apps, use);
+          Object result =
+              AopUtils.invokeJoinpointUsingReflection(view, method, call.getArguments());
+          return isView ? clearing(whole, method.getReturnType(), requireNonNull(result)) : result;
         };
     ProxyFactory proxies = new ProxyFactory();
     proxies.setTargetClass(

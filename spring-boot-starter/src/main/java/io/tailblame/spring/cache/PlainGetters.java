@@ -21,6 +21,7 @@ import org.springframework.asm.MethodVisitor;
 import org.springframework.asm.Opcodes;
 import org.springframework.asm.SpringAsmInfo;
 import org.springframework.asm.Type;
+import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.core.convert.TypeDescriptor;
 import org.springframework.expression.AccessException;
 import org.springframework.expression.EvaluationContext;
@@ -97,7 +98,19 @@ final class PlainGetters implements PropertyAccessor, MethodResolver {
         : FIELDS
             .get(target.getClass())
             .computeIfAbsent(
-                property, it -> find(target.getClass(), it).filter(Field::trySetAccessible));
+                property,
+                it ->
+                    find(target.getClass(), it)
+                        .filter(
+                            field ->
+                                !mayChangeAtFlush(target.getClass(), field)
+                                    && field.trySetAccessible()));
+  }
+
+  /** JPA runs an entity's callbacks during the commit. */
+  private static boolean mayChangeAtFlush(Class<?> type, Field field) {
+    return MergedAnnotations.from(type).isPresent("jakarta.persistence.Entity")
+        && !MergedAnnotations.from(field).isPresent("jakarta.persistence.Id");
   }
 
   /** Looks in the order that Spring's own accessor does. */

@@ -8,8 +8,10 @@ import static org.springframework.transaction.config.TransactionManagementConfig
 
 import java.lang.reflect.Method;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.interceptor.CacheOperation;
 import org.springframework.cache.interceptor.CacheOperationSource;
@@ -121,11 +124,15 @@ final class RenewalSurvey {
     return null;
   }
 
-  /** Returns whether a cache or native cache is itself a bean, which any code may look up. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean isBean(Object cache) {
+  /** Returns whether a cache or its store is itself a bean, which any code may look up. */
+  boolean isBean(Cache cache) {
+    Set<Object> ways = Collections.newSetFromMap(new IdentityHashMap<>());
+    Stream.of(cache, SpringsCaches.nativeOf(cache), SpringsCaches.field(cache, "asyncCache"))
+        .flatMap(Stream::ofNullable)
+        .forEach(ways::add);
     return Stream.of(beans.getSingletonNames())
-        .anyMatch(name -> !beans.isCurrentlyInCreation(name) && beans.getSingleton(name) == cache);
+        .anyMatch(
+            name -> !beans.isCurrentlyInCreation(name) && ways.contains(beans.getSingleton(name)));
   }
 
   /** Returns whether a method that names its own manager keeps futures in a cache of this name. */

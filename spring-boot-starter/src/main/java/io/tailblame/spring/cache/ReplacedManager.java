@@ -51,7 +51,7 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
       List<String> caches = List.of(beans.getBeanNamesForType(Cache.class, true, false));
       BeanFactory parent = beans.getParentBeanFactory();
       found = parent == null ? null : springsChoice(parent);
-      isBoots = caches.isEmpty() && found == null && !beans.containsBean("cacheResolver");
+      isBoots = found == null && !beans.containsBean("cacheResolver");
       finder = () -> ofCacheBeans(beans, caches);
     } else {
       beans.getBeanDefinition(apps.get(0)).setPrimary(false);
@@ -92,7 +92,7 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
     return found;
   }
 
-  /** Returns whether Spring Boot would have made it, from its properties and customizers. */
+  /** Returns whether Spring Boot may have made it, from its properties and customizers. */
   boolean isBoots() {
     return isBoots;
   }

@@ -35,7 +35,7 @@ final class StandIns implements AutoCloseable {
    * @param isHeld whether the app can reach this cache or native cache past the manager
    */
   @SuppressWarnings("unchecked")
-  void enter(CacheManager manager, List<TailblameCache> backends, Predicate<Object> isHeld) {
+  void enter(CacheManager manager, List<TailblameCache> backends, Predicate<Cache> isHeld) {
     if (SpringsCaches.field(manager, "cacheMap") instanceof Map<?, ?> caches) {
       for (TailblameCache whole : backends) {
         Place place = new Place(manager, (Map<String, Cache>) caches, whole, isHeld);
@@ -60,14 +60,14 @@ final class StandIns implements AutoCloseable {
     private final CacheManager manager;
     private final Map<String, Cache> caches;
     private final TailblameCache whole;
-    private final Predicate<Object> isHeld;
+    private final Predicate<Cache> isHeld;
     private @Nullable Cache displaced;
 
     Place(
         CacheManager manager,
         Map<String, Cache> caches,
         TailblameCache whole,
-        Predicate<Object> isHeld) {
+        Predicate<Cache> isHeld) {
       this.manager = manager;
       this.caches = caches;
       this.whole = whole;
@@ -87,7 +87,7 @@ final class StandIns implements AutoCloseable {
       // The app may have named this manager to get a cache apart, so only evictions are shared.
       CachePart named = new CachePart(whole, this, apps);
       caches.put(whole.name(), imitations.of(apps, named, new CachePart(whole, store, apps)));
-      if (!isHeld.test(apps) && !isHeld.test(store)) {
+      if (!isHeld.test(apps)) {
         whole.parts().hear(store);
         whole.parts().hear(this);
       }

@@ -56,8 +56,6 @@ final class TailblameCache {
   /** What a lookup comes to: a value, or else the load that the caller must now make. */
   private record Found(@Nullable ValueWrapper value, @Nullable OpenLoad load) {}
 
-  final NativeCaches natives;
-
   private final String name;
   private final long boundNanos;
   private final AsideCache entries;
@@ -83,7 +81,6 @@ final class TailblameCache {
       Function<Consumer<String>, EntryCodec> codec,
       @Nullable AppChangeTables changeTables) {
     this.name = name;
-    this.natives = new NativeCaches(name);
     this.boundNanos = bound.toNanos();
     this.entries = entries;
     this.parts = parts;

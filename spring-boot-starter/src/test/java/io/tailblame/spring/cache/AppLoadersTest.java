@@ -7,13 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.jcache.spi.CaffeineCachingProvider;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.cache.configuration.MutableConfiguration;
@@ -23,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.cache.autoconfigure.CacheManagerCustomizer;
+import org.springframework.boot.cache.autoconfigure.JCacheManagerCustomizer;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.caffeine.CaffeineCache;
@@ -84,39 +82,80 @@ class AppLoadersTest {
         Customizers.class,
         OwnClass.class
       })
-  void aMissAsksTheLoaderFirstAndItsValueLastsUnderTwoSeconds(Class<?> setup) {
+  void theAppsOwnMissAsksTheLoaderOnce(Class<?> setup) {
     try (Shop shop = Shop.withNoDatabase(setup)) {
       Cache unnamed = shop.context().getBean(CacheManager.class).getCache("rates");
       Supplier<List<String>> lookups =
           () ->
-              List.of(
-                  String.valueOf(unnamed.get("EUR", String.class)),
-                  shop.sales().find("EUR", () -> "the method's"));
+              Stream.of(unnamed, shop.cache())
+                  .map(it -> String.valueOf(it.get("EUR", String.class)))
+                  .toList();
       List<String> before = lookups.get();
 
       assertThat(before).allMatch(it -> it.startsWith("rate"));
       assertThat(unnamed.get("XXX")).isNull();
-      assertThat(shop.sales().find("XXX", () -> "the method's")).isEqualTo("the method's");
-      eventually().until(() -> lookups.get().equals(lookups.get()));
+      // Each further load would take Caffeine's lock, for which others wait with no limit.
       letTheBoundPass();
-      assertThat(lookups.get()).doesNotContainAnyElementsOf(before);
+      assertThat(lookups.get()).isEqualTo(before);
     }
   }
 
   @Test
-  void whatTheAppLoadsThroughANativeCacheLastsUnderTwoSeconds() {
-    try (Shop plain = Shop.withNoDatabase();
-        Shop loading = Shop.withNoDatabase(LoadingManager.class)) {
-      var map = ((CaffeineCache) plain.cache()).getNativeCache();
-      var rates = (LoadingCache<Object, Object>) ((CaffeineCache) loading.cache()).getNativeCache();
-      Supplier<List<Object>> lookups =
-          () -> List.of(map.get(1, key -> UUID.randomUUID()), rates.get("EUR"));
+  @ExpectedToFail(
+      value = "Caffeine keeps these values itself",
+      withExceptions = AssertionError.class)
+  void whatCaffeineLoadsItselfLastsUnderTwoSeconds() {
+    try (Shop shop = Shop.withNoDatabase()) {
+      var rates =
+          ((CaffeineCache) shop.context().getBean(CacheManager.class).getCache("rates"))
+              .getNativeCache();
+      var unused = rates.get(1, key -> "old");
 
-      eventually().until(() -> lookups.get().equals(lookups.get()));
-      List<Object> before = lookups.get();
       letTheBoundPass();
 
-      assertThat(lookups.get()).doesNotContainAnyElementsOf(before);
+      assertThat(rates.get(1, key -> "new")).isEqualTo("new");
+    }
+  }
+
+  static class NamedLoading {
+    @Bean
+    CacheManager old() {
+      return new LoadingManager();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a loading cache stays in the app's manager",
+      withExceptions = AssertionError.class)
+  void aLoadingCacheWhoseManagerIsNamedLastsUnderTwoSeconds() {
+    try (Shop shop =
+        Shop.withNoDatabase(
+            NamedLoading.class,
+            AppManagersTest.Naming.class,
+            "tailblame.cacheable.caches.sales.max-staleness=2s")) {
+      var naming = shop.context().getBean(AppManagersTest.Naming.class);
+      UUID before = naming.find(1);
+
+      letTheBoundPass();
+
+      assertThat(naming.find(1)).isNotEqualTo(before);
+    }
+  }
+
+  static class MoreNames extends LoaderBean {
+    @Bean
+    CacheManagerCustomizer<CaffeineCacheManager> menu() {
+      return manager -> manager.setCacheNames(List.of("menu"));
+    }
+  }
+
+  @Test
+  void aCustomizerThatListsNamesLosesNoOtherCache() {
+    try (Shop shop = Shop.withNoDatabase(MoreNames.class, "spring.cache.cache-names=rates")) {
+      assertThat(shop.sales().find(1, () -> "sold")).isEqualTo("sold");
+      assertThat(shop.context().getBean(CacheManager.class).getCache("rates").get("EUR"))
+          .isNotNull();
     }
   }
 
@@ -133,67 +172,6 @@ class AppLoadersTest {
 
       assertThat(shop.find(1)).isNotEqualTo(before);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Caffeine shares a load of any age",
-      withExceptions = AssertionError.class)
-  void aLookupDoesNotJoinALoadersOldLoad() throws Exception {
-    try (Shop shop = Shop.withNoDatabase(CaffeineCacheManager.class)) {
-      ThreadLocal<Runnable> afterLoad = ThreadLocal.withInitial(() -> () -> {});
-      shop.context()
-          .getBean(CaffeineCacheManager.class)
-          .registerCustomCache(
-              "rates",
-              Caffeine.newBuilder()
-                  .maximumSize(9)
-                  .executor(upkeep -> afterLoad.get().run())
-                  .build());
-      var rates =
-          ((CaffeineCache) shop.context().getBean(CacheManager.class).getCache("rates"))
-              .getNativeCache();
-      FutureTask<Object> late = new FutureTask<>(() -> rates.get(1, key -> "new"));
-      // The loading thread would remove its old value, so it is held while the other wakes.
-      afterLoad.set(() -> Shop.call(late::get));
-      Thread caller = new Thread(late);
-
-      var unused =
-          rates.get(
-              1,
-              key -> {
-                letTheBoundPass();
-                caller.start();
-                eventually().until(() -> late.isDone() || waitsInAMap(caller));
-                return "old";
-              });
-
-      assertThat(late.get()).isEqualTo("new");
-    }
-  }
-
-  @Test
-  void aLookupDoesNotWaitForAnotherKeysLoad() {
-    try (Shop shop = Shop.withNoDatabase()) {
-      var rates = ((CaffeineCache) shop.cache()).getNativeCache();
-      FutureTask<Object> other = new FutureTask<>(() -> rates.get(2, key -> "quick"));
-
-      var unused =
-          rates.get(
-              1,
-              key -> {
-                letTheBoundPass();
-                new Thread(other).start();
-                assertThat(other).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("quick");
-                return "slow";
-              });
-    }
-  }
-
-  private static boolean waitsInAMap(Thread thread) {
-    return thread.getState() == Thread.State.BLOCKED
-        && Stream.of(thread.getStackTrace())
-            .anyMatch(it -> it.getMethodName().startsWith("compute"));
   }
 
   static class ReadThrough implements javax.cache.integration.CacheLoader<Object, Object> {
@@ -223,6 +201,28 @@ class AppLoadersTest {
   @Test
   void aJCacheThatReadsThroughStillDoes() {
     try (Shop shop = Shop.withNoDatabase(ReadThrough.class)) {
+      assertThat(shop.cache().get("EUR", String.class)).isEqualTo("rate");
+    }
+  }
+
+  static class BootsReadThrough {
+    @Bean
+    JCacheManagerCustomizer sales() {
+      return manager ->
+          manager.createCache(
+              "sales",
+              new MutableConfiguration<>()
+                  .setReadThrough(true)
+                  .setCacheLoaderFactory(ReadThrough::new));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Spring Boot makes no JCache manager",
+      withExceptions = AssertionError.class)
+  void aJCacheOfSpringBootsManagerStillReadsThrough() {
+    try (Shop shop = Shop.withNoDatabase(BootsReadThrough.class)) {
       assertThat(shop.cache().get("EUR", String.class)).isEqualTo("rate");
     }
   }

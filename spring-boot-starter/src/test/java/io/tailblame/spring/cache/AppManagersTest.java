@@ -4,6 +4,8 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.util.List;
 import java.util.Map;
@@ -237,6 +239,30 @@ class AppManagersTest {
     @Bean
     static Cache salesCache() {
       return new ConcurrentMapCache("sales");
+    }
+  }
+
+  static class AsyncBean {
+    @Bean
+    static AsyncCache<Object, Object> store() {
+      return Caffeine.newBuilder().buildAsync();
+    }
+
+    @Bean
+    static CacheManager old(AsyncCache<Object, Object> store) {
+      CaffeineCacheManager manager = new CaffeineCacheManager();
+      manager.registerCustomCache("sales", store);
+      return manager;
+    }
+  }
+
+  @Test
+  void aCacheWhoseAsyncCacheIsABeanDoesNotLast() {
+    try (Shop shop = start(AsyncBean.class);
+        Shop plain = start()) {
+      plain.awaitRenewals();
+
+      assertThat(Shop.lasts(() -> shop.find(1L))).isFalse();
     }
   }
 

@@ -461,25 +461,32 @@ class AppSetupsTest {
       value = "the write commits before anything can tell other instances of it",
       withExceptions = AssertionError.class)
   void aWriterThatCrashesAsItsFirstEvictionIsRefusedLeavesNoStaleValue() {
-    postgres.sql(
-        "CREATE ROLE doomed SUPERUSER LOGIN PASSWORD 'word'; GRANT ALL ON sales TO doomed");
-    try (Shop reader = start();
-        Shop writer =
-            Shop.start(
-                postgres.url(),
-                "doomed",
-                "spring.datasource.password=word",
-                POOL + "maximum-pool-size=1")) {
-      reader.awaitRenewals();
-      UUID before = reader.find(1L);
-      // Only the write's own connection is left, so the writer is as silent after it as if dead.
-      postgres.sql("ALTER ROLE doomed NOSUPERUSER NOLOGIN");
-      endSessionsOutsideThePool(writer, "doomed");
+    // A late feed could end one value by chance.
+    for (int turn = 1; turn <= 3; turn++) {
+      String role = "doomed" + turn;
+      postgres.sql(
+          "CREATE ROLE %1$s SUPERUSER LOGIN PASSWORD 'word'; GRANT ALL ON sales TO %1$s"
+              .formatted(role));
+      try (Shop reader = start();
+          Shop writer =
+              Shop.start(
+                  postgres.url(),
+                  role,
+                  "spring.datasource.password=word",
+                  POOL + "maximum-pool-size=1")) {
+        reader.awaitRenewals();
+        UUID before = reader.find(1L);
+        // Only the write's own connection is left, so the writer is as silent after it as if dead.
+        postgres.sql("ALTER ROLE " + role + " NOSUPERUSER NOLOGIN");
+        endSessionsOutsideThePool(writer, role);
 
-      writer.sell(1);
-      letTheBoundPass();
+        writer
+            .sales()
+            .write(1, () -> writer.jdbc().update("INSERT INTO sales SELECT count(*) FROM sales"));
+        letTheBoundPass();
 
-      assertThat(reader.find(1L)).isNotEqualTo(before);
+        assertThat(reader.find(1L)).isNotEqualTo(before);
+      }
     }
   }
 

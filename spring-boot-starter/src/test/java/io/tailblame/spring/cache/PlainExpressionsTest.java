@@ -2,6 +2,8 @@ package io.tailblame.spring.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import jakarta.persistence.Entity;
+import jakarta.persistence.Id;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -9,11 +11,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.aop.framework.ProxyFactory;
 
 class PlainExpressionsTest {
+  @Entity
+  static class Row {
+    @Id public long id = 3;
+    public String slug = "draft";
+  }
+
   record Owner(String name) {}
 
   public static class Product {
     public String sku = "a7";
     public int doubled = 2;
+    public Row row = new Row();
     long number = 7;
     boolean live = true;
     Owner owner = new Owner("ann");
@@ -56,6 +65,7 @@ class PlainExpressionsTest {
           'all'; all
           "#p0"; 1
           "#p1.id"; 7
+          "#p1.row.id"; 3
           "#p1.getOwner().name().toUpperCase()"; ANN
           "#p1.sku + '-' + #a0"; a7-1
           {#p0, #p1.owner.name}; [1, ann]
@@ -72,6 +82,7 @@ class PlainExpressionsTest {
       strings = {
         "#p1.doubled",
         "#p1.number",
+        "#p1.row.slug",
         "#p1.getDoubled()",
         "#p1.toString()",
         "#p1.sku.getClass().getName()",

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.cache.autoconfigure.RedisCacheManagerBuilderCustomizer;
+import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
 import org.springframework.context.annotation.Bean;
 import org.springframework.data.redis.cache.RedisCacheConfiguration;
 import org.springframework.data.redis.serializer.RedisSerializationContext.SerializationPair;
@@ -49,10 +51,33 @@ class RedisSettingsTest {
     }
   }
 
+  static class BesideACacheBean extends Prefix {
+    @Bean
+    Cache tokens(CacheManager manager) {
+      return manager.getCache("tokens");
+    }
+  }
+
+  static class PrefixOfListedCaches {
+    @Bean
+    RedisCacheManagerBuilderCustomizer settings() {
+      return builder ->
+          List.copyOf(builder.getConfiguredCaches())
+              .forEach(name -> builder.withCacheConfiguration(name, Prefix.settings()));
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(classes = {Prefix.class, PrefixOfOneCache.class, Serializer.class})
+  @ValueSource(
+      classes = {
+        Prefix.class,
+        PrefixOfOneCache.class,
+        Serializer.class,
+        BesideACacheBean.class,
+        PrefixOfListedCaches.class
+      })
   void noTenantGetsAnothersValue(Class<?> setup) {
-    try (Shop shop = Shop.withNoDatabase(setup)) {
+    try (Shop shop = Shop.withNoDatabase(setup, "spring.cache.cache-names=sales")) {
       for (String tenant : List.of("north", "south", "east")) {
         TENANT.set(tenant);
         assertThat(shop.sales().find(1, TENANT::get)).isEqualTo(tenant);

@@ -1,0 +1,11 @@
+# Puts to a write-through JCache of Spring Boot's manager are lost
+
+**Open. Found by** an independent, model-run test of Spring apps, after the fixes to keys and loaders.
+
+**Showed.** 0 of 20 puts reached the table.
+
+**Cause.** Spring Boot makes no manager beside tailblame's, so that JCache never exists.
+
+**Fix.** None has been tried. Only making the manager shows whether a cache writes through. Refusing every app that has JCache settings would stop the many whose caches do not. A manager that is the app's own bean works.
+
+**Test.** `AppLoadersTest.aJCacheOfSpringBootsManagerStillReadsThrough`, expected to fail.
