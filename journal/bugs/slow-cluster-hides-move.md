@@ -8,6 +8,8 @@
 
 **Rejected.** Failing whenever that login fails. A frozen or removed node at `url` would then fail every primary's keys.
 
+At first, a frozen node at `url` that the cluster had forgotten failed every lookup. An address at which this cluster has had a node now raises no doubt: `aFrozenNodeAtTheConfiguredAddressFailsNothingOnceItIsForgotten`.
+
 **Left.** A cluster that refuses the login looks like a full node of ours, or a proxy whose node was removed. `RedisClusterTest.aNewClusterThatRefusesLoginsDoesNotHideTheMove` is expected to fail.
 
 **Cost.** If a proxy at `url` hangs in front of a healthy cluster, lookups now fail, as they do for a single Redis.

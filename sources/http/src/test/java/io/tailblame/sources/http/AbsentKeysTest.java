@@ -324,6 +324,11 @@ class AbsentKeysTest {
           """
           'status':'ok','skipped':[]  | 'status':'ok','skipped':['b']
           'status':'ok','note':'fine' | 'status':'ok','note':'Teil 2 antwortet nicht'
+          'note':''                   | 'note':'dial tcp: lookup p2: no such host'
+          'note':''                   | 'note':'invalid signature'
+          'missing_shards':0          | 'missing_shards':1
+          'status':'ok'               | 'status':'ok','note':'no healthy upstream'
+          '_shards':{'successful':2}  | '_shards':{'successful':1}
           'health':'green'            | 'health':'yellow'
           'shards':{'down':0}         | 'shards':{'down':1}
           'warnings':[]               | 'warnings':['shard 2 failed: host not found']
@@ -343,6 +348,10 @@ class AbsentKeysTest {
       textBlock =
           """
           'missing':[]              | 'missing':['b']
+          'unresolved':[]           | 'unresolved':['b']
+          'note':''                 | 'note':'Unknown ids: b'
+          'source':'cache'          | 'source':'database'
+          'statuses':{'a':200}      | 'statuses':{'z':200,'b':404}
           'notFound':{}             | 'notFound':{'b':true}
           'warnings':[]             | 'warnings':[{'id':'b','why':'No such product'}]
           'message':'All is well'   | 'message':'Some products do not exist'

@@ -260,6 +260,14 @@ class DeployTest {
   }
 
   @Test
+  void aChangeEndpointStartsByNamingEveryKey() {
+    ChangeEndpoint changes = new ChangeEndpoint();
+
+    assertThat(changes.reply(changes.batchHeaders().get(Protocol.POSITION_HEADER)).lines())
+        .contains(Protocol.escape("{}*"));
+  }
+
+  @Test
   void aNewChangeEndpointCoversTheOldProcessesLastWritesForALoneServer() {
     ChangeEndpoint young = new ChangeEndpoint(() -> skippedNanos, /* hasPredecessor= */ true);
     try (Release successor = new Release(database, young)) {

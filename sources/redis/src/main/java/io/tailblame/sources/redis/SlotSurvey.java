@@ -11,6 +11,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -77,6 +79,9 @@ final class SlotSurvey implements AutoCloseable {
    * configured address.
    */
   private volatile long nodeWasSilentNanos = Long.MIN_VALUE;
+
+  /** Where this cluster has had nodes. A login that hangs there is not taken for a move. */
+  private final Set<SocketAddress> ownAddresses = ConcurrentHashMap.newKeySet();
 
   private volatile long movedNanos = Long.MIN_VALUE;
 
@@ -213,6 +218,7 @@ final class SlotSurvey implements AutoCloseable {
   private void leaveCluster() {
     if (latest != null) {
       latest = null;
+      ownAddresses.clear();
       movedNanos = Clock.SYSTEM.nanos();
       lostPrimaryNanos = movedNanos;
     }
@@ -328,7 +334,11 @@ final class SlotSurvey implements AutoCloseable {
     private Socket dial(JedisSocketFactory sockets) {
       long beganNanos = Clock.SYSTEM.nanos();
       Socket socket = sockets.createSocket();
-      if (node == null && seedUnknownSinceNanos == NOT_WAITING) {
+      if (node != null) {
+        ownAddresses.add(socket.getRemoteSocketAddress());
+      } else if (ownAddresses.contains(socket.getRemoteSocketAddress())) {
+        seedUnknownSinceNanos = NOT_WAITING;
+      } else if (seedUnknownSinceNanos == NOT_WAITING) {
         seedUnknownSinceNanos = beganNanos;
       }
       return socket;

@@ -333,12 +333,31 @@ class RedisClusterTest implements SourceContract, FeedContract {
       name.moveTo(green.nodes.get(0).port());
       letTheBoundPass();
 
-      assertThat(Outcomes.of(key).from(moving)).doesNotContain("blue");
+      assertThat(Stream.generate(() -> Outcomes.of(key).from(moving).get(0)).limit(20))
+          .doesNotContain("blue");
+    }
+  }
+
+  @Test
+  void aFrozenNodeAtTheConfiguredAddressFailsNothingOnceItIsForgotten() {
+    String key = cluster.keyAt(1);
+    String id = cluster.at(SPARE).clusterMyId();
+    try (OpenSource late = RedisBackend.at(cluster.nodes.get(SPARE).url()).cluster().openSource()) {
+      Outcomes.of(key).from(late);
+      cluster.nodes.get(SPARE).pause();
+      Stream.of(0, 1, 2).forEach(it -> cluster.at(it).clusterForget(id));
+      for (long endNanos = System.nanoTime() + 3_000_000_000L; System.nanoTime() < endNanos; ) {
+        assertThat(Outcomes.of(key).from(late)).containsExactly(Outcomes.NOT_FOUND);
+      }
+    } finally {
+      cluster.nodes.get(SPARE).resume();
     }
   }
 
   @Test
   void aFrozenNodeAtTheConfiguredAddressFailsNoOtherPrimarysKeys() {
+    Stream.of(0, 1, 2, SPARE)
+        .forEach(it -> cluster.at(it).configSet("cluster-node-timeout", "60000"));
     String key = cluster.keyAt(1);
     Outcomes.of(key).from(source);
     cluster.nodes.get(0).pause();

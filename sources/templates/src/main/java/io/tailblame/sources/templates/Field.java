@@ -5,6 +5,8 @@ import static io.tailblame.sources.templates.UsualWords.ALARMING;
 import static io.tailblame.sources.templates.UsualWords.ALL_WELL;
 import static io.tailblame.sources.templates.UsualWords.EFFORT;
 import static io.tailblame.sources.templates.UsualWords.GOOD_STATUS;
+import static io.tailblame.sources.templates.UsualWords.MACHINERY;
+import static io.tailblame.sources.templates.UsualWords.PLAIN_ABSENCE;
 import static io.tailblame.sources.templates.UsualWords.plain;
 import static io.tailblame.sources.templates.UsualWords.wholePlain;
 
@@ -63,8 +65,13 @@ record Field(
 
   /** Returns whether a key that does not exist is a usual reason for it. */
   boolean suitsAbsence() {
-    return ABSENCE.has(plain(path + name))
-        || EFFORT.has(plain(name))
-        || ABSENCE.has(wholePlain(text));
+    boolean saysAbsence =
+        ABSENCE.has(plain(path + name))
+            || (repeatsKeys ? ABSENCE : PLAIN_ABSENCE).has(wholePlain(text));
+    return EFFORT.has(plain(name)) || (saysAbsence && !isAboutMachinery());
+  }
+
+  boolean isAboutMachinery() {
+    return MACHINERY.has(wholePlain(path + name + text));
   }
 }

@@ -46,9 +46,11 @@ final class ReplyHabits {
     boolean saidSuccess;
     boolean repeatedKeys;
 
-    /** A number that has come only once may be an id or a time. */
-    boolean isSteady() {
-      return words.size() == 1 && !repeatedKeys && (replies > 1 || !hasNumber());
+    /** A number that has come only once may be an id or a time, unless it counts machines. */
+    boolean isSteady(Field now) {
+      return words.size() == 1
+          && !repeatedKeys
+          && (replies > 1 || !hasNumber() || now.isAboutMachinery());
     }
 
     /** Returns whether it had a number other than zero, which may have counted keys. */
@@ -170,15 +172,17 @@ final class ReplyHabits {
     if (field.isUsual()) {
       return Likeness.SAME;
     }
-    boolean hasChanged = habit == null ? successes > 0 : habit.isSteady();
-    boolean mayCountItems = field.word().equals("0");
-    if (!hasChanged || mayCountItems) {
+    boolean hasChanged = habit == null ? successes > 0 : habit.isSteady(field);
+    boolean mayCountItems = field.word().equals("0") && !field.isAboutMachinery();
+    if (!hasChanged || mayCountItems || field.word().equals("200")) {
       return Likeness.SAME_BUT_FOR_NOISE;
     }
+    boolean mayBeAboutItems =
+        (habit != null && habit.hasNumber()) || (replySaysSuccess && field.startsWithNo());
     boolean isExplained =
         field.suitsAbsence()
-            || (habit != null && habit.hasNumber())
-            || (replySaysSuccess && field.startsWithNo());
+            || (habit != null && UsualWords.EFFORT.has(habit.words.getFirst()))
+            || (mayBeAboutItems && !field.isAboutMachinery());
     if (!isExplained) {
       return Likeness.UNEXPLAINED;
     }

@@ -38,7 +38,13 @@ enum UsualWords {
   /** Says that some keys do not exist. */
   ABSENCE(
       ".*(found|miss(?!ion)|absent|unknown|exist|nosuch|match|invalid|deleted|removed|unrecogni"
-          + "|discontinued).*"),
+          + "|discontinued|unresolved).*"),
+  /** Says so even if it names no key. */
+  PLAIN_ABSENCE("404|.*(found|no?texist|nosuch|nomatch).*"),
+  /** What is missing or unknown when a service is failing, though its keys exist. */
+  MACHINERY(
+      ".*(shard|partition|replica|cluster|node|host|server|service|upstream|backend|endpoint|route"
+          + "|connect|socket|dns|database|table|column|index|leader|quorum|credential|token|certificate|exception).*"),
   /** Says that no key exists, and nothing else. */
   NO_ITEMS(
       "(no(matching)?(items?|results?|records?|rows|entries|matches|data)|nothing)((was|were)?found)?");
