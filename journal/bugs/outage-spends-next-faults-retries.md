@@ -14,4 +14,7 @@ It is now queued. That fits the run, and `SickHomeTest.aLargePageIsServedWhenThe
 **Also seen.** In one `longer-bound` trial before this fix, on four very busy cores, three pages timed out in the first 110 ms after a home was cut off from its database.
 All were on a server that had started 4 s earlier, so either it had over 64 at once, or its retries had to log in first. Neither is proven. The trial's four late pages all came within about 2 s of the audit's own longest stall.
 
+**After both fixes,** one run of each trial was made, on four cores of a busy machine. `longer-bound` failed no lookup needlessly, and `postgres` failed one as its replica froze, with only two servers up.
+But pages past the deadline rose from 4 to 14 in `longer-bound`, and from 1 and 0 to 8 in `postgres`, by up to 144 ms. Those that were printed came while the database was held or stopped. The retries' own work may have a part in that, which was not traced.
+
 **Test.** `OwnFetchLostTest.anOutageThatIsOverLeavesRetriesForTheNextFault`.

@@ -8,4 +8,4 @@
 
 **Cost.** A file that is moved, relabelled or given another owner starts empty. The audit used to require that an old copy be reattached, and now requires that it is not.
 
-**Test.** `CacheMemoryTest.aFileThatIsRestoredFromACopyIsNotReattached`. `aDamagedFileGivesAllItsEntriesOrNone` now seals each damaged file, so that it still tries the checksums.
+**Test.** `CacheMemoryTest.aFileThatIsRestoredFromACopyIsNotReattached`. `aDamagedFileGivesAllItsEntriesOrNone` now seals each damaged file, so that it still tries the checksums. So do the audit and the chaos runs.

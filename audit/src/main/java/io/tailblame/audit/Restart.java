@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -46,13 +47,14 @@ public enum Restart {
     Path copy = file(server, ".copy");
     switch (this) {
       case OLD_COPY -> write(file, Files.exists(copy) ? Files.readString(copy, ISO_8859_1) : bytes);
-      case DAMAGED_VALUES -> write(file, bytes.replace(Key.MARK, "val?"));
-      case DAMAGED_END -> write(file, flip(bytes, bytes.length() - 100));
+      case DAMAGED_VALUES -> reseal(write(file, bytes.replace(Key.MARK, "val?")), Duration.ZERO);
+      case DAMAGED_END -> reseal(write(file, flip(bytes, bytes.length() - 100)), Duration.ZERO);
       case CUT_SHORT -> write(file, bytes.substring(0, bytes.length() / 2));
-      case HOUR_OLD ->
-          Files.setLastModifiedTime(
-              file, FileTime.from(Instant.now().minus(Duration.ofMinutes(61))));
-      case SWAPPED -> Files.move(file, file(server, ".cache"), StandardCopyOption.ATOMIC_MOVE);
+      case HOUR_OLD -> reseal(file, Duration.ofMinutes(61));
+      case SWAPPED ->
+          reseal(
+              Files.move(file, file(server, ".cache"), StandardCopyOption.ATOMIC_MOVE),
+              Duration.ZERO);
       case REPLACED -> Files.delete(file);
       default -> write(copy, bytes);
     }
@@ -73,7 +75,19 @@ public enum Restart {
     return bytes.substring(0, at) + (char) (bytes.charAt(at) ^ 0x10) + bytes.substring(at + 1);
   }
 
-  private static void write(Path file, String bytes) throws IOException {
-    Files.writeString(file, bytes, ISO_8859_1);
+  /**
+   * A server refuses any file that changed after the time in its last 12 bytes, which would hide a
+   * fault in its other checks.
+   */
+  private static void reseal(Path path, Duration age) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(file.length() - 12);
+      file.writeLong(System.currentTimeMillis());
+    }
+    Files.setLastModifiedTime(path, FileTime.from(Instant.now().minus(age)));
+  }
+
+  private static Path write(Path file, String bytes) throws IOException {
+    return Files.writeString(file, bytes, ISO_8859_1);
   }
 }

@@ -27,6 +27,7 @@ final class CacheFiles {
   }
 
   private static final int END_BYTES = 256;
+  private static final int SEAL_BYTES = 12;
 
   private final Fleet fleet;
   private final RandomGenerator random;
@@ -61,6 +62,9 @@ final class CacheFiles {
       } else if (wanted == Fate.DAMAGED) {
         damage(file);
       }
+      if (standIn.isPresent() || wanted == Fate.DAMAGED) {
+        reseal(file);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -79,6 +83,16 @@ final class CacheFiles {
       int flipped = file.read() ^ (1 << random.nextInt(Byte.SIZE));
       file.seek(at);
       file.write(flipped);
+    }
+  }
+
+  /** A server refuses a file that changed after the time in its seal, whatever the file holds. */
+  private static void reseal(Path path) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      if (file.length() >= SEAL_BYTES) {
+        file.seek(file.length() - SEAL_BYTES);
+        file.writeLong(System.currentTimeMillis());
+      }
     }
   }
 
