@@ -8,4 +8,6 @@
 
 **Fix.** None has been tried. Only making the manager shows whether a cache writes through. Refusing every app that has JCache settings would stop the many whose caches do not. A manager that is the app's own bean works.
 
-**Test.** `AppLoadersTest.aJCacheOfSpringBootsManagerStillReadsThrough`, expected to fail.
+**Left to try.** Run each `JCacheManagerCustomizer` on a manager that only records, and stop the app if one asks for a writer. That would miss a provider's own file.
+
+**Test.** `AppLoadersTest.aJCacheOfSpringBootsManagerStillReadsThrough` and `aJCacheOfSpringBootsManagerStillWritesThrough`, expected to fail.

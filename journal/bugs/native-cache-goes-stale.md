@@ -12,4 +12,4 @@
 
 **Not tried.** Calling the loader outside Caffeine, through its private fields, would take no lock. But a slow loader would then never hit.
 
-**Test.** `AppLoadersTest.anAsyncCacheMayBeCastReadAndEvictedFrom`. `whatCaffeineLoadsItselfLastsUnderTwoSeconds` is expected to fail.
+**Test.** `AppLoadersTest.anAsyncCacheMayBeCastReadAndEvictedFrom`. `whatCaffeineLoadsItselfLastsUnderTwoSeconds` and `aLoadersValueLastsUnderTwoSeconds` are expected to fail.

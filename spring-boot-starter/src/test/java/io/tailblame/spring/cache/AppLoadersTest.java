@@ -11,14 +11,18 @@ import com.github.benmanes.caffeine.jcache.spi.CaffeineCachingProvider;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.cache.configuration.MutableConfiguration;
+import javax.cache.integration.CacheWriter;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.cache.autoconfigure.CacheManagerCustomizer;
 import org.springframework.boot.cache.autoconfigure.JCacheManagerCustomizer;
 import org.springframework.cache.Cache;
@@ -94,6 +98,7 @@ class AppLoadersTest {
 
       assertThat(before).allMatch(it -> it.startsWith("rate"));
       assertThat(unnamed.get("XXX")).isNull();
+      // This stands in for a freeze, and must go if such values get a bound in another way.
       // Each further load would take Caffeine's lock, for which others wait with no limit.
       letTheBoundPass();
       assertThat(lookups.get()).isEqualTo(before);
@@ -114,6 +119,21 @@ class AppLoadersTest {
       letTheBoundPass();
 
       assertThat(rates.get(1, key -> "new")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Caffeine keeps these values itself",
+      withExceptions = AssertionError.class)
+  void aLoadersValueLastsUnderTwoSeconds() {
+    try (Shop shop = Shop.withNoDatabase(LoadingManager.class)) {
+      Cache rates = shop.context().getBean(CacheManager.class).getCache("rates");
+      String before = rates.get("EUR", String.class);
+
+      letTheBoundPass();
+
+      assertThat(rates.get("EUR", String.class)).isNotEqualTo(before);
     }
   }
 
@@ -224,6 +244,38 @@ class AppLoadersTest {
   void aJCacheOfSpringBootsManagerStillReadsThrough() {
     try (Shop shop = Shop.withNoDatabase(BootsReadThrough.class)) {
       assertThat(shop.cache().get("EUR", String.class)).isEqualTo("rate");
+    }
+  }
+
+  static class BootsWriteThrough {
+    static final List<String> CALLS = new CopyOnWriteArrayList<>();
+
+    @Bean
+    JCacheManagerCustomizer sales() {
+      return manager ->
+          manager.createCache(
+              "sales",
+              new MutableConfiguration<>()
+                  .setWriteThrough(true)
+                  .setCacheWriterFactory(BootsWriteThrough::writer));
+    }
+
+    @SuppressWarnings("unchecked")
+    private static CacheWriter<Object, Object> writer() {
+      return ProxyFactory.getProxy(
+          CacheWriter.class, (MethodInterceptor) call -> CALLS.add(call.getMethod().getName()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Spring Boot makes no JCache manager",
+      withExceptions = AssertionError.class)
+  void aJCacheOfSpringBootsManagerStillWritesThrough() {
+    try (Shop shop = Shop.withNoDatabase(BootsWriteThrough.class)) {
+      shop.cache().put(1, "sold");
+
+      assertThat(BootsWriteThrough.CALLS).contains("write");
     }
   }
 }
