@@ -8,6 +8,7 @@
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
 | [actuator-cannot-clear-cache](actuator-cannot-clear-cache.md) | The actuator could not clear a cache by name |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
+| [added-header-cannot-be-undone](added-header-cannot-be-undone.md) | A header that an edit had added could not be taken back |
 | [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
 | [advised-identity-fails-updates](advised-identity-fails-updates.md) | On PostgreSQL 18, the advised replica identity failed updates once a generated column was added |
 | [after-commit-evict-is-skipped](after-commit-evict-is-skipped.md) | An evict in an after-commit listener was dropped |
@@ -16,8 +17,11 @@
 | [allof-in-callbacks-hangs-for-good](allof-in-callbacks-hangs-for-good.md) | Over 1,024 callbacks that waited for later ones never ended |
 | [announced-hostname-fails-cluster](announced-hostname-fails-cluster.md) | A Redis Cluster whose announced names do not resolve could not be read |
 | [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
+| [apps-code-runs-before-commit](apps-code-runs-before-commit.md) | The app's getters and resolvers ran inside its transaction |
 | [archive-installs-as-builders-uid](archive-installs-as-builders-uid.md) | The installed release belonged to the user id that had built the archive |
 | [archive-keeps-umask](archive-keeps-umask.md) | An archive that was made under a strict umask ran for no other user |
+| [aspectj-mode-is-ignored](aspectj-mode-is-ignored.md) | In AspectJ mode the app silently kept its own caches |
+| [async-cache-bean-evictions-are-lost](async-cache-bean-evictions-are-lost.md) | Evictions through an AsyncCache bean reached nothing |
 | [async-cache-never-hits](async-cache-never-hits.md) | A future in a named manager was never cached |
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [audit-commit-clears-cache](audit-commit-clears-cache.md) | An audit row's commit cleared a whole cache |
@@ -45,6 +49,8 @@
 | [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
 | [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) | Handlers of failure that blocked took a thread each |
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
+| [boots-jcache-loses-written-puts](boots-jcache-loses-written-puts.md) | Puts to a write-through JCache of Spring Boot's manager are lost |
+| [boots-redis-prefix-merges-tenants](boots-redis-prefix-merges-tenants.md) | Tenants that Spring Boot's Redis settings kept apart shared their values |
 | [broker-fault-lets-probes-through](broker-fault-lets-probes-through.md) | A broker's crash let first probes reach other consumers |
 | [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
 | [budget-outlasts-short-outage](budget-outlasts-short-outage.md) | A short outage started a budget as it ended |
@@ -66,6 +72,7 @@
 | [busy-timer-makes-callbacks-late](busy-timer-makes-callbacks-late.md) | An app's callbacks were late whenever the cache's timer was busy |
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
 | [cache-bean-evictions-are-lost](cache-bean-evictions-are-lost.md) | Evictions through a Cache bean reached nothing |
+| [cache-loader-deadlocks-pool](cache-loader-deadlocks-pool.md) | An app with a CacheLoader froze |
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
 | [caught-duplicate-fails-commit](caught-duplicate-fails-commit.md) | The eviction's insert failed a method that had succeeded |
@@ -85,8 +92,10 @@
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
 | [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
 | [closed-handshakes-held-in-queue](closed-handshakes-held-in-queue.md) | Closed connections held their TLS state in the handshake queue |
+| [closed-link-fails-next-miss](closed-link-fails-next-miss.md) | The first miss after Redis closes a busy connection fails |
 | [cluster-forgets-old-password](cluster-forgets-old-password.md) | Once one Redis node took a new password, no other was offered the old one |
 | [cluster-switch-leaves-stale-copies](cluster-switch-leaves-stale-copies.md) | One Redis Cluster's feed renewed another's values |
+| [cold-fill-says-space-is-no-help](cold-fill-says-space-is-no-help.md) | Just after a cold fill, `status` said that more space would not help |
 | [compaction-leaves-older-carried-value](compaction-leaves-older-carried-value.md) | Compaction left a server with an older carried value |
 | [compilation-count-follows-the-clock](compilation-count-follows-the-clock.md) | A test of the warm-up counted what a feed's timers got compiled |
 | [completion-stage-is-not-refused](completion-stage-is-not-refused.md) | A cached method that returned CompletionStage was not refused |
@@ -95,6 +104,7 @@
 | [corrected-source-keeps-wrong-entries](corrected-source-keeps-wrong-entries.md) | Correcting `max_keys` or `cache_buster` kept the wrong entries |
 | [crash-loses-acknowledged-drops](crash-loses-acknowledged-drops.md) | A crash lost drops that had been acknowledged |
 | [crashed-replica-times-lookups-out](crashed-replica-times-lookups-out.md) | A replica that crashed behind a proxy timed lookups out |
+| [customizer-loses-boots-caches](customizer-loses-boots-caches.md) | Customizers ran without Spring Boot's cache names |
 | [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
 | [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
 | [cut-home-multiplies-fetches](cut-home-multiplies-fetches.md) | When one server lost its route to a backend, every other fetched its keys |
@@ -111,10 +121,13 @@
 | [debezium-accepts-unlogged-partition](debezium-accepts-unlogged-partition.md) | A Debezium feed accepted a table with an unlogged partition |
 | [debezium-feed-deadlocks-migration](debezium-feed-deadlocks-migration.md) | A Debezium feed made PostgreSQL abort a migration of partitions |
 | [debezium-feed-fills-database-connections](debezium-feed-fills-database-connections.md) | A Debezium feed used up PostgreSQL's connections behind a lock |
+| [debezium-follows-cached-name](debezium-follows-cached-name.md) | An embedded Debezium feed could probe an old primary for 30 s |
 | [debezium-misses-altered-view](debezium-misses-altered-view.md) | A Debezium feed missed ALTER VIEW |
 | [debezium-misses-kafka-restore](debezium-misses-kafka-restore.md) | With Debezium, a kept cache skipped writes after Kafka was restored |
 | [debezium-misses-new-slot-while-cut-off](debezium-misses-new-slot-while-cut-off.md) | A slot that was made again while no probe was written went unseen |
 | [debezium-misses-schema-leaving-publication](debezium-misses-schema-leaving-publication.md) | A Debezium feed missed a schema leaving its publication |
+| [debezium-on-standby-hides-dropped-table](debezium-on-standby-hides-dropped-table.md) | A connector that read a standby restarted unseen |
+| [debezium-on-standby-never-starts-feed](debezium-on-standby-never-starts-feed.md) | With a connector on a standby, the log gave a cure that could not help |
 | [debezium-probes-grow-with-square-of-backends](debezium-probes-grow-with-square-of-backends.md) | Each Debezium backend writes its own probes, and reads everyone's |
 | [debezium-settings-hide-writes](debezium-settings-hide-writes.md) | Debezium's column settings hide writes from the feed |
 | [debezium-trusts-another-publication](debezium-trusts-another-publication.md) | A Debezium feed was satisfied by a publication that the connector does not use |
@@ -125,8 +138,10 @@
 | [delayed-drop-outlives-bound](delayed-drop-outlives-bound.md) | A drop's time on the wire was added to its 2 s |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
 | [deploy-empties-long-bound-backend](deploy-empties-long-bound-backend.md) | A deploy empties a backend that has a longer bound and no feed |
+| [deploy-verdict-gives-no-reason](deploy-verdict-gives-no-reason.md) | A relay's restart during a deploy was reported as an omitted change |
 | [deputies-hide-lost-drops](deputies-hide-lost-drops.md) | A returning server kept dropped values when only deputies could tell it |
 | [deputy-discards-healthy-homes-answers](deputy-discards-healthy-homes-answers.md) | A deputy threw away what a home had just fetched |
+| [dirty-read-outlasts-rollback](dirty-read-outlasts-rollback.md) | A row that was read uncommitted stayed cached after its rollback |
 | [discarded-requests-keep-app-shedding](discarded-requests-keep-app-shedding.md) | After an overload, an idle app went on refusing every miss |
 | [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
 | [distant-redis-loses-hits-again](distant-redis-loses-hits-again.md) | A distant Redis's feed again keeps fewer entries under a long deadline |
@@ -155,17 +170,25 @@
 | [early-key-lookup-loses-inner-commit](early-key-lookup-loses-inner-commit.md) | A key that was worked out early lost a confirmed inner write |
 | [early-key-lookup-rolls-write-back](early-key-lookup-rolls-write-back.md) | A key that was worked out at a suspension rolled the write back |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
+| [editions-lose-zeros](editions-lose-zeros.md) | gRPC's JSON lost zeros in files that use Protobuf's editions |
+| [embedded-dns-cached-30-s](embedded-dns-cached-30-s.md) | An embedded cache followed a DNS name 30 s late |
 | [empty-batch-fails-without-witness](empty-batch-fails-without-witness.md) | Every lookup failed in a region that had no items |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
 | [ending-threads-stall-new-ones](ending-threads-stall-new-ones.md) | After a burst of blocked callbacks, no thread could start for over a second |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [entity-keys-share-one-entry](entity-keys-share-one-entry.md) | Keys with one hash code shared one entry |
+| [entry-outlives-time-to-live](entry-outlives-time-to-live.md) | Annotated entries outlived their time to live |
+| [errmsg-ok-fails-absent-keys](errmsg-ok-fails-absent-keys.md) | A service that says `"errmsg": "ok"` failed every absent key |
+| [error-in-a-list-gives-not-found](error-in-a-list-gives-not-found.md) | An error inside a list, or late in a message, gave "not found" |
+| [error-inside-reply-draws-calls](error-inside-reply-draws-calls.md) | An instance that failed inside successful replies drew the most calls |
 | [etags-have-no-shared-bound](etags-have-no-shared-bound.md) | Each backend's ETags could take 3 MB of heap |
 | [event-streams-raise-alarm](event-streams-raise-alarm.md) | Event streams put a quick fleet over its goal |
+| [exact-tmpfs-leaves-no-room-for-policy](exact-tmpfs-leaves-no-room-for-policy.md) | On a tmpfs of the cache's own size, no policy was saved |
 | [expired-self-signed-certificate-is-taken](expired-self-signed-certificate-is-taken.md) | An expired self-signed certificate was taken |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
+| [failed-shard-read-as-absence](failed-shard-read-as-absence.md) | "No such host" was read as "no such key" |
 | [failing-backend-gets-unlimited-retries](failing-backend-gets-unlimited-retries.md) | A backend that began to fail got every miss twice |
 | [failing-grpc-address-draws-calls](failing-grpc-address-draws-calls.md) | An instance that failed at once drew most of the calls |
 | [failing-loads-look-healthy](failing-loads-look-healthy.md) | An annotated cache whose loads all failed showed as healthy |
@@ -188,6 +211,7 @@
 | [fresh-read-remembers-oversize](fresh-read-remembers-oversize.md) | A fresh read called a value too large after it had shrunk |
 | [fresh-read-takes-earlier-fetch](fresh-read-takes-earlier-fetch.md) | A fresh read took the answer of a fetch that began before it |
 | [fresh-reads-of-hot-key-time-out](fresh-reads-of-hot-key-time-out.md) | Fresh reads of one slow key timed out behind each other, though there were peers |
+| [fresh-reads-survey-without-pause](fresh-reads-survey-without-pause.md) | Fresh reads surveyed a Redis Cluster without pause |
 | [frozen-grpc-address-fails-all](frozen-grpc-address-fails-all.md) | One frozen gRPC instance failed the healthy instances' lookups |
 | [full-database-fails-lookups](full-database-fails-lookups.md) | A refused extra connection failed lookups that an open one could serve |
 | [full-database-freezes-app](full-database-freezes-app.md) | With no free connection, a few rollbacks froze the app |
@@ -203,7 +227,9 @@
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
 | [gateway-without-backend-stops-drops](gateway-without-backend-stops-drops.md) | A gateway that lacked a backend stopped its drops |
 | [generated-id-rolls-write-back](generated-id-rolls-write-back.md) | A key that existed only after the flush rolled the write back |
+| [generated-key-stops-debezium-feed](generated-key-stops-debezium-feed.md) | A generated key column passed the checks of Debezium's feed |
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
+| [get-then-put-never-hits](get-then-put-never-hits.md) | The app's own get and put never hit in a lasting cache |
 | [grant-within-one-fetch](grant-within-one-fetch.md) | A grant that came and went within one fetch left its value cached |
 | [group-changes-exhaust-heap](group-changes-exhaust-heap.md) | One group change in each of many backends filled the heap |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
@@ -255,6 +281,7 @@
 | [https-stuck-handshakes](https-stuck-handshakes.md) | Stuck TLS handshakes outlasted their cause |
 | [hung-backend-asked-by-three](hung-backend-asked-by-three.md) | When a backend hangs, three servers fetch one server's key |
 | [hung-keys-throttle-quiet-backend](hung-keys-throttle-quiet-backend.md) | A few hung keys throttled a backend that nearly always hits |
+| [hung-secret-blocks-rotations](hung-secret-blocks-rotations.md) | One file that hung held up every secret's rotation |
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
 | [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
@@ -266,6 +293,7 @@
 | [inner-commit-not-evicted](inner-commit-not-evicted.md) | Writes that committed inside an evicting method were not evicted with it |
 | [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
 | [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
+| [invalidate-lost-in-clean-stop](invalidate-lost-in-clean-stop.md) | An `invalidate` during a clean stop reached no other server |
 | [java25-get-runs-other-tasks](java25-get-runs-other-tasks.md) | On Java 25 a blocking lookup still ran the app's other tasks |
 | [java25-stage-join-refused](java25-stage-join-refused.md) | Joining a plain stage of a lookup was refused in a large fan-out |
 | [jdbc-escape-bad-row-fails-all](jdbc-escape-bad-row-fails-all.md) | With a JDBC escape in the query, one bad row failed its batch |
@@ -281,6 +309,7 @@
 | [key-excuses-real-error](key-excuses-real-error.md) | A key that resembles an error's message excused that error |
 | [key-lookup-before-flush-rolls-write-back](key-lookup-before-flush-rolls-write-back.md) | A key that was worked out before JPA's flush rolled the write back |
 | [key-reshapes-header](key-reshapes-header.md) | A key could override the fixed text of a header |
+| [key-set-at-flush-is-foreseen-wrongly](key-set-at-flush-is-foreseen-wrongly.md) | A key that JPA set at the flush lost its eviction in a crash |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
 | [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |
@@ -318,6 +347,7 @@
 | [lagged-service-loses-all-hits](lagged-service-loses-all-hits.md) | After one lagging answer, a backend had no hits while its relay was down |
 | [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged could pass the bound while its page waited |
 | [lagging-source-served](lagging-source-served.md) | A source that said it lagged was served anyway |
+| [large-annotated-value-never-hits](large-annotated-value-never-hits.md) | An annotated value of over 2 MB was never cached |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
 | [large-grpc-replies-kill-server](large-grpc-replies-kill-server.md) | Three large gRPC replies filled the heap |
 | [large-records-kill-relays](large-records-kill-relays.md) | A burst of large records killed a relay, again at each restart |
@@ -325,6 +355,7 @@
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
 | [large-values-with-groups-exhaust-heap](large-values-with-groups-exhaust-heap.md) | Values of just over 4 MB took twice the heap that they were charged |
 | [last-insert-id-becomes-zero](last-insert-id-becomes-zero.md) | On a watched table, LAST_INSERT_ID(expr) gives the driver 0 |
+| [last-unsent-write-is-missed](last-unsent-write-is-missed.md) | A writer that could not insert its evictions left stale values when it crashed |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
 | [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
@@ -334,10 +365,13 @@
 | [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
+| [loader-adds-age-to-cached-value](loader-adds-age-to-cached-value.md) | A loader that called a cached method passed the bound |
+| [loader-cache-of-named-manager-stays-stale](loader-cache-of-named-manager-stays-stale.md) | A loading cache whose manager is named has no bound |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [loader-reads-annotated-cache](loader-reads-annotated-cache.md) | A loader could read an annotated cache, and served stale values |
 | [loading-cache-cast-rolls-write-back](loading-cache-cast-rolls-write-back.md) | With a CacheLoader, a cast of the cache failed the write |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
+| [locked-import-blocks-other-tables](locked-import-blocks-other-tables.md) | A load under LOCK TABLES blocks writes to the other watched tables |
 | [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
 | [lone-server-resets-fleet-policy](lone-server-resets-fleet-policy.md) | A controller that first heard only a new server reset the fleet's split |
 | [long-bound-backend-loses-its-space](long-bound-backend-loses-its-space.md) | A backend with no feed loses space once in each `max_staleness` |
@@ -353,12 +387,15 @@
 | [lost-drops-undone-by-handover](lost-drops-undone-by-handover.md) | What a server hands out before it hears of lost drops stays |
 | [lost-fetches-pass-the-cap](lost-fetches-pass-the-cap.md) | Lost fetches can take a backend past max_fetches |
 | [lost-fetches-starve-other-keys](lost-fetches-starve-other-keys.md) | Keys that a gateway gives up on leave other keys no place |
+| [lost-file-blocks-edits](lost-file-blocks-edits.md) | A refused certificate, or a lost secret file, held up every edit |
 | [lost-kafka-record-stays-stale](lost-kafka-record-stays-stale.md) | A service that died before sending its record left the old value cached |
 | [lost-secret-file-passes-check](lost-secret-file-passes-check.md) | An edit that named a missing secret file passed its check |
+| [low-ceiling-is-never-reached](low-ceiling-is-never-reached.md) | A very low `ceiling` was never reached |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
 | [many-backends-flood-database-with-logins](many-backends-flood-database-with-logins.md) | Twenty backends' Kafka feeds made 68 logins a second |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
+| [many-groups-under-one-lock](many-groups-under-one-lock.md) | Millions of changed groups were applied under one lock |
 | [many-kafka-feeds-fill-the-heap](many-kafka-feeds-fill-the-heap.md) | Many Kafka feeds could fill the heap |
 | [many-tables-stop-kafka-feed](many-tables-stop-kafka-feed.md) | Checking thousands of tables for a restore loaded the database |
 | [many-tenants-fail-writes](many-tenants-fail-writes.md) | A cache name for each tenant could use up a server's backends |
@@ -368,6 +405,7 @@
 | [mariadb-import-blocks-all-writers](mariadb-import-blocks-all-writers.md) | A MariaDB import blocked every other writer |
 | [mariadb-import-loses-rows](mariadb-import-loses-rows.md) | A MariaDB import reported rows that it did not store |
 | [mariadb-locked-writes-fail](mariadb-locked-writes-fail.md) | On MariaDB, writes under LOCK TABLES failed |
+| [mariadb-owner-backup-and-restore-fail](mariadb-owner-backup-and-restore-fail.md) | After the set-up, a database's owner cannot load its own dump |
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
 | [missed-drops-void-the-fill](missed-drops-void-the-fill.md) | A server that had missed too many drops lost what it then pulled from its peers |
@@ -377,7 +415,9 @@
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
 | [moved-node-dialled-at-old-address](moved-node-dialled-at-old-address.md) | A Redis Cluster node that moved was dialled at its old address |
 | [myisam-table-writes-fail](myisam-table-writes-fail.md) | The set-up made every write to a MyISAM table fail |
+| [mysql-change-table-grows-unread](mysql-change-table-grows-unread.md) | A MySQL change table grows while no reader runs |
 | [mysql-client-strips-mariadb-guards](mysql-client-strips-mariadb-guards.md) | MySQL's client broke the set-up of MariaDB |
+| [mysql-hides-replicas](mysql-hides-replicas.md) | MySQL hides a replica, and its filters, from an ordinary user |
 | [mysql-setup-aborts-transactions](mysql-setup-aborts-transactions.md) | MySQL's set-up aborts transactions that read a watched table and then write it |
 | [named-manager-takes-evictions](named-manager-takes-evictions.md) | An eviction that named the app's old manager was lost |
 | [named-value-returns-from-peer](named-value-returns-from-peer.md) | Peers handed out values that the feed had replaced long before |
@@ -386,6 +426,7 @@
 | [naming-splits-running-fleet](naming-splits-running-fleet.md) | A fleet that takes a name is split until every process has it |
 | [narrow-window-bars-retries](narrow-window-bars-retries.md) | A narrow fetch window barred retries for minutes |
 | [native-cache-cast-rolls-write-back](native-cache-cast-rolls-write-back.md) | An eviction by prefix through Caffeine's map rolled a write back |
+| [native-cache-goes-stale](native-cache-goes-stale.md) | Values that were loaded through a native cache stayed stale |
 | [negative-key-hides-unsigned-ids](negative-key-hides-unsigned-ids.md) | One negative key hid large unsigned ids |
 | [nested-empty-scope-floods-feed](nested-empty-scope-floods-feed.md) | An empty scope inside a chunk of an empty scope had its writes repeated without end |
 | [new-backend-never-cached](new-backend-never-cached.md) | A backend that is newer than a hard policy is not cached |
@@ -396,6 +437,7 @@
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
 | [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |
 | [new-server-never-tells-returning-zone](new-server-never-tells-returning-zone.md) | A returning zone never heard a newer server's drops |
+| [new-server-reports-false-feed-reset](new-server-reports-false-feed-reset.md) | A new server reported a reset for drops from before it started |
 | [new-type-and-variable-block-edit](new-type-and-variable-block-edit.md) | An edit was refused if a backend got a new type and a new variable |
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
 | [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
@@ -423,12 +465,17 @@
 | [one-pause-keeps-gate-strict](one-pause-keeps-gate-strict.md) | After one pause, a server refused much of every later burst |
 | [one-spell-buys-no-headroom](one-spell-buys-no-headroom.md) | A backend that has been slow only once may get no lasting headroom |
 | [one-success-frees-all-retries](one-success-frees-all-retries.md) | One success freed every queued retry |
+| [one-token-for-each-client](one-token-for-each-client.md) | An OAuth server that keeps one token for each client fails lookups |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
 | [open-transaction-fills-disk-through-slot](open-transaction-fills-disk-through-slot.md) | A forgotten transaction made a relay's slot keep the log without limit |
+| [ordinary-user-app-cannot-restart](ordinary-user-app-cannot-restart.md) | A Spring app on MariaDB started once, and failed at its restart |
+| [other-backends-drops-void-newcomers-pool](other-backends-drops-void-newcomers-pool.md) | One backend's drops made a new server refuse another backend's pool |
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
 | [other-tables-partitions-stop-feed](other-tables-partitions-stop-feed.md) | Other tables' partitions stopped MySQL's feed |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
+| [outage-spends-next-faults-retries](outage-spends-next-faults-retries.md) | An outage left no retries for the next fault |
+| [outage-warning-is-learned-as-success](outage-warning-is-learned-as-success.md) | An outage's warning was learned as a success |
 | [over-all-pages-fail](over-all-pages-fail.md) | `status` said that over 100% of pages fail |
 | [overflowed-age-reads-as-current](overflowed-age-reads-as-current.md) | A mirror with no evidence said that it was current |
 | [overlapping-restarts-undo-drop](overlapping-restarts-undo-drop.md) | Two restarts that overlapped undid a drop |
@@ -437,6 +484,7 @@
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
 | [own-cache-header-fails-all](own-cache-header-fails-all.md) | A service that reported its own cache failed every lookup |
 | [own-executor-is-never-shed](own-executor-is-never-shed.md) | Tomcat on the app's own executor never shed an overload |
+| [own-fetch-gets-no-retry](own-fetch-gets-no-retry.md) | A lookup got no retry if its own server made the fetch |
 | [own-transaction-stores-nothing](own-transaction-stores-nothing.md) | A cached method's own transaction turned its cache off |
 | [owner-backup-fails](owner-backup-fails.md) | The owner's pg_dump failed after a superuser ran the set-up |
 | [owner-cannot-add-partitions](owner-cannot-add-partitions.md) | A table's owner could add no partition after a superuser ran the set-up |
@@ -448,6 +496,7 @@
 | [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
 | [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak keeps a fetch budget too large |
 | [paused-dropper-voids-newcomer](paused-dropper-voids-newcomer.md) | A dropper that was paused while a new server joined voided its fill |
+| [paused-feed-fills-redis](paused-feed-fills-redis.md) | A paused feed pushed Redis past its `maxmemory` |
 | [paused-gateway-delays-drops](paused-gateway-delays-drops.md) | A paused gateway held drops up past their 2 s |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
@@ -483,8 +532,10 @@
 | [ranking-under-with-per-key](ranking-under-with-per-key.md) | A ranking under WITH or ORDER BY is worked out for each key |
 | [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
 | [readded-backend-voids-next-restart](readded-backend-voids-next-restart.md) | A backend that had been removed and added again lost its entries at the next restart |
+| [ready-before-feedless-keys-return](ready-before-feedless-keys-return.md) | A restarted server was ready before it had its feedless backend's keys |
 | [ready-fails-skips-response](ready-fails-skips-response.md) | While callbacks were blocked, a page's own future failed |
 | [ready-future-shared](ready-future-shared.md) | A time limit on one page.ready() ended every later one |
+| [reattached-counts-lost-entries](reattached-counts-lost-entries.md) | The manual said that `reattached` counts only unchanged entries |
 | [recipe-probe-fails-with-tls](recipe-probe-fails-with-tls.md) | The Kubernetes recipe's probe never passed with TLS |
 | [redis-bulk-load-drops-all](redis-bulk-load-drops-all.md) | A Redis bulk load of small writes dropped every unchanged entry |
 | [redis-bulk-load-kills](redis-bulk-load-kills.md) | A Redis bulk load ran a server or relay out of heap |
@@ -498,6 +549,7 @@
 | [redis-oversize-fetched-again](redis-oversize-fetched-again.md) | Several oversize Redis values in a batch were read over and over |
 | [redis-second-resetstat-hides-swapdb](redis-second-resetstat-hides-swapdb.md) | A second CONFIG RESETSTAT hid a SWAPDB |
 | [redis-stall-drops-all](redis-stall-drops-all.md) | A Redis stall of over 2 s dropped every entry |
+| [redis-tenants-mixed-beside-cache-bean](redis-tenants-mixed-beside-cache-bean.md) | Tenants' Redis prefixes were still missed |
 | [redis-tls-no-client-certificate](redis-tls-no-client-certificate.md) | TLS to Redis showed no client certificate |
 | [redis-user-ignored](redis-user-ignored.md) | A Redis user with no password was ignored |
 | [redis-write-never-times-out](redis-write-never-times-out.md) | A blocked write to Redis took a fetch thread for good |
@@ -515,12 +567,15 @@
 | [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
 | [relay-down-reads-old-primary](relay-down-reads-old-primary.md) | With the relay down, servers read an old primary |
 | [relay-follows-other-feed-url](relay-follows-other-feed-url.md) | A relay with another feed URL renewed a server's entries |
+| [relay-replay-revives-restored-values](relay-replay-revives-restored-values.md) | A restarted Kafka reader brought back values that a restore had undone |
 | [relay-restart-during-connector-stop-drops-entries](relay-restart-during-connector-stop-drops-entries.md) | Restarting one relay while Debezium was stopped dropped every entry |
 | [relay-swallows-reset](relay-swallows-reset.md) | A relay hid a feed's reset |
 | [reloaded-datestyle-ignored](reloaded-datestyle-ignored.md) | A reloaded order of dates was ignored by open connections |
 | [removed-backend-leaves-slot](removed-backend-leaves-slot.md) | Removing a database's last backend left its slots |
+| [removed-backend-loses-drops](removed-backend-loses-drops.md) | A drop through a backend that had been removed was lost |
 | [removed-backend-still-served](removed-backend-still-served.md) | A removed backend was still served through peers |
 | [removed-default-kept-again](removed-default-kept-again.md) | A removed default was served again through a pooler |
+| [removed-header-blocks-token-rotation](removed-header-blocks-token-rotation.md) | After a header was taken away, a token's edit in place was ignored |
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
 | [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
@@ -546,6 +601,7 @@
 | [restarted-zone-tells-no-other-zone](restarted-zone-tells-no-other-zone.md) | A zone that restarted with no controller told no other zone of its drops |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
 | [restored-backup-is-refused](restored-backup-is-refused.md) | A process that started after a failover refuses a backup from before it |
+| [restored-cache-file-revives-drops](restored-cache-file-revives-drops.md) | A cache file that was restored from a copy was reattached |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
 | [returning-controller-misdates](returning-controller-misdates.md) | A controller that came back told a false history |
@@ -554,6 +610,7 @@
 | [reused-node-leads-to-other-cluster](reused-node-leads-to-other-cluster.md) | A spare Redis node that joined another cluster took every lookup there |
 | [reused-token-fails-lookups-at-expiry](reused-token-fails-lookups-at-expiry.md) | Lookups failed at each expiry of a token that its server gives again |
 | [robinhood-loses-removed-share](robinhood-loses-removed-share.md) | Under `robinhood`, a removed backend's share was lost |
+| [role-finds-another-table](role-finds-another-table.md) | A change table's feed asked for SQL that had already been run |
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
 | [rollback-resets-debezium-feed](rollback-resets-debezium-feed.md) | A write that was rolled back reset a Debezium feed |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
@@ -589,7 +646,7 @@
 | [sick-zone-fails-the-others](sick-zone-fails-the-others.md) | One zone's trouble with a backend failed the other zones' lookups |
 | [side-manager-shares-default-cache](side-manager-shares-default-cache.md) | A manager that only some annotations name shared the default cache's values |
 | [sidecar-refuses-hits-for-good](sidecar-refuses-hits-for-good.md) | After two short pauses, a busy sidecar kept refusing its hits |
-| [sidecar-refuses-hits-with-misses](sidecar-refuses-hits-with-misses.md) | An overloaded sidecar refuses a page's hits with its misses |
+| [sidecar-refuses-hits-with-misses](sidecar-refuses-hits-with-misses.md) | An overloaded sidecar refused a page's hits with its misses |
 | [sidecar-waits-for-dead-controller](sidecar-waits-for-dead-controller.md) | A sidecar waited for controllers that were down |
 | [silent-feed-throttles-idle-backend](silent-feed-throttles-idle-backend.md) | Losing the relay failed pages at backends with no queue |
 | [silent-first-host-fails-new-primary](silent-first-host-fails-new-primary.md) | With a silent first host, lookups on the new primary kept failing |
@@ -603,11 +660,15 @@
 | [slow-annotated-load-is-repeated](slow-annotated-load-is-repeated.md) | Every miss repeated a load that took over 0.5 s |
 | [slow-answer-strands-peer-on-cut-link](slow-answer-strands-peer-on-cut-link.md) | One slow answer left a server on a link that was cut |
 | [slow-backend-inside-deadline-fails](slow-backend-inside-deadline-fails.md) | Plain reads timed out though the backend always answered inside the deadline |
+| [slow-backend-keeps-unread-keys](slow-backend-keeps-unread-keys.md) | A slow backend that had stopped missing kept the space of keys that nobody read |
+| [slow-batch-times-absent-keys-out](slow-batch-times-absent-keys-out.md) | Absent keys time out at a batch service that takes over half the deadline |
 | [slow-clock-condemns-pooled-sessions](slow-clock-condemns-pooled-sessions.md) | After a failover to a slower clock, every pooled session was ended |
+| [slow-cluster-hides-move](slow-cluster-hides-move.md) | Slow logins at a new Redis Cluster hid the move to it |
 | [slow-cluster-is-not-followed](slow-cluster-is-not-followed.md) | Servers stayed with an old Redis Cluster if logins at the new one were slow |
 | [slow-commit-evicts-twice](slow-commit-evicts-twice.md) | A slow commit was followed by a second eviction |
 | [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
 | [slow-fetch-serves-dropped-value](slow-fetch-serves-dropped-value.md) | A slow fetch served a value that its server knew was dropped |
+| [slow-loader-blocks-other-keys](slow-loader-blocks-other-keys.md) | A loader's slow key stalled other keys |
 | [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
 | [slow-next-home-is-abandoned](slow-next-home-is-abandoned.md) | At a slow backend, a cut-off home's keys were fetched by every server |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
@@ -623,12 +684,15 @@
 | [sql-skips-capitalised-type](sql-skips-capitalised-type.md) | `tailblame sql` skipped `type: MySQL` |
 | [stage-of-hit-runs-other-tasks](stage-of-hit-runs-other-tasks.md) | A wait for a stage of a hit ran the app's other tasks |
 | [stall-gets-host-blocked](stall-gets-host-blocked.md) | A stalled MySQL blocked the app's machine as it woke |
+| [stalled-feed-is-accused](stalled-feed-is-accused.md) | A spot check accused a feed of the writes that a stall had held up |
 | [stalled-fetches-hold-memory](stalled-fetches-hold-memory.md) | Stalled fetches held the memory that other backends' large values needed |
 | [stalled-link-undoes-drop](stalled-link-undoes-drop.md) | A stall of one link undid a drop on a third server |
+| [stalled-loaders-pass-fetch-cap](stalled-loaders-pass-fetch-cap.md) | A stalled database got many times `maxFetches` from an app's loaders |
 | [stalled-small-replies-fill-heap](stalled-small-replies-fill-heap.md) | Small replies that stalled ran a server out of memory |
 | [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md) | A loop that kept stalling left pages to wait through two stalls |
 | [stand-in-breaks-native-cast](stand-in-breaks-native-cast.md) | A cast of a stand-in's native cache rolled a write back |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
+| [standby-replaces-leaders-learning](standby-replaces-leaders-learning.md) | A standby that heard one server could replace what the leader had learned |
 | [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
 | [startup-write-loses-generated-key](startup-write-loses-generated-key.md) | A write at start-up evicts nothing under the app's own KeyGenerator |
 | [startup-write-never-evicts](startup-write-never-evicts.md) | A write during start-up evicted nothing |
@@ -665,6 +729,7 @@
 | [temporary-table-stops-kafka-feed](temporary-table-stops-kafka-feed.md) | Emptying a temporary table stops a Kafka feed over MySQL |
 | [tenant-session-fails-writes](tenant-session-fails-writes.md) | An app that picked its tenant on the connection could not write |
 | [tenants-drop-each-others-slots](tenants-drop-each-others-slots.md) | Backends that differed only in their user dropped each other's slots |
+| [tenants-schema-is-not-watched](tenants-schema-is-not-watched.md) | A watch missed the schemas that the app chose for its tenants |
 | [term-during-start](term-during-start.md) | SIGTERM during a start destroyed the kept cache |
 | [third-relay-never-asked](third-relay-never-asked.md) | A server did not ask a third relay while two were silent |
 | [timed-get-stalls-full-pool](timed-get-stalls-full-pool.md) | Waits with short limits stall a full pool whose stages are stuck |
@@ -673,6 +738,7 @@
 | [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |
 | [torn-read-of-packed-entry](torn-read-of-packed-entry.md) | A read that raced a write of a compressed entry closed its connection |
 | [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
+| [traced-jdbc-url-stops-app](traced-jdbc-url-stops-app.md) | A jdbc:otel: URL stopped the app |
 | [trimmed-drops-miss-unmet-server](trimmed-drops-miss-unmet-server.md) | A server that ran alone was not told of drops that a stop had left out |
 | [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
 | [two-backends-setup-blocks-writers](two-backends-setup-blocks-writers.md) | Two backends' set-up in one transaction blocked writers for 30 s |
@@ -682,10 +748,12 @@
 | [unconvertible-key-fails-write](unconvertible-key-fails-write.md) | A key with no Unicode spelling failed its writes |
 | [undecoded-table-renewed](undecoded-table-renewed.md) | A table whose writes are not decoded passed the proof |
 | [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
+| [undialled-peer-hears-no-drops](undialled-peer-hears-no-drops.md) | A server that its peers could not dial heard none of their drops |
 | [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
 | [undone-policy-stays-cached](undone-policy-stays-cached.md) | Values read under a policy that was made and dropped unseen stayed cached |
 | [unequal-bounds-undo-drop](unequal-bounds-undo-drop.md) | While bounds differed, a home handed out dropped values |
+| [unknown-words-give-not-found](unknown-words-give-not-found.md) | A shard's failure in unknown words gave "not found" |
 | [unlogged-write-stops-replicas](unlogged-write-stops-replicas.md) | A write with sql_log_bin off stopped every replica |
 | [unmet-peer-gets-no-deputies](unmet-peer-gets-no-deputies.md) | A server that started while cut off from a peer left its drops with no deputy |
 | [unpooled-drops-empty-peers](unpooled-drops-empty-peers.md) | An unpooled backend's drops emptied it on other servers |
@@ -706,6 +774,7 @@
 | [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
 | [url-variable-hides-typo](url-variable-hides-typo.md) | A new variable in a URL hid a mistake in the same source |
 | [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
+| [view-of-joined-numbers-fails-lookups](view-of-joined-numbers-fails-lookups.md) | A MySQL view whose key joins numbers failed every lookup |
 | [view-replaced-during-backup-stays-stale](view-replaced-during-backup-stays-stale.md) | A view that was replaced during a backup stayed stale |
 | [view-user-stops-kafka-feed](view-user-stops-kafka-feed.md) | A MySQL user that could read only a view stopped its Kafka feed |
 | [virtual-key-column-names-nothing](virtual-key-column-names-nothing.md) | A virtual key column named no key |
@@ -719,11 +788,14 @@
 | [wildcard-is-prefetched](wildcard-is-prefetched.md) | A group's wildcard was prefetched as a key |
 | [witness-overrules-error](witness-overrules-error.md) | A witness on a healthy shard overruled a reply's error |
 | [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
+| [woken-peer-undoes-verdict](woken-peer-undoes-verdict.md) | A server that had caught a feed took old values from a peer that woke |
 | [word-in-a-key-fails-absent-keys](word-in-a-key-fails-absent-keys.md) | A word in a key failed a batch's absent keys |
 | [word-in-a-write-drops-entries](word-in-a-write-drops-entries.md) | A word in any write's text emptied a MySQL backend |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
+| [write-to-a-copy-stops-feed](write-to-a-copy-stops-feed.md) | A write to a copy of a MariaDB database stopped the original's feed |
 | [writer-without-insert-leaves-stale-values](writer-without-insert-leaves-stale-values.md) | A writer that could not insert its evictions left others stale |
 | [written-slow-key-fails-for-12s](written-slow-key-fails-for-12s.md) | After one write, a slow key's lookups failed for 12 s |
 | [zero-dates-give-wrong-values](zero-dates-give-wrong-values.md) | A time with a zero day or month was given as another time |
+| [zerofill-id-is-never-evicted](zerofill-id-is-never-evicted.md) | A watched ZEROFILL id was never evicted |
 | [zgc-option-breaks-status](zgc-option-breaks-status.md) | The manual's option for ZGC stopped `status` from starting |

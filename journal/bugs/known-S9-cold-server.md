@@ -14,7 +14,7 @@ With no speculative compiling, 2,870 of about 30,000 failed, beside 498 without 
 
 **Cost.** None.
 
-**Test.** `StartAndStopTest.aServerThatIsReadyHasLittleLeftToCompile`, expected to fail. It shows the compiling, not the failed pages.
+**Test.** `StartAndStopTest.aServerThatHasFinishedWarmingUpHasLittleLeftToCompile`, then expected to fail. It shows the compiling, not the failed pages.
 
 **Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: Redis's client is rehearsed too. One of four runs then failed pages, against two of three for 0.6.0.
 

@@ -17,8 +17,8 @@ promise 5 lets no other end before 2.2 s. A client that is held up for longer is
 
 **Cost.** The lookup fails if its page or app is busy until the value has aged, and the next fetch is too late. In a pool, its home may fetch once more.
 
-**Test.** `LateJoinTest`, `SlowBackendTest.norWhileALaterRoundOfItsPageDoes`, `aValueThatAgedWhileItsPageWaitedIsFetchedAgain` and
-`SuspendTest.aResumedServerDoesNotMakeDoWithASlowFetchFromBefore`. `SlowBackendTest.withAValueThatLastsUntilItsDeadline` is expected to fail. The virtual-time tests' judge, which
+**Test.** `LateJoinTest`, `SlowBackendTest.aLateJoinerTakesNoValueThatWouldGrowStaleWhileALaterRoundWaits`, `aValueThatAgedWhileItsPageWaitedIsFetchedAgain` and
+`SuspendTest.aResumedServerDoesNotMakeDoWithASlowFetchFromBefore`. `SlowBackendTest.aLateJoinerFailsRatherThanTakeAValueThatEndsBeforeItsDeadline` was expected to fail then, and passes now. The virtual-time tests' judge, which
 had held every reply to its deadline, now holds such a miss, and no other, to 500 ms after its reply. It picks those out by its own record of fetches, in `Origin.joinedTooLate`.
 
 **Since then** this mechanism has been [deleted](late-join-arrives-stale.md), because it could give a stale value. That entry names the tests as they are now.

@@ -14,4 +14,4 @@ fails counts as a look.
 
 **Cost.** Ten logins a second.
 
-**Test.** `FailoverTest.aRoundVouchesForAllThatCameBeforeItWhateverTheLooksDo`, and `LookoutTest`.
+**Test.** `LookoutTest`. Its case in `FailoverTest` was deleted by a later fix.

@@ -8,6 +8,6 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 500
 
 **Rejected.** Renewing only replies with no unknown field. That misses a renamed field, and an enum's new name.
 
-**Test.** `GrpcSourceTest.jsonIsRenewedOnlyIfItsDescriptorsAreInTheDataset`.
+**Test.** `GrpcSourceTest.jsonHasAnEndUnlessItsDescriptorsAreInTheDataset`.
 
 **Cost.** With reflection and `format: json`, a feed gives no hits. [A later fix](grpc-json-ignores-max-staleness.md) brought them back.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a reply has 500 ms or more to reach its client, and not the rest of its deadline. The lookup still fails if its page waits too long for another miss.
 
-**Test.** `SlowBackendTest.aLookupThatJoinsAFetchLateIsServed` and `butNotWithAValueThatWouldGrowStaleWhileItsPageWaitsForAnother`.
+**Test.** `SlowBackendTest.aLookupThatJoinsAFetchLateIsServedIfTheFeedVouchesOrASecondFetchFits` and `aLateJoinerTakesNoValueThatWouldGrowStaleWhileItsPageWaitsForAnother`.
 
 **Since then** this mechanism has been [deleted](late-join-arrives-stale.md), because it could give a stale value. That entry names the tests as they are now.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `FeedGuardsTest.onlyTheLossOfItsOwnAddressEndsTheFeedsConnection`.
+**Test.** It went with the mechanism in ecae5c45, since Redis's feed no longer compares addresses.
