@@ -1,7 +1,6 @@
 package io.tailblame.sources.redis;
 
 import io.tailblame.sources.support.Refusal;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -9,24 +8,41 @@ import java.util.regex.Pattern;
  * for it, and counts that toward {@code maxmemory}.
  */
 final class Headroom {
-  /** Enough for two relays. */
-  private static final long LEAST_BYTES = 64 << 20;
+  private static final long BUFFER_MB = 32;
+
+  /** A paused feed cannot stop itself, so even a lone feed leaves some slack. */
+  private static final long LEAST_BUFFERS = 2;
 
   private static final Pattern USED = Pattern.compile("\nused_memory:(\\d{1,18})");
-  private static final Pattern LIMIT = Pattern.compile("\nmaxmemory:([1-9]\\d{0,17})");
+  private static final Pattern LIMIT = Pattern.compile("\nmaxmemory:(\\d{1,18})");
+  private static final Pattern FEEDS = Pattern.compile("\ntracking_clients:(\\d{1,9})");
+  private static final Pattern KEYS = Pattern.compile(":keys=(\\d{1,12})");
+  private static final Pattern EXPIRING = Pattern.compile(",expires=(\\d{1,12})");
 
   private Headroom() {}
 
-  /** Takes the reply to {@code INFO memory}. A Redis that evicts is meant to run full. */
+  /** Takes the reply to {@code INFO memory clients keyspace}. */
   static void require(String info) throws Refusal {
-    Matcher used = USED.matcher(info);
-    Matcher limit = LIMIT.matcher(info);
-    if (limit.find()
-        && used.find()
-        && info.contains("maxmemory_policy:noeviction")
-        && Long.parseLong(limit.group(1)) - Long.parseLong(used.group(1)) < LEAST_BYTES) {
-      throw new Refusal(
-          "Redis has under 64 MB to spare, so its buffer for the feed could fail its writes; raise maxmemory");
+    long limitBytes = sum(LIMIT, info);
+    if (limitBytes == 0 || isMeantToRunFull(info)) {
+      return;
     }
+    long neededMb = BUFFER_MB * Math.max(LEAST_BUFFERS, sum(FEEDS, info));
+    if (limitBytes - sum(USED, info) < (neededMb << 20)) {
+      throw new Refusal(
+          "Redis has under %d MB to spare, so its buffers for feeds could fail its writes; raise maxmemory"
+              .formatted(neededMb));
+    }
+  }
+
+  /** A volatile policy evicts only keys that expire. */
+  private static boolean isMeantToRunFull(String info) {
+    return info.contains("maxmemory_policy:allkeys")
+        || (info.contains("maxmemory_policy:volatile")
+            && 2 * sum(EXPIRING, info) > sum(KEYS, info));
+  }
+
+  private static long sum(Pattern number, String info) {
+    return number.matcher(info).results().mapToLong(it -> Long.parseLong(it.group(1))).sum();
   }
 }

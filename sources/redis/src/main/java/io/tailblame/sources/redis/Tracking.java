@@ -74,7 +74,10 @@ final class Tracking implements Follower.Session {
     long beganNanos = Clock.SYSTEM.nanos();
     requireSamePrimary(); // This also starts a look, if one is due.
     long sentNanos = clock.nanos();
-    byte[] info = (byte[]) redis.send(Command.INFO, "server", "stats", "commandstats", "memory");
+    byte[] info =
+        (byte[])
+            redis.send(
+                Command.INFO, "server", "stats", "commandstats", "memory", "clients", "keyspace");
     long answeredNanos = clock.nanos();
     String report = new String(info, UTF_8);
     Headroom.require(report);

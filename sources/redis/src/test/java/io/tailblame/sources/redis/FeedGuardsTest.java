@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
@@ -242,8 +243,21 @@ class FeedGuardsTest {
   }
 
   @Test
-  void aPausedFeedFailsNoWriteOfARedisThatIsNearlyFull() throws InterruptedException {
-    writeMuchWhilePaused("noeviction");
+  void eachFeedNeedsRoomForItsOwnBuffer() {
+    redis.configSet("maxmemory", "80mb");
+    try (OpenFeed one = RedisBackend.at(server.url()).openFeed();
+        OpenFeed other = RedisBackend.at(server.url()).prefix("other:").openFeed()) {
+      FeedReader.caughtUp(one);
+      FeedReader.caughtUp(other);
+
+      assertThatThrownBy(tracking::start).hasMessageContaining("under 96 MB to spare");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"noeviction", "volatile-lru"})
+  void aPausedFeedFailsNoWriteOfARedisThatIsNearlyFull(String policy) throws InterruptedException {
+    writeMuchWhilePaused(policy);
 
     assertThat(redis.info("errorstats")).doesNotContain("OOM");
   }
