@@ -437,6 +437,18 @@ class AbsentKeysTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a number that falls may count the items",
+      withExceptions = AssertionError.class)
+  void aShardsFailureThatOnlyLowersANumberIsNoAbsence() {
+    replies = ids -> "{'parts':" + (ids.contains("b") ? 1 : 2) + "," + rows(ids) + "}";
+    fetch("a");
+    fetch("a");
+
+    assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
+  }
+
+  @Test
   void aCursorOfAnUnknownNameFailsNoKeyBeyondItsPage() {
     existing.add("c");
     replies =
