@@ -1,13 +1,15 @@
-# Puts to a write-through JCache of Spring Boot's manager are lost
+# Puts to a write-through JCache of Spring Boot's manager were lost
 
-**Open. Found by** an independent, model-run test of Spring apps, after the fixes to keys and loaders.
+**Found by** an independent, model-run test of Spring apps, after the fixes to keys and loaders.
 
 **Showed.** 0 of 20 puts reached the table.
 
-**Cause.** Spring Boot makes no manager beside tailblame's, so that JCache never exists.
+**Cause.** Spring Boot makes no manager beside tailblame's, so that JCache never existed.
 
-**Fix.** None has been tried. Only making the manager shows whether a cache writes through. Refusing every app that has JCache settings would stop the many whose caches do not. A manager that is the app's own bean works.
+**Fix.** `BootsJCaches` makes the JCache manager from the same settings, and leaves to the app each cache that reads or writes through. The other caches are served as before.
 
-**Left to try.** Run each `JCacheManagerCustomizer` on a manager that only records, and stop the app if one asks for a writer. That would miss a provider's own file.
+**Weighed, not built.** Running the customizers on a manager that only records would miss a provider's own file. Letting Spring Boot make its manager would leave every app that has Redis's classes with caches that store nothing.
 
-**Test.** `AppLoadersTest.aJCacheOfSpringBootsManagerStillReadsThrough` and `aJCacheOfSpringBootsManagerStillWritesThrough`, expected to fail.
+**Cost.** Ehcache or Caffeine's provider is started even if no cache needs it. Any other provider may join a cluster, so it is not started, and an app with Spring Boot's settings for it stops and is told the cure. One that is set up only by its own files is not noticed. Only Caffeine's provider was run.
+
+**Test.** `AppLoadersTest.aJCacheOfSpringBootsManagerStillReadsThrough`, `aJCacheOfSpringBootsManagerStillWritesThrough` and `settingsForAJCacheProviderThatMayJoinAClusterStopTheApp`.

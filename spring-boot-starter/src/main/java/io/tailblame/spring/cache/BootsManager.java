@@ -7,6 +7,7 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,7 +16,6 @@ import org.springframework.beans.BeanUtils;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.BeanCreationException;
-import org.springframework.beans.factory.BeanFactory;
 import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.util.LambdaSafe;
@@ -23,16 +23,18 @@ import org.springframework.cache.CacheManager;
 import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
 import org.springframework.cache.support.CompositeCacheManager;
 import org.springframework.cache.support.NoOpCacheManager;
+import org.springframework.context.ApplicationContext;
 import org.springframework.core.ResolvableType;
 import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
+import org.springframework.util.function.SingletonSupplier;
 
 /**
  * Spring Boot makes no manager once it sees tailblame's. This stands in for it, with the beans that
  * it would have used. An app may lack any of their classes.
  */
-final class BootsManager {
+final class BootsManager implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BootsManager.class);
   private static final ClassLoader CLASSES = BootsManager.class.getClassLoader();
   private static final String CAFFEINES = "org.springframework.cache.caffeine.CaffeineCacheManager";
@@ -44,11 +46,18 @@ final class BootsManager {
           "org.springframework.boot.autoconfigure.cache.",
           "org.springframework.boot.cache.autoconfigure.");
 
-  private final BeanFactory beans;
+  private final ApplicationContext beans;
   private final String type;
   private final List<String> names;
 
-  BootsManager(BeanFactory beans, Environment environment) {
+  /** A JCache can be created only once. */
+  private final SingletonSupplier<Optional<CacheManager>> jcaches =
+      SingletonSupplier.of(this::makeJCaches);
+
+  private volatile Runnable onClose = () -> {};
+
+  BootsManager(ApplicationContext beans) {
+    Environment environment = beans.getEnvironment();
     this.beans = beans;
     this.type = environment.getProperty("spring.cache.type", "");
     this.names =
@@ -66,7 +75,40 @@ final class BootsManager {
 
   /** Returns such a manager for an app that has none of its own. */
   CacheManager customized() {
-    String adder = type.isEmpty() || type.equalsIgnoreCase("redis") ? adderToRedisKeys() : null;
+    CacheManager local = local();
+    return jcaches
+        .obtain()
+        .<CacheManager>map(it -> new CompositeCacheManager(it, local))
+        .orElse(local);
+  }
+
+  private Optional<CacheManager> makeJCaches() {
+    return mayBe("jcache")
+            && ClassUtils.isPresent("javax.cache.Caching", CLASSES)
+            && ClassUtils.isPresent("org.springframework.cache.jcache.JCacheCacheManager", CLASSES)
+        ? Optional.ofNullable(BootsJCaches.of(this, beans))
+        : Optional.empty();
+  }
+
+  private boolean mayBe(String kind) {
+    return type.isEmpty() || type.equalsIgnoreCase(kind);
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  void onClose(Runnable task) {
+    onClose = task;
+  }
+
+  @Override
+  public void close() {
+    onClose.run();
+  }
+
+  private CacheManager local() {
+    String adder = mayBe("redis") ? adderToRedisKeys() : null;
     if (adder != null) {
       LOG.warn(
           "Each cache stores nothing: the settings for Redis may keep callers apart by more than their keys, through {}. Put any tenant in the key, as with a KeyGenerator, and remove the RedisCacheConfiguration or RedisCacheManagerBuilderCustomizer",
@@ -87,8 +129,14 @@ final class BootsManager {
     return new CompositeCacheManager(manager, plain()); // A list of names need not be complete.
   }
 
+  boolean has(String customizer) {
+    return PACKAGES.stream()
+        .filter(each -> ClassUtils.isPresent(each + customizer, CLASSES))
+        .anyMatch(each -> beans.getBeanNamesForType(classOf(each + customizer)).length > 0);
+  }
+
   @SuppressWarnings("unchecked")
-  private void customize(Object target, String customizer) {
+  void customize(Object target, String customizer) {
     for (String each : PACKAGES) {
       if (ClassUtils.isPresent(each + customizer, CLASSES)) {
         Class<Object> kind = (Class<Object>) classOf(each + customizer);

@@ -33,6 +33,7 @@ import org.springframework.cache.interceptor.CacheAspectSupport;
 import org.springframework.cache.interceptor.CacheInterceptor;
 import org.springframework.cache.interceptor.CacheOperationSource;
 import org.springframework.cache.interceptor.CacheResolver;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
@@ -103,14 +104,14 @@ public class CacheableAutoConfiguration {
       Environment environment,
       ObjectProvider<AppChangeTables> table,
       ReplacedManager replaced,
-      BeanFactory beans) {
+      ApplicationContext app) {
     return new TailblameCacheManager(
         cache,
         properties.cacheable(),
         environment,
         table.getIfAvailable(),
         replaced,
-        new BootsManager(beans, environment));
+        new BootsManager(app));
   }
 
   @Bean

@@ -86,6 +86,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
   synchronized void start(RenewalSurvey found, List<CacheManager> oldManagers) throws SQLException {
     Set<String> served = new HashSet<>(found.cacheNames());
     served.addAll(properties.caches().keySet());
+    var unused = fallback(); // It may refuse the app's settings.
     appCaches.moveInto(oldManagers, served, found);
     if (table != null) {
       table.watch();
@@ -241,5 +242,6 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
   @Override
   public void close() {
     appCaches.close();
+    boots.close();
   }
 }

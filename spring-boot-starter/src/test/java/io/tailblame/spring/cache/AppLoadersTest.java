@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.CacheLoader;
@@ -16,7 +17,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.cache.configuration.MutableConfiguration;
 import javax.cache.integration.CacheWriter;
+import javax.cache.spi.CachingProvider;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,8 @@ import org.springframework.cache.caffeine.CaffeineCache;
 import org.springframework.cache.caffeine.CaffeineCacheManager;
 import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
 import org.springframework.cache.jcache.JCacheCache;
+import org.springframework.cglib.proxy.Enhancer;
+import org.springframework.cglib.proxy.NoOp;
 import org.springframework.context.annotation.Bean;
 
 /** Caches that load their own misses, and native caches that the app reads. */
@@ -238,9 +243,6 @@ class AppLoadersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Spring Boot makes no JCache manager",
-      withExceptions = AssertionError.class)
   void aJCacheOfSpringBootsManagerStillReadsThrough() {
     try (Shop shop = Shop.withNoDatabase(BootsReadThrough.class)) {
       assertThat(shop.cache().get("EUR", String.class)).isEqualTo("rate");
@@ -263,19 +265,47 @@ class AppLoadersTest {
     @SuppressWarnings("unchecked")
     private static CacheWriter<Object, Object> writer() {
       return ProxyFactory.getProxy(
-          CacheWriter.class, (MethodInterceptor) call -> CALLS.add(call.getMethod().getName()));
+          CacheWriter.class,
+          (MethodInterceptor)
+              call -> CALLS.add(call.getMethod().getName() + " " + spell(call.getArguments()[0])));
+    }
+
+    private static String spell(@Nullable Object argument) {
+      return argument instanceof javax.cache.Cache.Entry<?, ?> it
+          ? it.getKey() + "=" + it.getValue()
+          : String.valueOf(argument);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Spring Boot makes no JCache manager",
-      withExceptions = AssertionError.class)
   void aJCacheOfSpringBootsManagerStillWritesThrough() {
     try (Shop shop = Shop.withNoDatabase(BootsWriteThrough.class)) {
       shop.cache().put(1, "sold");
+      assertThat(shop.cache().get(2)).isNull();
+      shop.cache().put(2, "kept");
+      shop.cache().evict(1);
 
-      assertThat(BootsWriteThrough.CALLS).contains("write");
+      assertThat(BootsWriteThrough.CALLS)
+          .containsExactly("write 1=sold", "write 2=kept", "delete 1");
+    }
+  }
+
+  public abstract static class OtherProvider implements CachingProvider {}
+
+  @Test
+  void settingsForAJCacheProviderThatMayJoinAClusterStopTheApp() {
+    String provider =
+        "spring.cache.jcache.provider="
+            + Enhancer.create(OtherProvider.class, NoOp.INSTANCE).getClass().getName();
+    ClassLoader usual = Thread.currentThread().getContextClassLoader();
+    // JCache remembers each provider that it has loaded, by class loader.
+    Thread.currentThread().setContextClassLoader(new ClassLoader(usual) {});
+    try {
+      assertThatThrownBy(() -> Shop.withNoDatabase(BootsWriteThrough.class, provider).close())
+          .hasMessageContaining("spring.cache.type=caffeine");
+      Shop.withNoDatabase(BootsWriteThrough.class, provider, "spring.cache.type=caffeine").close();
+    } finally {
+      Thread.currentThread().setContextClassLoader(usual);
     }
   }
 }
