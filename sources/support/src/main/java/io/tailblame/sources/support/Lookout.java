@@ -227,6 +227,7 @@ public final class Lookout<T> {
     long nowNanos = clock.nanos();
     if (nowNanos - askedNanos >= PAUSE_NANOS) {
       waitingSinceNanos = NOT_WAITING;
+      due |= predates(checkedNanos, nanos); // The last look may have failed meanwhile.
     }
     askedNanos = nowNanos;
     boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < RETRY_NANOS;

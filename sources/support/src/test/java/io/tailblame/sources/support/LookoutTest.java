@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LookoutTest {
   private static final long MILLI = 1_000_000;
@@ -53,6 +54,28 @@ class LookoutTest {
     time.set(10_000 * MILLI);
 
     assertThat(distant.checkBriefly(time.get(), Lookout.LASTS_NANOS)).isEqualTo(10_000 * MILLI);
+  }
+
+  @Test
+  @Timeout(20)
+  void aFetchThatComesASecondAfterAFailedLookStartsAnother() throws InterruptedException {
+    var looks = new AtomicInteger();
+    Lookout<String> lookout =
+        new Lookout<>(
+            clock::get,
+            900 * MILLI,
+            () -> {
+              if (looks.getAndIncrement() == 0) {
+                throw new IOException("too many clients");
+              }
+              return "old";
+            });
+    lookout.saw("old", clock.get());
+    askAfter(1000, lookout);
+    eventually().until(() -> lookout.failure() != null);
+    long nowNanos = clock.addAndGet(1200 * MILLI);
+
+    assertThat(lookout.checkPatientlySince(nowNanos - Lookout.LASTS_NANOS)).isEqualTo(nowNanos);
   }
 
   @Test
