@@ -27,15 +27,8 @@ final class DatabaseUrl {
    * the same addresses. A check of a certificate ignores the capitals.
    */
   String toDial() {
-    return HOST.matcher(start).replaceAll(host -> Matcher.quoteReplacement(spelling(host.group())))
+    return HOST.matcher(start)
+            .replaceAll(host -> Matcher.quoteReplacement(names.spelling(host.group())))
         + rest;
-  }
-
-  private String spelling(String host) {
-    return names.find(host).addresses().stream()
-        .map(address -> address.toString().split("/", -1)[0])
-        .filter(host::equalsIgnoreCase)
-        .findFirst()
-        .orElse(host);
   }
 }

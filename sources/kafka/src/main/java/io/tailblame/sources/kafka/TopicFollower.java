@@ -8,9 +8,9 @@ import io.tailblame.source.Position;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
-import io.tailblame.sources.support.UncachedNames;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +81,8 @@ final class TopicFollower implements OpenFeed {
   }
 
   static OpenFeed start(KafkaCluster cluster, Pipeline pipeline) {
-    return start(cluster, pipeline, UncachedNames.SYSTEM);
+    // Kafka's client uses the JVM's cache, so it could not follow a move that was seen sooner.
+    return start(cluster, pipeline, InetAddress::getAllByName);
   }
 
   static OpenFeed start(KafkaCluster cluster, Pipeline pipeline, NameWatch.Resolver resolver) {

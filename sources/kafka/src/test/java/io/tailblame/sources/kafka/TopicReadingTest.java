@@ -4,9 +4,11 @@ import static io.tailblame.sources.kafka.ScratchKafka.delivered;
 import static io.tailblame.sources.kafka.ScratchKafka.record;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
@@ -14,6 +16,9 @@ import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.time.Clock;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +34,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Bursts, compaction and moves, as one reader of a service's topics meets them. */
 class TopicReadingTest {
@@ -147,6 +153,62 @@ class TopicReadingTest {
       eventually().until(() -> answers.get() > enough);
 
       assertThat(pipeline.connections()).hasValue(before);
+    }
+  }
+
+  @Test
+  void aFeedInAJvmThatCachesNamesDialsItsNamesNewAddress(@TempDir Path folder) throws Exception {
+    ScratchKafka kafka = ScratchKafka.shared();
+    int port = Integer.parseInt(kafka.address().replaceFirst(".*:", ""));
+    Process app =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djdk.net.hosts.file=" + pointNameAt("127.0.0.1", folder),
+                "-Dsun.net.inetaddr.ttl=10",
+                "--class-path=" + System.getProperty("java.class.path"),
+                App.class.getName(),
+                "kafka:" + port,
+                kafka.newTopic(1))
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("log").toFile())
+            .start();
+    try (var successor = new ServerSocket(port, 10, InetAddress.getByName("127.0.0.2"))) {
+      eventually()
+          .until(() -> Files.readString(folder.resolve("log")), log -> log.contains("READY"));
+      pointNameAt("127.0.0.2", folder);
+      successor.setSoTimeout(30_000);
+
+      assertThatCode(() -> successor.accept().close()).doesNotThrowAnyException();
+    } finally {
+      app.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Lists every spelling, since the JVM's hosts file heeds case and DNS does not. */
+  private static Path pointNameAt(String address, Path folder) throws Exception {
+    StringBuilder line = new StringBuilder(address);
+    for (int capitals = 0; capitals < 32; capitals++) {
+      line.append(' ');
+      for (int i = 0; i < 5; i++) {
+        line.append((((capitals >> i) & 1) == 0 ? "kafka" : "KAFKA").charAt(i));
+      }
+    }
+    Path next = Files.writeString(folder.resolve("next"), line + "\n");
+    return Files.move(next, folder.resolve("hosts"), ATOMIC_MOVE);
+  }
+
+  /** Follows a topic until its input ends. A JVM's cache of names is set up only once. */
+  static final class App {
+    private App() {}
+
+    public static void main(String[] args) throws Exception {
+      AlwaysProven pipeline = new AlwaysProven(Set.of(args[1]), new AtomicInteger());
+      OpenFeed feed = TopicFollower.start(KafkaCluster.at(args[0]), pipeline);
+      try (feed) {
+        eventually().until(() -> pipeline.connections().get() > 0);
+        System.out.println("READY");
+        System.in.readAllBytes();
+      }
     }
   }
 

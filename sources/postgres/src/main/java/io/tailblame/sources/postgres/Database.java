@@ -176,13 +176,24 @@ final class Database {
     String fixed = (url.contains("?") ? "&" : "?") + FIXED_OPTIONS + queryMode;
     PGProperty.SSL_HOSTNAME_VERIFIER.set(options, NameVerifier.class.getName());
     options.setProperty(NameVerifier.HOST, ClientTls.certified(host.getHost()));
-    String dialled = urlOf(new HostSpec(names.reachable(host.getHost()), host.getPort())) + fixed;
+    String dialled = urlOf(new HostSpec(toDial(host.getHost()), host.getPort())) + fixed;
     return password.use(
         text -> {
-          PGProperty.PASSWORD.set(options, text);
+          PGProperty.PASSWORD.set(options, text == null ? driversPassword(host, options) : text);
           return requireNonNull(new Driver().connect(dialled, options));
         },
         failure -> failure instanceof SQLException error && isWrongPassword(error));
+  }
+
+  /** Prefers a name to an address, which would tell neither SNI nor Kerberos what is meant. */
+  private String toDial(String host) {
+    String spelling = names.spelling(host);
+    return spelling.equals(host) ? names.reachable(host) : spelling;
+  }
+
+  /** Has the driver look in its password file under the host as the URL writes it. */
+  private @Nullable String driversPassword(HostSpec host, Properties options) {
+    return PGProperty.PASSWORD.getOrNull(requireNonNull(Driver.parseURL(urlOf(host), options)));
   }
 
   /** PgBouncer reports a wrong password as a violation of the protocol. */

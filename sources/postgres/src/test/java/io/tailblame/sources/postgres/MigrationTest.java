@@ -168,6 +168,40 @@ class MigrationTest extends EachVersion {
     assertThat(roundTripsWithFiveBadKeys(query)).isLessThan(9);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the error comes as the result is sent, so the batch is halved",
+      withExceptions = AssertionError.class)
+  void rowsWithNoUtf8SpellingCostTheirBatchFewRoundTrips() throws Exception {
+    db.sql("CREATE DATABASE legacy ENCODING win1252 TEMPLATE template0");
+    String url = db.url().replaceFirst("postgres$", "legacy");
+    try (Connection legacy = new Database(url, ScratchPostgres.USER, null).connect()) {
+      Jdbc.execute(
+          legacy,
+          """
+          CREATE TABLE p (id int PRIMARY KEY, v text);
+          INSERT INTO p SELECT i, chr(CASE i % 20 WHEN 0 THEN 129 ELSE 65 END) FROM generate_series(1, 100) i
+          """);
+    }
+
+    assertThat(roundTripsWithFiveBadKeys(url, ScratchPostgres.USER, Shop.QUERY)).isLessThan(9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only PL/pgSQL can catch an error, so the batch is halved",
+      withExceptions = AssertionError.class)
+  void badRowsCostFewRoundTripsForAUserWhoMayNotUsePlpgsql() throws Exception {
+    db.sql(
+        """
+        INSERT INTO p SELECT i, 'old' FROM generate_series(4, 100) i;
+        CREATE ROLE barred LOGIN; GRANT USAGE ON SCHEMA public TO barred; GRANT SELECT ON p TO barred;
+        REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC
+        """);
+
+    assertThat(roundTripsWithFiveBadKeys(db.url(), "barred", DIVIDES)).isLessThan(9);
+  }
+
   /** Fetches 100 keys, and asserts that only each twentieth fails. */
   private int roundTripsWithFiveBadKeys(String query) throws Exception {
     db.sql(
@@ -179,14 +213,18 @@ class MigrationTest extends EachVersion {
         END LOOP; END$$;
         INSERT INTO parted TABLE p
         """);
+    return roundTripsWithFiveBadKeys(db.url(), ScratchPostgres.USER, query);
+  }
+
+  private static int roundTripsWithFiveBadKeys(String url, String user, String query)
+      throws Exception {
     Outcomes batch =
         Outcomes.of(
             IntStream.rangeClosed(1, 100).mapToObj(Integer::toString).toArray(String[]::new));
     Thread own = Thread.currentThread();
     Set<Long> roundTrips = new HashSet<>();
     try (var tap = new TappedSockets.Tap()) {
-      Database database =
-          new Database(db.url() + "?" + tap.urlOptions(), ScratchPostgres.USER, null);
+      Database database = new Database(url + "?" + tap.urlOptions(), user, null);
       try (QueryLink link =
           new QueryLink.Opener(database, Shop.SESSION, query, new Allowance()).call()) {
         long[] writes = {0};

@@ -13,13 +13,17 @@ import io.tailblame.sources.testkit.SelfSigned;
 import io.tailblame.sources.testkit.TestCache;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +103,43 @@ class TlsTest {
     }
     assertThatThrownBy(foundOnce("other.test.")::connect)
         .hasMessageContaining("could not be verified");
+  }
+
+  /**
+   * An address would tell neither a proxy that goes by SNI, nor Kerberos, which server is meant.
+   */
+  @Test
+  void aNameThatHasJustMovedIsStillDialledAndVerifiedByName() throws Exception {
+    assertThatThrownBy(justMoved("hunter2")::connect).hasMessageContaining("could not be verified");
+    db.requireTls(new SelfSigned("DNS:localhost"));
+
+    try (Connection connection = justMoved("hunter2").connect()) {
+      assertThat(connection.getMetaData().getURL()).contains("//LOCALhost:");
+    }
+  }
+
+  @Test
+  void aNameThatHasJustMovedStillFindsItsLineInThePasswordFile(@TempDir Path folder)
+      throws Exception {
+    db.requireTls(new SelfSigned("DNS:localhost"));
+    String line = db.url().replaceFirst(".*:(\\d+)/.*", "localhost:$1:*:cache:hunter2");
+    Path file = Files.writeString(Files.createTempFile(folder, "pgpass", ""), line);
+    System.setProperty("org.postgresql.pgpassfile", file.toString());
+    try (Connection connection = justMoved(null).connect()) {
+      assertThat(connection.isValid(5)).isTrue();
+    } finally {
+      System.clearProperty("org.postgresql.pgpassfile");
+    }
+  }
+
+  /** An answer in another spelling is one that the JVM's cache does not have yet. */
+  private Database justMoved(@Nullable String password) {
+    return new Database(
+        url.replace("127.0.0.1", "localhost"),
+        "cache",
+        password == null ? null : () -> password,
+        host ->
+            new InetAddress[] {InetAddress.getByAddress("LOCALhost", new byte[] {127, 0, 0, 1})});
   }
 
   private Database foundOnce(String name) {

@@ -81,6 +81,18 @@ public final class NameWatch {
   }
 
   /**
+   * Spells a host so that the JVM's cache gives its newest addresses: see {@link UncachedNames}.
+   */
+  public String spelling(String host) {
+    Found found = find(host);
+    return found.addresses().stream()
+        .map(address -> address.toString().split("/", -1)[0])
+        .filter(spelling -> found.resolves() && host.equalsIgnoreCase(spelling))
+        .findFirst()
+        .orElse(host);
+  }
+
+  /**
    * Returns a host for a URL: by its name or, while DNS fails or the JVM's cache is behind, by one
    * of its last addresses.
    */

@@ -1,0 +1,15 @@
+# An embedded feed stayed with the old Kafka cluster after its name had moved
+
+**Found by** an independent, model-run test of [the fix for cached names](debezium-follows-cached-name.md). It was never released.
+
+**Showed as** 138 of 138 stale reads, of a write that came 45 s after the move.
+
+**Cause.** The watch saw the move at once, but Kafka's client still got the old address from the JVM's cache. It found the same brokers, so the move passed for a rotation, and was never looked at again.
+
+**Fix.** The watch of Kafka's names uses the JVM's cache again.
+
+The same change had a twin. For up to 30 s after a move, PostgreSQL was dialled by address, which broke `.pgpass` and sent no name for SNI. It is now dialled by the name's newest spelling, and the password file is searched under the name as written.
+
+**Cost.** An embedded feed follows a move of Kafka's name up to 30 s late.
+
+**Test.** `TopicReadingTest.aFeedInAJvmThatCachesNamesDialsItsNamesNewAddress`; PostgreSQL's `TlsTest.aNameThatHasJustMovedIsStillDialledAndVerifiedByName` and `aNameThatHasJustMovedStillFindsItsLineInThePasswordFile`.
