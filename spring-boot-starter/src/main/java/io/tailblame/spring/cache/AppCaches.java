@@ -51,6 +51,7 @@ final class AppCaches implements AutoCloseable {
     for (String name : names) {
       if (inPlaceOf(fallback.get(), name) instanceof CachePart part
           && (part.replaced() == null || !survey.isBean(part.replaced()))) {
+        part.whole().noteExpiryOf(part.store());
         part.whole().parts().hear(part.store());
       }
     }

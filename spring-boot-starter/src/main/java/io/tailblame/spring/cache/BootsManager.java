@@ -3,6 +3,8 @@ package io.tailblame.spring.cache;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.CacheLoader;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.CaffeineSpec;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.beans.BeanUtils;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.DirectFieldAccessor;
@@ -111,22 +114,36 @@ final class BootsManager implements AutoCloseable {
     String adder = mayBe("redis") ? adderToRedisKeys() : null;
     if (adder != null) {
       LOG.warn(
-          "Each cache stores nothing: the settings for Redis may keep callers apart by more than their keys, through {}. Put any tenant in the key, as with a KeyGenerator, and remove the RedisCacheConfiguration or RedisCacheManagerBuilderCustomizer",
+          "Each cache stores nothing: the settings for Redis may keep callers apart by more than their keys, through {}. Put any tenant in the key, as with a KeyGenerator, and set spring.cache.type=caffeine",
           adder);
       return new NoOpCacheManager();
     }
     CacheManager manager = plain();
     if (!(manager instanceof ConcurrentMapCacheManager)) {
+      BeanWrapperImpl settings = new BeanWrapperImpl(manager);
       beans
           .getBeanProvider(
               ResolvableType.forClassWithGenerics(CacheLoader.class, Object.class, Object.class))
-          .ifUnique(it -> new BeanWrapperImpl(manager).setPropertyValue("cacheLoader", it));
+          .ifUnique(it -> settings.setPropertyValue("cacheLoader", it));
+      if (mayBe("caffeine")) {
+        limit(settings);
+      }
     }
     if (!names.isEmpty()) {
       new BeanWrapperImpl(manager).setPropertyValue("cacheNames", names);
     }
     customize(manager, "CacheManagerCustomizer");
     return new CompositeCacheManager(manager, plain()); // A list of names need not be complete.
+  }
+
+  /** Sets the app's size limit and expiry, for what Caffeine keeps itself. The last one wins. */
+  private void limit(BeanWrapperImpl manager) {
+    String spec = beans.getEnvironment().getProperty("spring.cache.caffeine.spec", "");
+    manager.setPropertyValue("cacheSpecification", spec);
+    beans
+        .getBeanProvider(CaffeineSpec.class)
+        .ifUnique(it -> manager.setPropertyValue("caffeineSpec", it));
+    beans.getBeanProvider(Caffeine.class).ifUnique(it -> manager.setPropertyValue("caffeine", it));
   }
 
   boolean has(String customizer) {
@@ -161,17 +178,23 @@ final class BootsManager implements AutoCloseable {
       Object builder =
           BeanUtils.instantiateClass(
               classOf(REDIS + "cache.RedisCacheManager$RedisCacheManagerBuilder"));
+      List<String> usualConverters = convertersOf(defaultsOf(builder));
       @SuppressWarnings("unchecked")
       var byName = (Map<String, Object>) requireNonNull(field(builder, "initialCaches"));
       names.forEach(name -> byName.put(name, defaultsOf(builder)));
       customize(builder, "RedisCacheManagerBuilderCustomizer");
       settings.add(defaultsOf(builder));
       settings.addAll(byName.values());
-      return Stream.concat(
+      if (!settings.stream().map(BootsManager::convertersOf).allMatch(usualConverters::equals)) {
+        return "a key converter";
+      }
+      return Stream.<Stream<?>>of(
+              beans.getBeanProvider(classOf(REDIS + "connection.RedisConnectionFactory")).stream(),
               Stream.ofNullable(field(builder, "cacheWriter")),
               settings.stream().flatMap(BootsManager::makersOfKeys))
-          .map(maker -> maker.getClass().getName())
-          .filter(name -> !name.startsWith(REDIS))
+          .flatMap(makers -> makers)
+          .map(maker -> AopProxyUtils.ultimateTargetClass(maker).getName())
+          .filter(name -> !name.startsWith(REDIS) && !name.startsWith("org.redisson."))
           .findFirst()
           .orElse(null);
     } catch (BeanCreationException tooSoon) {
@@ -183,6 +206,15 @@ final class BootsManager implements AutoCloseable {
 
   private static Object defaultsOf(Object builder) {
     return requireNonNull(field(builder, "defaultCacheConfiguration"));
+  }
+
+  /** A conversion service lists its converters only in its text, with their hash codes. */
+  private static List<String> convertersOf(Object settings) {
+    return String.valueOf(field(settings, "conversionService"))
+        .replaceAll("@\\p{XDigit}+", "")
+        .lines()
+        .sorted()
+        .toList();
   }
 
   private static Stream<Object> makersOfKeys(Object settings) {

@@ -3,9 +3,12 @@ package io.tailblame.spring.cache;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
  * The cache that Spring and the app are given: one of the {@link Parts} of a backend. Thread-safe.
@@ -71,6 +74,8 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
   public void put(Object key, @Nullable Object value) {
     if (!whole.completeLoad(whole.numberOf(store), key, value)) {
       evict(key);
+    } else if (CallScope.ofAnnotation() == null) {
+      unload(loading -> loading.evict(key));
     }
   }
 
@@ -80,6 +85,7 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
     if (replaced != null) {
       replaced.evict(key);
     }
+    unload(loading -> loading.evict(key));
   }
 
   @Override
@@ -87,6 +93,25 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
     whole.announce(CacheKey.EVERY_KEY);
     if (replaced != null) {
       replaced.clear();
+    }
+    unload(Cache::clear);
+  }
+
+  /** Evicts a loader's values now, and again once no thread can load the rows as they were. */
+  private void unload(Consumer<Cache> eviction) {
+    if (replaced == null || !(SpringsCaches.nativeOf(replaced) instanceof LoadingCache)) {
+      return;
+    }
+    Cache loading = SpringsCaches.undecorated(replaced);
+    eviction.accept(loading);
+    if (TransactionSynchronizationManager.isSynchronizationActive()) {
+      TransactionSynchronizationManager.registerSynchronization(
+          new TransactionSynchronization() {
+            @Override
+            public void afterCompletion(int status) {
+              eviction.accept(loading);
+            }
+          });
     }
   }
 }

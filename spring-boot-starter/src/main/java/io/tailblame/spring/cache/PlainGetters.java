@@ -64,7 +64,15 @@ final class PlainGetters implements PropertyAccessor, MethodResolver {
 
   @Override
   public TypedValue read(EvaluationContext context, @Nullable Object target, String name) {
-    return new TypedValue(ReflectionUtils.getField(fieldOf(target, name).orElseThrow(), target));
+    Field field = fieldOf(target, name).orElseThrow();
+    Object value = ReflectionUtils.getField(field, target);
+    boolean isUnset =
+        value == null
+            || (field.getType().isPrimitive() && value instanceof Number it && it.longValue() == 0);
+    if (isUnset && isId(field)) {
+      throw new IllegalStateException("JPA may give the id during the commit");
+    }
+    return new TypedValue(value);
   }
 
   @Override
@@ -109,8 +117,11 @@ final class PlainGetters implements PropertyAccessor, MethodResolver {
 
   /** JPA runs an entity's callbacks during the commit. */
   private static boolean mayChangeAtFlush(Class<?> type, Field field) {
-    return MergedAnnotations.from(type).isPresent("jakarta.persistence.Entity")
-        && !MergedAnnotations.from(field).isPresent("jakarta.persistence.Id");
+    return MergedAnnotations.from(type).isPresent("jakarta.persistence.Entity") && !isId(field);
+  }
+
+  private static boolean isId(Field field) {
+    return MergedAnnotations.from(field).isPresent("jakarta.persistence.Id");
   }
 
   /** Looks in the order that Spring's own accessor does. */

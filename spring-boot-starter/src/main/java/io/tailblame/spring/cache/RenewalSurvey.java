@@ -63,7 +63,8 @@ final class RenewalSurvey {
       CacheOperationSource annotations,
       List<CacheManager> replaced) {
     for (String manager : beans.getBeanNamesForType(CacheManager.class)) {
-      if (replaced.stream().anyMatch(it -> it.equals(beans.getSingleton(manager)))) {
+      if (beans.isTypeMatch(manager, TailblameCacheManager.class)
+          || replaced.stream().anyMatch(it -> it.equals(beans.getSingleton(manager)))) {
         namesOfReplaced.add(manager);
         namesOfReplaced.addAll(List.of(beans.getAliases(manager)));
       }

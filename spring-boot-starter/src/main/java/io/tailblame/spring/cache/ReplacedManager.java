@@ -14,6 +14,8 @@ import org.springframework.cache.support.SimpleCacheManager;
 
 /** Finds the manager that the app's beans would be given but for tailblame's. Thread-safe. */
 final class ReplacedManager implements BeanFactoryPostProcessor {
+  private static final String BOOTS_NAME = "cacheManager";
+
   private final String ours;
   private volatile Supplier<@Nullable CacheManager> finder = () -> null;
   private volatile @Nullable CacheManager found;
@@ -53,6 +55,9 @@ final class ReplacedManager implements BeanFactoryPostProcessor {
       found = parent == null ? null : springsChoice(parent);
       isBoots = found == null && !beans.containsBean("cacheResolver");
       finder = () -> ofCacheBeans(beans, caches);
+      if (isBoots && !beans.containsBean(BOOTS_NAME)) {
+        beans.registerAlias(ours, BOOTS_NAME);
+      }
     } else {
       beans.getBeanDefinition(apps.get(0)).setPrimary(false);
       finder =

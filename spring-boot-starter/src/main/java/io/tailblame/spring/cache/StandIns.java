@@ -88,6 +88,7 @@ final class StandIns implements AutoCloseable {
       CachePart named = new CachePart(whole, this, apps);
       caches.put(whole.name(), imitations.of(apps, named, new CachePart(whole, store, apps)));
       if (!isHeld.test(apps)) {
+        whole.noteExpiryOf(store);
         whole.parts().hear(store);
         whole.parts().hear(this);
       }

@@ -70,6 +70,9 @@ final class TailblameCache {
 
   private volatile boolean neverRenewed;
 
+  /** The expiry of the Caffeine cache that it replaces. */
+  private volatile @Nullable Duration appsExpiry;
+
   /** Which ids its triggers can name, if it watches a column. */
   private volatile @Nullable Predicate<Object> watchedIds;
 
@@ -93,6 +96,16 @@ final class TailblameCache {
   void renew(long spanNanos, @Nullable Predicate<Object> onlyIds) {
     this.watchedIds = onlyIds;
     this.spanNanos = spanNanos;
+  }
+
+  void noteExpiryOf(Object store) {
+    if (store instanceof com.github.benmanes.caffeine.cache.Cache<?, ?> apps) {
+      apps.policy().expireAfterWrite().ifPresent(it -> appsExpiry = it.getExpiresAfter());
+    }
+  }
+
+  @Nullable Duration appsExpiry() {
+    return appsExpiry;
   }
 
   void neverRenew(String why) {

@@ -192,8 +192,13 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     String name = cache.name();
     String flaw = flawOf(name, found);
     if (flaw == null) {
+      Duration span = spanOf(name);
+      Duration expiry = properties.timeToLive() == null ? cache.appsExpiry() : null;
+      if (expiry != null) {
+        span = min(List.of(span, expiry.minus(boundOf(name))));
+      }
       cache.renew(
-          spanOf(name).toNanos(),
+          Math.max(0, span.toNanos()),
           table != null && properties.of(name).watchesAColumn() ? table.watchedIdsOf(name) : null);
     } else if (properties.of(name).maxStaleness() == null) {
       cache.explain("keeps each value for under 2 s", flaw);

@@ -63,7 +63,9 @@ final class WatchedIds {
       case Types.NUMERIC, Types.DECIMAL ->
           spelt(scale > 0 ? INTEGER + "\\.\\d{" + scale + "}" : INTEGER);
       case Types.DATE -> spelt("\\d{4}-\\d\\d-\\d\\d");
-      case Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR -> id -> !(id instanceof Boolean);
+      // A trigger prints it with no padding, though JDBC may give it with some.
+      case Types.CHAR -> id -> !(id instanceof Boolean) && !CacheKey.spellPlain(id).endsWith(" ");
+      case Types.VARCHAR, Types.LONGVARCHAR -> id -> !(id instanceof Boolean);
       default -> id -> false;
     };
   }

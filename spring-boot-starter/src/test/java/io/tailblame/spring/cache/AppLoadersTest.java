@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.CaffeineSpec;
 import com.github.benmanes.caffeine.jcache.spi.CaffeineCachingProvider;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.cache.configuration.MutableConfiguration;
@@ -306,6 +309,71 @@ class AppLoadersTest {
       Shop.withNoDatabase(BootsWriteThrough.class, provider, "spring.cache.type=caffeine").close();
     } finally {
       Thread.currentThread().setContextClassLoader(usual);
+    }
+  }
+
+  static class BuilderBean {
+    @Bean
+    Caffeine<Object, Object> builder() {
+      return Caffeine.newBuilder().maximumSize(7);
+    }
+  }
+
+  static class SpecBean {
+    @Bean
+    CaffeineSpec spec() {
+      return CaffeineSpec.parse("maximumSize=7");
+    }
+  }
+
+  @Test
+  void theAppsLimitsApplyToWhatCaffeineKeepsItself() {
+    for (Object limit :
+        List.<Object>of(
+            "spring.cache.caffeine.spec=maximumSize=7", BuilderBean.class, SpecBean.class)) {
+      try (Shop shop = Shop.withNoDatabase(LoaderBean.class, limit)) {
+        var policy = ((CaffeineCache) shop.cache()).getNativeCache().policy();
+        assertThat(policy.eviction().map(it -> it.getMaximum())).contains(7L);
+      }
+    }
+  }
+
+  static class Stock implements CacheLoader<Object, Object> {
+    final AtomicInteger committed = new AtomicInteger(100);
+
+    @Override
+    public Object load(Object key) {
+      return committed.get();
+    }
+  }
+
+  @Test
+  void aPutThatFollowsAGetEndsTheLoadersValue() {
+    try (Shop shop = Shop.withNoDatabase(Stock.class)) {
+      Cache stock = shop.context().getBean(CacheManager.class).getCache("stock");
+      assertThat(stock.get(1, Integer.class)).isEqualTo(100);
+
+      stock.put(1, shop.context().getBean(Stock.class).committed.decrementAndGet());
+
+      letTheBoundPass();
+      assertThat(stock.get(1, Integer.class)).isEqualTo(99);
+    }
+  }
+
+  @Test
+  void whatALoaderReadsBeforeAnEvictionCommitsIsNotKept() {
+    try (Shop shop = Shop.withNoDatabase(Stock.class, LoadsTest.Manager.class)) {
+      Supplier<Integer> stock = () -> shop.cache().get(1, Integer.class);
+
+      shop.transactions()
+          .executeWithoutResult(
+              status -> {
+                shop.cache().put(1, 99);
+                assertThat(CompletableFuture.supplyAsync(stock).join()).isEqualTo(100);
+                shop.context().getBean(Stock.class).committed.set(99);
+              });
+
+      assertThat(stock.get()).isEqualTo(99);
     }
   }
 }

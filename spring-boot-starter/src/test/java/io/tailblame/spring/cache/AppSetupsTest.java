@@ -6,6 +6,7 @@ import static io.tailblame.spring.cache.Shop.lasts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.zaxxer.hikari.HikariDataSource;
+import io.tailblame.Tailblame;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.SelfSigned;
@@ -53,6 +54,8 @@ import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.transaction.annotation.EnableTransactionManagement;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** The ways in which apps start, stop and set up their pools and managers, on PostgreSQL. */
 @Timeout(120)
@@ -325,6 +328,76 @@ class AppSetupsTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "schemas are looked at only when the app starts",
+      withExceptions = AssertionError.class)
+  void aWriteInASchemaThatIsNewerThanTheAppIsSeen() {
+    try (Shop shop = start(WATCH + "sales=id")) {
+      shop.awaitRenewals();
+      postgres.sql("CREATE SCHEMA \"Shop\" CREATE TABLE sales (id bigint)");
+      ConnectionCallback<String> ofTenant =
+          connection -> {
+            connection.setSchema("Shop");
+            return Jdbc.ask(connection, "SELECT count(*) FROM sales");
+          };
+      Supplier<String> sold = () -> shop.sales().find(2L, () -> shop.jdbc().execute(ofTenant));
+      var unused = sold.get();
+
+      postgres.sql("INSERT INTO \"Shop\".sales VALUES (2)");
+
+      letTheBoundPass();
+      assertThat(sold.get()).isEqualTo("1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the load's own transactions are looked at",
+      withExceptions = AssertionError.class)
+  @SuppressWarnings("try")
+  void whatASessionReadUncommittedEarlierIsNotRenewed() {
+    try (Shop shop = start()) {
+      shop.awaitRenewals();
+      TransactionTemplate report = shop.transactions();
+      report.setReadOnly(true);
+      report.setIsolationLevel(Connection.TRANSACTION_READ_UNCOMMITTED);
+      // This stands for a JPA session that is open for the request, and remembers what it read.
+      TransactionSynchronizationManager.bindResource(this, "session");
+      try (var page = shop.context().getBean(Tailblame.class).openPage();
+          var binding = page.bind()) {
+        String remembered = report.execute(status -> "rolled back");
+        var unused = shop.sales().find(2L, () -> remembered);
+      } finally {
+        TransactionSynchronizationManager.unbindResource(this);
+      }
+
+      letTheBoundPass();
+
+      assertThat(shop.sales().find(2L, () -> "committed")).isEqualTo("committed");
+    }
+  }
+
+  static class Expiring extends CaffeineCacheManager {
+    Expiring() {
+      setCacheSpecification("expireAfterWrite=4s");
+    }
+  }
+
+  @Test
+  void noEntryOutlivesTheExpiryOfTheAppsOwnManager() {
+    try (Shop shop = start(Expiring.class);
+        Shop plain = start()) {
+      plain.awaitRenewals();
+      UUID before = shop.find(1L);
+
+      letTheBoundPass();
+      letTheBoundPass();
+
+      assertThat(shop.find(1L)).isNotEqualTo(before);
+    }
+  }
+
   static class Standard {
     @CacheResult(cacheName = "sales")
     public UUID find(long id) {
@@ -360,6 +433,8 @@ class AppSetupsTest {
               new Stored("17", "17"),
               new Stored("017", "17"),
               new Stored("sku", "'sku'::text"),
+              new Stored("sku", "'sku'::char(5)"),
+              new Stored("sku  ", "'sku'::char(5)"),
               new Stored(uuid, "'" + uuid + "'::uuid"),
               new Stored(uuid, "uuid_send('" + uuid + "')"),
               new Stored(uuid.toString().replace("abc", "ABC"), "'" + uuid + "'::uuid"),

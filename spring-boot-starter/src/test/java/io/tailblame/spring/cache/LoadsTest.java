@@ -1,6 +1,7 @@
 package io.tailblame.spring.cache;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.WebApplicationType;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
@@ -216,6 +218,23 @@ class LoadsTest {
           assertThat(waiter).succeedsWithin(Duration.ofSeconds(4)).isEqualTo("its own");
           return "too late";
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows whom a future is waiting for",
+      withExceptions = AssertionError.class)
+  void aMissWaitsForALoadThatIsParkedOnAnUnrelatedFuture() throws Exception {
+    FutureTask<String> waiter = new FutureTask<>(() -> sales.find(1, () -> "its own"));
+
+    sales.find(
+        1,
+        () -> {
+          new Thread(waiter).start();
+          return new CompletableFuture<String>().completeOnTimeout("shared", 4, SECONDS).get();
+        });
+
+    assertThat(waiter.get()).isEqualTo("shared");
   }
 
   private static Supplier<List<Object>> blockersOfOthers(List<Thread> threads, Thread own) {

@@ -17,12 +17,19 @@ class PlainExpressionsTest {
     public String slug = "draft";
   }
 
+  @Entity
+  static class NewRow {
+    @Id public Long id;
+    @Id public long number;
+  }
+
   record Owner(String name) {}
 
   public static class Product {
     public String sku = "a7";
     public int doubled = 2;
     public Row row = new Row();
+    public NewRow added = new NewRow();
     long number = 7;
     boolean live = true;
     Owner owner = new Owner("ann");
@@ -83,6 +90,8 @@ class PlainExpressionsTest {
         "#p1.doubled",
         "#p1.number",
         "#p1.row.slug",
+        "'row:' + #p1.added.id",
+        "#p1.added.number",
         "#p1.getDoubled()",
         "#p1.toString()",
         "#p1.sku.getClass().getName()",

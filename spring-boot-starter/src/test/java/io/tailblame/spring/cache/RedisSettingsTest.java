@@ -13,8 +13,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.cache.autoconfigure.RedisCacheManagerBuilderCustomizer;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
+import org.springframework.cglib.proxy.Enhancer;
+import org.springframework.cglib.proxy.NoOp;
 import org.springframework.context.annotation.Bean;
 import org.springframework.data.redis.cache.RedisCacheConfiguration;
+import org.springframework.data.redis.connection.RedisConnectionFactory;
 import org.springframework.data.redis.serializer.RedisSerializationContext.SerializationPair;
 import org.springframework.data.redis.serializer.StringRedisSerializer;
 
@@ -67,10 +70,31 @@ class RedisSettingsTest {
     }
   }
 
+  static class KeyConverter {
+    @Bean
+    RedisCacheConfiguration settings() {
+      RedisCacheConfiguration settings = defaultCacheConfig();
+      settings.configureKeyConverters(
+          all -> all.addConverter(Integer.class, String.class, id -> TENANT.get() + id));
+      return settings;
+    }
+  }
+
+  public abstract static class TenantsConnections implements RedisConnectionFactory {}
+
+  static class Routed {
+    @Bean
+    RedisConnectionFactory connections() {
+      return (RedisConnectionFactory) Enhancer.create(TenantsConnections.class, NoOp.INSTANCE);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       classes = {
         Prefix.class,
+        KeyConverter.class,
+        Routed.class,
         PrefixOfOneCache.class,
         Serializer.class,
         BesideACacheBean.class,

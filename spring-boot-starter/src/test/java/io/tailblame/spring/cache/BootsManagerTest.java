@@ -1,0 +1,63 @@
+package io.tailblame.spring.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.cache.CacheManager;
+import org.springframework.cache.annotation.Cacheable;
+import org.springframework.cache.caffeine.CaffeineCacheManager;
+import org.springframework.cache.transaction.TransactionAwareCacheManagerProxy;
+
+/** Apps that rely on the bean of the manager that Spring Boot would have made. */
+@Timeout(120)
+class BootsManagerTest {
+  static class Naming {
+    @Cacheable(cacheNames = "sales", cacheManager = "cacheManager")
+    public UUID find(long id) {
+      return UUID.randomUUID();
+    }
+  }
+
+  @Test
+  void anAnnotationMayNameIt() {
+    try (Shop shop = Shop.withNoDatabase(Naming.class)) {
+      Naming naming = shop.context().getBean(Naming.class);
+      UUID before = naming.find(1);
+      assertThat(naming.find(1)).isEqualTo(before);
+
+      shop.sales().write(1, () -> {});
+
+      assertThat(naming.find(1)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tailblame's manager has a class of its own",
+      withExceptions = AssertionError.class)
+  void itMayBeInjectedByItsClass() {
+    try (Shop shop = Shop.withNoDatabase("spring.cache.type=caffeine")) {
+      assertThat(shop.context().getBeanNamesForType(CaffeineCacheManager.class)).hasSize(1);
+    }
+  }
+
+  static class Wrapping implements BeanPostProcessor {
+    @Override
+    public Object postProcessAfterInitialization(Object bean, String name) {
+      return bean instanceof CacheManager it ? new TransactionAwareCacheManagerProxy(it) : bean;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the starter finds its manager by class",
+      withExceptions = AssertionError.class)
+  void itMayBeWrapped() {
+    assertThatNoException().isThrownBy(() -> Shop.withNoDatabase(Wrapping.class).close());
+  }
+}
