@@ -126,10 +126,10 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <optional>true</optional>
       <groupId>javax.cache</groupId>
       <artifactId>cache-api</artifactId>
       <version>1.1.1</version>
-      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>

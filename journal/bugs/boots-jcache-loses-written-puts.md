@@ -10,6 +10,6 @@
 
 **Weighed, not built.** Running the customizers on a manager that only records would miss a provider's own file. Letting Spring Boot make its manager would leave every app that has Redis's classes with caches that store nothing.
 
-**Cost.** Ehcache or Caffeine's provider is started even if no cache needs it. Any other provider may join a cluster, so it is not started, and an app with Spring Boot's settings for it stops and is told the cure. One that is set up only by its own files is not noticed. Only Caffeine's provider was run.
+**Cost.** Ehcache or Caffeine's provider is started even if no cache needs it. Any other provider may join a cluster, so it is not started, and the app stops and is told the cure. That holds with no setting of Spring Boot's too, since the provider's own files may have it write through. Only Caffeine's provider was run.
 
 **Test.** `AppLoadersTest.aJCacheOfSpringBootsManagerStillReadsThrough`, `aJCacheOfSpringBootsManagerStillWritesThrough` and `settingsForAJCacheProviderThatMayJoinAClusterStopTheApp`.

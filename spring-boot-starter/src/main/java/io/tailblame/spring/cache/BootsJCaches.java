@@ -63,12 +63,9 @@ final class BootsJCaches implements CacheManager {
     Configuration<?, ?> defaults = app.getBeanProvider(Configuration.class).getIfUnique();
     boolean hasSettings = !file.isEmpty() || defaults != null || boots.has(CUSTOMIZER);
     if (!LOCAL_PROVIDERS.contains(provider.getClass().getPackageName())) {
-      if (hasSettings) {
-        throw new IllegalStateException(
-            "tailblame cannot tell whether the caches of %s read or write through. If any does, make it in a javax.cache.CacheManager bean of your own. If none does, set spring.cache.type=caffeine"
-                .formatted(provider.getClass().getName()));
-      }
-      return null;
+      throw new IllegalStateException(
+          "tailblame cannot tell whether the caches of %s read or write through. If any does, make it in a javax.cache.CacheManager bean of your own. If none does, set spring.cache.type=caffeine"
+              .formatted(provider.getClass().getName()));
     }
     Properties properties = new Properties();
     boots.customize(properties, "JCachePropertiesCustomizer");

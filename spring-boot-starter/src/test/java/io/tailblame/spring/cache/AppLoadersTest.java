@@ -293,6 +293,8 @@ class AppLoadersTest {
     }
   }
 
+  static class NoSettings {}
+
   public abstract static class OtherProvider implements CachingProvider {}
 
   @Test
@@ -305,6 +307,9 @@ class AppLoadersTest {
     Thread.currentThread().setContextClassLoader(new ClassLoader(usual) {});
     try {
       assertThatThrownBy(() -> Shop.withNoDatabase(BootsWriteThrough.class, provider).close())
+          .hasMessageContaining("spring.cache.type=caffeine");
+      assertThatThrownBy(() -> Shop.withNoDatabase(NoSettings.class, provider).close())
+          .as("its own files may have it write through")
           .hasMessageContaining("spring.cache.type=caffeine");
       Shop.withNoDatabase(BootsWriteThrough.class, provider, "spring.cache.type=caffeine").close();
     } finally {
