@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service's database is restored or fails over, and no record says so. */
 class DatabaseRestoreTest {
@@ -117,6 +118,28 @@ class DatabaseRestoreTest {
 
       assertThat(replayed.from()).isEqualTo(afterTheRestore);
       assertThat(replayed.values()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a record that comes after the restore is taken for a new write",
+      withExceptions = AssertionError.class)
+  void aLateRecordBringsBackNoValueThatARestoreUndid() {
+    try (OpenFeed feed =
+        KafkaFeed.ofService(kafka.cluster())
+            .topicWithValues(topic, "$key", "$header.version")
+            .database(database.url(), "cache", null, "prices")
+            .openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      database.sql("DROP TABLE prices; CREATE TABLE prices AS SELECT 'restored' AS price");
+      eventually().until(() -> reader.catchUp().contains(FeedReader.EVERYTHING));
+      Position afterTheRestore = FeedReader.caughtUp(feed).position();
+
+      kafka.send(topic, "key", "undone", "version", "2");
+      eventually().until(() -> reader.catchUp().contains("key"));
+
+      assertThat(feed.changesSince(afterTheRestore).join().values()).isEmpty();
     }
   }
 
