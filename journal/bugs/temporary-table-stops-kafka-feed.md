@@ -4,18 +4,16 @@
 
 **Cause.** To [see a table's restore](kafka-misses-mysql-table-restore.md), `MysqlIdentity` read the whole server's `Com_truncate`. Each change ends the reading, and a new one needs 2 s of quiet. The log said to list the `tables`, which did not narrow that counter.
 
-**Fix.** In part. A table's mark has InnoDB's ids in place of that counter, where the user can see them. The first fix assumed that they need `PROCESS`. MySQL 8.4 in fact shows `INNODB_TABLESPACES_BRIEF` to any user.
-If a server refuses, or shows no id for the table, the counter is used as before.
+**Open.** The log now names the cause. One fix was built and undone: InnoDB's ids in place of the counters. MySQL 8.4 shows its files' ids to any user, and MariaDB its tables' ids to a user with `PROCESS`.
+An independent, model-run test of the feeds then found three wrong answers that it caused, and a cost.
 
-| statement | MySQL's file id | MariaDB's table id |
-| --- | --- | --- |
-| `TRUNCATE` | Changes | Changes |
-| `DISCARD TABLESPACE`, before an import | Stays | Changes |
+| case | result |
+| --- | --- |
+| The source's table is in another schema than the URL's, and is emptied and loaded | 176 of 176 reads were stale. |
+| A general tablespace has its table's and its schema's name | 173 of 173 were stale. |
+| On MariaDB, a plain table is exchanged with a partition and back while the reader is paused | 174 of 174 gave "not found". |
+| Another schema has 11,000 partitions | The database took 0.19 to 0.24 cores, against 0.03 to 0.06. |
 
-So MySQL still needs its count of `ALTER TABLE`.
+A read under an older snapshot would also show an emptied table. That was not built, since it gives no number that two relays could agree on.
 
-**What is left.** MariaDB showed a user without `PROCESS` nothing that lasts: `INNODB_SYS_TABLES` and `INNODB_SYS_TABLESPACES` are refused, `FILES` is empty, and `CREATE_TIME` stays. The log now names the grant.
-
-One more way was reasoned about and not built. A read under an older snapshot fails once its table has been emptied. But that gives no number that two relays could agree on, and a paused reader would hold the snapshot.
-
-**Test.** `MysqlIdentityTest.emptyingATemporaryTableInAnotherSchemaStartsNoHistory`. `emptyingAnotherTableStartsNoHistoryForAMariaDbUserWithoutProcess` is expected to fail.
+**Test.** `MysqlIdentityTest.emptyingATemporaryTableInAnotherSchemaStartsNoHistory` is expected to fail. `anExchangeAndBackOrAnotherSchemasTruncationStartsAHistory` guards the next attempt.

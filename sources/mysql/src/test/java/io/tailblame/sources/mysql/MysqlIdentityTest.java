@@ -51,41 +51,39 @@ class MysqlIdentityTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource(ScratchMysql.Flavour.class)
-  void emptyingATemporaryTableInAnotherSchemaStartsNoHistory(ScratchMysql.Flavour flavour)
-      throws Exception {
-    assumeTrue(flavour.isInstalled());
-    checkThatOnlyItsOwnTruncationCounts(
-        flavour, flavour == ScratchMysql.Flavour.MARIADB ? "PROCESS" : "USAGE");
+  @Test
+  @ExpectedToFail(
+      value = "Com_truncate counts every TRUNCATE on the server",
+      withExceptions = AssertionError.class)
+  void emptyingATemporaryTableInAnotherSchemaStartsNoHistory() throws Exception {
+    try (ScratchMysql server = new ScratchMysql(ScratchMysql.Flavour.MARIADB)) {
+      server.sql("CREATE TABLE prices (id int PRIMARY KEY); CREATE DATABASE reports");
+      Callable<DatabaseIdentity> login = login(server, ScratchMysql.USER, "prices");
+      DatabaseIdentity before = login.call();
+
+      server.sql("CREATE TEMPORARY TABLE reports.sums (id int); TRUNCATE reports.sums");
+
+      assertThat(login.call()).isEqualTo(before);
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "MariaDB shows such a user only its count of every TRUNCATE",
-      withExceptions = AssertionError.class)
-  void emptyingAnotherTableStartsNoHistoryForAMariaDbUserWithoutProcess() throws Exception {
-    checkThatOnlyItsOwnTruncationCounts(ScratchMysql.Flavour.MARIADB, "USAGE");
-  }
-
-  private static void checkThatOnlyItsOwnTruncationCounts(
-      ScratchMysql.Flavour flavour, String right) throws Exception {
-    try (ScratchMysql server = new ScratchMysql(flavour)) {
+  void anExchangeAndBackOrAnotherSchemasTruncationStartsAHistory() throws Exception {
+    try (ScratchMysql server = new ScratchMysql(ScratchMysql.Flavour.MARIADB)) {
       server.sql(
           """
-          CREATE TABLE prices (id int PRIMARY KEY); CREATE TABLE other (id int); CREATE DATABASE reports;
-          CREATE USER cache; GRANT SELECT ON prices TO cache; GRANT %s ON *.* TO cache
-          """
-              .formatted(right));
-      Callable<DatabaseIdentity> login = login(server, "cache", "prices");
-      DatabaseIdentity before = login.call();
-
-      server.sql(
-          "CREATE TEMPORARY TABLE reports.sums (id int); TRUNCATE reports.sums; TRUNCATE other");
-      assertThat(login.call()).isEqualTo(before);
-
-      server.sql("TRUNCATE prices");
-      assertThat(login.call()).isNotEqualTo(before);
+          CREATE TABLE prices (id int); CREATE TABLE archive (id int) PARTITION BY HASH (id);
+          CREATE DATABASE other; CREATE TABLE other.prices (id int)
+          """);
+      Callable<DatabaseIdentity> one = login(server, ScratchMysql.USER, "prices");
+      for (String restore :
+          List.of(
+              "ALTER TABLE archive EXCHANGE PARTITION p0 WITH TABLE prices;".repeat(2),
+              "TRUNCATE other.prices")) {
+        DatabaseIdentity before = one.call();
+        server.sql(restore);
+        assertThat(one.call()).as(restore).isNotEqualTo(before);
+      }
     }
   }
 
