@@ -31,9 +31,9 @@ public final class PostgresIdentity implements DatabaseIdentity.Reader {
           AND name = ANY(ARRAY(SELECT name FROM asked))
         UNION SELECT name, inhrelid FROM pg_inherits JOIN parts ON inhparent = id),
       sums(name, mark) AS (SELECT name,
-          sum((SELECT hashtext((oid, relname, relnamespace, relfilenode)::text) FROM pg_class WHERE oid = id))
+          sum(hashtext((oid, relname, relnamespace, relfilenode)::text))
         FROM (TABLE parts UNION ALL SELECT name, indexrelid FROM pg_index JOIN parts ON indrelid = id) files
-        GROUP BY name)
+        JOIN pg_class ON oid = id GROUP BY name)
       SELECT given, mark FROM asked LEFT JOIN sums USING (name) WHERE name = '' OR mark IS NOT NULL
       """;
 
