@@ -8,7 +8,7 @@
 
 A second model-run test still failed writes: with four backends on one Redis, and under `volatile-lru` with no key that expires. So the feed now wants 32 MB for each tracking client, and counts a volatile policy as evicting only if most keys expire. An app's own tracking clients count too, which can stop a feed needlessly. `FeedGuardsTest.eachFeedNeedsRoomForItsOwnBuffer` failed without that.
 
-**Left.** A Redis that evicts is always full, so the same rule would take away its feed for good. No client can lower its own buffer's limit, and a paused one cannot hang up. `FeedGuardsTest.aPausedFeedMakesRedisEvictNothing` is expected to fail.
+**Left.** A Redis that evicts is always full, so the same rule would take away its feed for good. No client can lower its own buffer's limit, and a paused one cannot hang up. `FeedGuardsTest.aPausedFeedMakesRedisEvictNothing` is expected to fail. So is `FeedGuardsTest.aPausedFeedFailsNoWriteOfARedisThatFillsUpMeanwhile`, where the room runs out after the feed has checked it.
 
 **Cost.** A small or nearly full Redis with `noeviction` has no lasting hits.
 

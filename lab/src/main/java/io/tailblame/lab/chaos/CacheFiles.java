@@ -59,11 +59,9 @@ final class CacheFiles {
         try (OutputStream out = Files.newOutputStream(file)) {
           Files.copy(standIn.get(), out);
         }
-      } else if (wanted == Fate.DAMAGED) {
-        damage(file);
-      }
-      if (standIn.isPresent() || wanted == Fate.DAMAGED) {
         reseal(file);
+      } else if (wanted == Fate.DAMAGED) {
+        damage(file, random);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -72,18 +70,24 @@ final class CacheFiles {
     suffered.merge(Faults.lower(met), 1, Integer::sum);
   }
 
-  private void damage(Path path) throws IOException {
+  /** Reseals the file too, unless that would undo the damage. */
+  static void damage(Path path, RandomGenerator random) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       if (file.length() < END_BYTES || random.nextBoolean()) {
         file.setLength(random.nextLong(file.length() + 1));
-        return;
+      } else {
+        long at = file.length() - 1 - random.nextInt(END_BYTES);
+        file.seek(at);
+        int flipped = file.read() ^ (1 << random.nextInt(Byte.SIZE));
+        file.seek(at);
+        file.write(flipped);
+        long timeAt = file.length() - SEAL_BYTES;
+        if (at >= timeAt && at < timeAt + Long.BYTES) {
+          return;
+        }
       }
-      long at = file.length() - 1 - random.nextInt(END_BYTES);
-      file.seek(at);
-      int flipped = file.read() ^ (1 << random.nextInt(Byte.SIZE));
-      file.seek(at);
-      file.write(flipped);
     }
+    reseal(path);
   }
 
   /** A server refuses a file that changed after the time in its seal, whatever the file holds. */

@@ -35,6 +35,7 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.params.SetParams;
 
 /** What makes the feed drop every entry, and what must not. */
 class FeedGuardsTest {
@@ -236,6 +237,10 @@ class FeedGuardsTest {
       assertThat(e).hasMessageContaining("raise maxmemory");
       tracking.close();
     }
+    writeMuch();
+  }
+
+  private void writeMuch() {
     String key = "k".repeat(50_000);
     for (int write = 0; write < 600; write++) {
       redis.set(key, "v");
@@ -269,5 +274,27 @@ class FeedGuardsTest {
   void aPausedFeedMakesRedisEvictNothing() {
     assertThatCode(() -> writeMuchWhilePaused("allkeys-lru")).doesNotThrowAnyException();
     assertThat(redis.get("kept")).isEqualTo("v");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Redis counts its buffer for the feed toward maxmemory",
+      withExceptions = AssertionError.class)
+  void aPausedFeedFailsNoWriteOfARedisThatFillsUpMeanwhile() throws Exception {
+    redis.configSet("maxmemory-policy", "noeviction");
+    redis.configSet("maxmemory", "80mb");
+    tracking.start();
+    redis.configSet("maxmemory", "10mb");
+
+    assertThatCode(this::writeMuch).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aRedisThatCanEvictMostOfItsKeysNeedsNoRoomToSpare() {
+    redis.configSet("maxmemory-policy", "volatile-lru");
+    redis.configSet("maxmemory", "10mb");
+    redis.set("expiring", "v", SetParams.setParams().ex(3600));
+
+    assertThatCode(tracking::start).doesNotThrowAnyException();
   }
 }
