@@ -22,7 +22,7 @@ final class ServerRole implements Role {
 
   ServerRole(Node node, ServerOptions options, Address listen, boolean trace) {
     this.node = node;
-    server = new FleetServer(node, options, this::newEngine);
+    server = new FleetServer(node, options, store -> newEngine(store, listen));
     if (trace) {
       CacheTracing.install(server.engine());
     }
@@ -39,8 +39,10 @@ final class ServerRole implements Role {
     node.own(resp::drain);
   }
 
-  private Engine newEngine(ArenaStore store) {
+  private Engine newEngine(ArenaStore store, Address listen) {
     Rehearsal.runOnce(node.fleet(), node.scheduler(), RehearsedSidecar::new);
+    // A second start by mistake must not join the fleet under the running server's name.
+    node.network().checkFree(listen);
     // The first three collections under load would each copy all that the start has left alive.
     System.gc();
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());

@@ -17,6 +17,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -547,6 +548,21 @@ class OperationsTest {
       assertThat(run("server", file(), "--listen", "" + taken.getLocalPort()))
           .startsWith("2 tailblame: cannot listen on")
           .hasLineCount(1);
+    }
+  }
+
+  /** Its peers would give up their links to the running server of that name. */
+  @Test
+  void aServerWhosePortIsTakenNeverJoinsItsFleet() throws Exception {
+    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var controller = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      write(backend("a", "") + "controllers: ['127.0.0.1:" + controller.getLocalPort() + "']\n");
+
+      assertThat(run("server", file(), "--listen", "" + taken.getLocalPort()))
+          .startsWith("2 tailblame: cannot listen on");
+
+      controller.setSoTimeout(100);
+      assertThatThrownBy(controller::accept).isInstanceOf(SocketTimeoutException.class);
     }
   }
 

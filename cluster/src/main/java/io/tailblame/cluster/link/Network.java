@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Set;
@@ -161,12 +162,25 @@ public final class Network implements AutoCloseable {
             .bind(security.checkBind(address))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      throw new UncheckedIOException(
-          "cannot listen on " + address + ": " + bound.cause().getMessage(),
-          new IOException(bound.cause()));
+      throw cannotListen(address, bound.cause());
     }
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     return new Bound(bound.channel(), new Address(address.host(), port));
+  }
+
+  /** Throws as listening there would, but lets no client in. */
+  public void checkFree(Address address) {
+    try (Socket trial = new Socket()) {
+      trial.setReuseAddress(true);
+      trial.bind(security.checkBind(address));
+    } catch (IOException e) {
+      throw cannotListen(address, e);
+    }
+  }
+
+  private static UncheckedIOException cannotListen(Address address, Throwable cause) {
+    return new UncheckedIOException(
+        "cannot listen on " + address + ": " + cause.getMessage(), new IOException(cause));
   }
 
   /** Returns the kind of connecting channel that suits {@link #loops()}. */
