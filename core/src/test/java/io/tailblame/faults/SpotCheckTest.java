@@ -148,6 +148,18 @@ class SpotCheckTest {
     assertThat(count(Counter.OMITTED_CHANGES)).isPositive();
   }
 
+  @Test
+  void aFeedThatOmitsChangesIsCaughtThoughItAlwaysLagsUnderALongerBound() {
+    Server server = start(1, settings -> settings.withMaxStalenessNanos(10 * SECOND));
+    writesAStep = 0;
+    missesAStep = 10;
+    server.feedReplies.delay(1600 * MS, 1601 * MS);
+    run(20);
+    IntStream.range(0, KEYS).forEach(key -> origin.writeUnannounced("key" + key));
+
+    runUntil(() -> count(Counter.OMITTED_CHANGES) > 0, 40);
+  }
+
   /** Every key is stale and stays as it is, so the first check must find it. */
   @Test
   void aCellWhoseLookupsAllHitCatchesItTogetherAtItsNextCheck() {

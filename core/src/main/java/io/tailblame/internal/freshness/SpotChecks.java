@@ -292,9 +292,10 @@ public final class SpotChecks {
     noteStall(feed, nowNanos);
     for (Suspect each : suspects) {
       each.unnamedUpTo = position == null ? each.unnamedUpTo : position;
-      if (feed.evidenceNanos() >= each.foundNanos + EXPLAINED_WITHIN_NANOS
-          && feed.evidenceNanos() >= each.stallEndedNanos + RECOVERY_NANOS
-          && !stalled) {
+      // A feed that always lags never ends its stall, though a longer bound lets it renew.
+      long graceNanos = stalled ? RECOVERY_NANOS : EXPLAINED_WITHIN_NANOS;
+      if (feed.evidenceNanos() >= each.foundNanos + graceNanos
+          && feed.evidenceNanos() >= each.stallEndedNanos + RECOVERY_NANOS) {
         each.unexplainedNanos = Math.min(each.unexplainedNanos, nowNanos);
       }
     }
