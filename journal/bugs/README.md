@@ -49,7 +49,9 @@
 | [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
 | [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) | Handlers of failure that blocked took a thread each |
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
-| [boots-jcache-loses-written-puts](boots-jcache-loses-written-puts.md) | Puts to a write-through JCache of Spring Boot's manager are lost |
+| [boots-caffeine-spec-is-dropped](boots-caffeine-spec-is-dropped.md) | A loader's values lost the app's expiry and size limit |
+| [boots-jcache-loses-written-puts](boots-jcache-loses-written-puts.md) | Puts to a write-through JCache of Spring Boot's manager were lost |
+| [boots-manager-name-is-gone](boots-manager-name-is-gone.md) | Apps that name, advise or wrap Spring Boot's manager fail |
 | [boots-redis-prefix-merges-tenants](boots-redis-prefix-merges-tenants.md) | Tenants that Spring Boot's Redis settings kept apart shared their values |
 | [broker-fault-lets-probes-through](broker-fault-lets-probes-through.md) | A broker's crash let first probes reach other consumers |
 | [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
@@ -73,6 +75,8 @@
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
 | [cache-bean-evictions-are-lost](cache-bean-evictions-are-lost.md) | Evictions through a Cache bean reached nothing |
 | [cache-loader-deadlocks-pool](cache-loader-deadlocks-pool.md) | An app with a CacheLoader froze |
+| [cacheput-lets-loader-keep-old-row](cacheput-lets-loader-keep-old-row.md) | A loader kept the row that it read before a put's commit |
+| [caffeine-beans-expiry-is-ignored](caffeine-beans-expiry-is-ignored.md) | An expiry that the app set in Java became 10 minutes |
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
 | [caught-duplicate-fails-commit](caught-duplicate-fails-commit.md) | The eviction's insert failed a method that had succeeded |
@@ -172,6 +176,7 @@
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
 | [editions-lose-zeros](editions-lose-zeros.md) | gRPC's JSON lost zeros in files that use Protobuf's editions |
 | [embedded-dns-cached-30-s](embedded-dns-cached-30-s.md) | An embedded cache followed a DNS name 30 s late |
+| [embedded-feed-stays-with-old-kafka](embedded-feed-stays-with-old-kafka.md) | An embedded feed stayed with the old Kafka cluster after its name had moved |
 | [empty-batch-fails-without-witness](empty-batch-fails-without-witness.md) | Every lookup failed in a region that had no items |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
@@ -185,9 +190,11 @@
 | [etags-have-no-shared-bound](etags-have-no-shared-bound.md) | Each backend's ETags could take 3 MB of heap |
 | [event-streams-raise-alarm](event-streams-raise-alarm.md) | Event streams put a quick fleet over its goal |
 | [exact-tmpfs-leaves-no-room-for-policy](exact-tmpfs-leaves-no-room-for-policy.md) | On a tmpfs of the cache's own size, no policy was saved |
+| [exchanged-table-stays-not-found](exchanged-table-stays-not-found.md) | A Kafka feed missed a table that was exchanged with a partition and back |
 | [expired-self-signed-certificate-is-taken](expired-self-signed-certificate-is-taken.md) | An expired self-signed certificate was taken |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
+| [failed-second-start-hides-drops](failed-second-start-hides-drops.md) | A second start by mistake cut the running server off from drops |
 | [failed-shard-read-as-absence](failed-shard-read-as-absence.md) | "No such host" was read as "no such key" |
 | [failing-backend-gets-unlimited-retries](failing-backend-gets-unlimited-retries.md) | A backend that began to fail got every miss twice |
 | [failing-grpc-address-draws-calls](failing-grpc-address-draws-calls.md) | An instance that failed at once drew most of the calls |
@@ -201,6 +208,7 @@
 | [feed-stays-with-old-kafka-cluster](feed-stays-with-old-kafka-cluster.md) | A feed vouched from the old Kafka cluster after its name moved |
 | [feedless-drops-lost-in-clean-stop](feedless-drops-lost-in-clean-stop.md) | A backend with no feed lost its drops in a clean stop |
 | [feedless-peer-keeps-missed-drops](feedless-peer-keeps-missed-drops.md) | With no feed, a server that had missed too many drops kept its entries |
+| [fetch-waits-for-no-look](fetch-waits-for-no-look.md) | A fetch waited for a failover check that nobody had started |
 | [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
 | [first-password-waits-for-restart](first-password-waits-for-restart.md) | A password that is added to a running backend waits for a restart |
 | [flush-under-long-bound-ends-pooling](flush-under-long-bound-ends-pooling.md) | One flush under a longer bound ended pooling |
@@ -283,6 +291,7 @@
 | [hung-keys-throttle-quiet-backend](hung-keys-throttle-quiet-backend.md) | A few hung keys throttled a backend that nearly always hits |
 | [hung-secret-blocks-rotations](hung-secret-blocks-rotations.md) | One file that hung held up every secret's rotation |
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
+| [id-given-at-flush-is-foreseen-as-null](id-given-at-flush-is-foreseen-as-null.md) | An id that JPA gives during the commit was taken for null |
 | [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
 | [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
@@ -346,6 +355,7 @@
 | [known-S9-cold-server](known-S9-cold-server.md) | A cold server fails pages that a warm one serves |
 | [lagged-service-loses-all-hits](lagged-service-loses-all-hits.md) | After one lagging answer, a backend had no hits while its relay was down |
 | [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged could pass the bound while its page waited |
+| [lagging-feed-is-never-caught](lagging-feed-is-never-caught.md) | A feed that always lagged was never caught omitting changes |
 | [lagging-source-served](lagging-source-served.md) | A source that said it lagged was served anyway |
 | [large-annotated-value-never-hits](large-annotated-value-never-hits.md) | An annotated value of over 2 MB was never cached |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
@@ -360,6 +370,7 @@
 | [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
+| [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
 | [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |
 | [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
@@ -438,6 +449,7 @@
 | [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |
 | [new-server-never-tells-returning-zone](new-server-never-tells-returning-zone.md) | A returning zone never heard a newer server's drops |
 | [new-server-reports-false-feed-reset](new-server-reports-false-feed-reset.md) | A new server reported a reset for drops from before it started |
+| [new-tenants-schema-stays-stale](new-tenants-schema-stays-stale.md) | A schema that is made while the app runs is not noticed |
 | [new-type-and-variable-block-edit](new-type-and-variable-block-edit.md) | An edit was refused if a backend got a new type and a new variable |
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
 | [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
@@ -472,6 +484,8 @@
 | [other-backends-drops-void-newcomers-pool](other-backends-drops-void-newcomers-pool.md) | One backend's drops made a new server refuse another backend's pool |
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
+| [other-schemas-table-restore-is-missed](other-schemas-table-restore-is-missed.md) | A Kafka feed missed the restore of a table in another schema than its URL's |
+| [other-schemas-tables-load-database](other-schemas-tables-load-database.md) | Other schemas' tables made a Kafka feed load its database |
 | [other-tables-partitions-stop-feed](other-tables-partitions-stop-feed.md) | Other tables' partitions stopped MySQL's feed |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
 | [outage-spends-next-faults-retries](outage-spends-next-faults-retries.md) | An outage left no retries for the next fault |
@@ -489,6 +503,7 @@
 | [owner-backup-fails](owner-backup-fails.md) | The owner's pg_dump failed after a superuser ran the set-up |
 | [owner-cannot-add-partitions](owner-cannot-add-partitions.md) | A table's owner could add no partition after a superuser ran the set-up |
 | [owner-code-runs-as-superuser](owner-code-runs-as-superuser.md) | A table's owner could run code as the superuser who made its trigger |
+| [padded-char-id-is-never-evicted](padded-char-id-is-never-evicted.md) | A padded id of a char column was never evicted |
 | [padded-key-is-never-named](padded-key-is-never-named.md) | Under PAD_CHAR_TO_FULL_LENGTH, triggers named padded keys |
 | [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
@@ -497,6 +512,7 @@
 | [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak keeps a fetch budget too large |
 | [paused-dropper-voids-newcomer](paused-dropper-voids-newcomer.md) | A dropper that was paused while a new server joined voided its fill |
 | [paused-feed-fills-redis](paused-feed-fills-redis.md) | A paused feed pushed Redis past its `maxmemory` |
+| [paused-feed-still-fails-redis-writes](paused-feed-still-fails-redis-writes.md) | A paused server with several backends still made Redis refuse writes |
 | [paused-gateway-delays-drops](paused-gateway-delays-drops.md) | A paused gateway held drops up past their 2 s |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
@@ -521,6 +537,7 @@
 | [proof-deadlocks-migration](proof-deadlocks-migration.md) | The replication feed's proof made PostgreSQL abort a migration |
 | [provisional-slow-reply](provisional-slow-reply.md) | A provisional value that was slow to arrive was renewed for good |
 | [proxy-close-repeats-fetch](proxy-close-repeats-fetch.md) | A request was sent again after a proxy had passed it on and closed |
+| [put-after-loaders-get-is-lost](put-after-loaders-get-is-lost.md) | A put after a get left a loader's old value |
 | [put-off-keys-keep-requests](put-off-keys-keep-requests.md) | Keys that `Retry-After` held back kept their whole requests alive |
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quick-connector-hides-its-restarts](quick-connector-hides-its-restarts.md) | A connector that started quickly hid its later restarts |
@@ -579,11 +596,13 @@
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
 | [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
+| [replaced-view-key-fails-until-restart](replaced-view-key-fails-until-restart.md) | After a view is replaced by one whose key joins numbers, lookups fail until a restart |
 | [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
 | [replayed-rows-fire-no-trigger](replayed-rows-fire-no-trigger.md) | Rows that were replayed from a binary log stayed stale |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
 | [report-view-empties-backend](report-view-empties-backend.md) | Refreshing a materialized view that a report joined to a watched table dropped every entry |
+| [reseal-undoes-damage](reseal-undoes-damage.md) | The lab counted a healthy cache file as damaged |
 | [reset-clients-leak-connection-slots](reset-clients-leak-connection-slots.md) | Clients that reset kept their connection slots |
 | [reset-manager-loses-evictions](reset-manager-loses-evictions.md) | After resetCaches, evictions that named the old manager were lost |
 | [resolver-tenants-share-cache](resolver-tenants-share-cache.md) | One tenant got another's cached values |
@@ -617,8 +636,10 @@
 | [rotated-password-blocks-writes](rotated-password-blocks-writes.md) | After a password rotation, evicting writes hung and failed |
 | [rotating-broker-name-stalls-feed](rotating-broker-name-stalls-feed.md) | A name that rotated among one cluster's brokers stalled Kafka feeds |
 | [routed-database-fails-writes](routed-database-fails-writes.md) | Behind a routing DataSource, evicting writes to another database failed |
+| [routed-redis-tenants-are-mixed](routed-redis-tenants-are-mixed.md) | Tenants whom Redis's connections or key converters kept apart shared values |
 | [running-loader-loses-its-key](running-loader-loses-its-key.md) | A loader that ignored its interrupt got a second load of its key |
 | [running-procedure-writes-go-unnamed](running-procedure-writes-go-unnamed.md) | A MariaDB procedure that ran through the set-up named no keys |
+| [same-named-tablespace-hides-restore](same-named-tablespace-hides-restore.md) | A tablespace with its table's name hid a restore from a Kafka feed |
 | [saved-drops-overflow-tmpfs](saved-drops-overflow-tmpfs.md) | Saved drops outgrew their room in the tmpfs, and a clean stop lost the whole cache |
 | [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
 | [scan-of-absent-keys-blinds-allocator](scan-of-absent-keys-blinds-allocator.md) | After a scan of millions of absent keys, a backend with few real keys loses all its space |
@@ -632,6 +653,7 @@
 | [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
 | [separate-feed-misses-failover](separate-feed-misses-failover.md) | A Kafka feed renewed values from an old primary |
 | [servlet-async-page-closed](servlet-async-page-closed.md) | The starter closed the page of a request that called startAsync() |
+| [session-keeps-uncommitted-entity](session-keeps-uncommitted-entity.md) | An entity that a request read uncommitted is cached later, and renewed |
 | [setup-blocks-writes-during-backup](setup-blocks-writes-during-backup.md) | Running the set-up during a backup blocked writes until the backup ended |
 | [setup-commits-failed-migration](setup-commits-failed-migration.md) | The printed SQL committed a migration that then failed |
 | [setup-deadlocks-with-writers](setup-deadlocks-with-writers.md) | The set-up deadlocked with writers of two watched tables |
@@ -746,6 +768,7 @@
 | [two-renames-reopen-backend](two-renames-reopen-backend.md) | Two edits by rename were taken for a write in place |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
 | [unconvertible-key-fails-write](unconvertible-key-fails-write.md) | A key with no Unicode spelling failed its writes |
+| [unconvertible-rows-time-out-good-keys](unconvertible-rows-time-out-good-keys.md) | Rows whose text has no spelling in UTF-8 time out good keys |
 | [undecoded-table-renewed](undecoded-table-renewed.md) | A table whose writes are not decoded passed the proof |
 | [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
 | [undialled-peer-hears-no-drops](undialled-peer-hears-no-drops.md) | A server that its peers could not dial heard none of their drops |
@@ -789,6 +812,7 @@
 | [witness-overrules-error](witness-overrules-error.md) | A witness on a healthy shard overruled a reply's error |
 | [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
 | [woken-peer-undoes-verdict](woken-peer-undoes-verdict.md) | A server that had caught a feed took old values from a peer that woke |
+| [woken-zone-undoes-verdict](woken-zone-undoes-verdict.md) | A returning zone hands old values to a server that has caught the feed |
 | [word-in-a-key-fails-absent-keys](word-in-a-key-fails-absent-keys.md) | A word in a key failed a batch's absent keys |
 | [word-in-a-write-drops-entries](word-in-a-write-drops-entries.md) | A word in any write's text emptied a MySQL backend |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |

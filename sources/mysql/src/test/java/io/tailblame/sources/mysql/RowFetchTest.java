@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowFetchTest extends EachFlavour {
   private static final String MISSPELT = "failed: the table spells this key in another way";
@@ -115,6 +116,26 @@ class RowFetchTest extends EachFlavour {
     Outcomes withJunk =
         new Outcomes(List.of(Key.of("1:2"), Key.of("три"), Key.wrap(new byte[] {-1})));
     assertThat(fetch(TableColumns.column("t", "k", "v"), withJunk).get(0)).isEqualTo("old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a view's collation is learnt only from a statement that succeeds",
+      withExceptions = AssertionError.class)
+  void aViewMayBeReplacedByOneThatJoinsNumbersIntoItsKey() {
+    db.sql(
+        "CREATE TABLE named (k VARCHAR(9) PRIMARY KEY, v TEXT); CREATE VIEW t AS SELECT * FROM named");
+    try (OpenSource source =
+        backendAt(db.url())
+            .user(ScratchMysql.USER)
+            .table(TableColumns.column("t", "k", "v"))
+            .openSource()) {
+      var unused = Outcomes.of("1:2").from(source);
+      db.sql(
+          "SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci; CREATE OR REPLACE VIEW t AS SELECT CONCAT(id, ':', id * 2) AS k, v FROM p");
+
+      assertThat(Outcomes.of("1:2").from(source)).containsExactly("old");
+    }
   }
 
   @Test
