@@ -10,3 +10,5 @@ A query for each feed on a shared connection would have been a smaller change, b
 **Cost.** A feed that lists no tables makes the survey slow for the feeds that share it, if the database has thousands.
 
 **Test.** `WatchedDatabaseTest`.
+
+The shared survey of PostgreSQL's tables first had a subquery, whose estimated cost set off the JIT compiler at each login. With 3,000 tables it took 114 ms. As a join it takes 28 ms, against 11 ms before feeds shared it. No test guards that.

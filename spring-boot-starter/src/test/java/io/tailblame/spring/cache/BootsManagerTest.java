@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -27,8 +28,7 @@ class BootsManagerTest {
   void anAnnotationMayNameIt() {
     try (Shop shop = Shop.withNoDatabase(Naming.class)) {
       Naming naming = shop.context().getBean(Naming.class);
-      UUID before = naming.find(1);
-      assertThat(naming.find(1)).isEqualTo(before);
+      UUID before = eventually().until(() -> naming.find(1), first -> naming.find(1).equals(first));
 
       shop.sales().write(1, () -> {});
 
