@@ -180,6 +180,7 @@
 | [empty-batch-fails-without-witness](empty-batch-fails-without-witness.md) | Every lookup failed in a region that had no items |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
+| [ended-verdict-revives-values](ended-verdict-revives-values.md) | A server that never reached its feed serves old values again after a verdict |
 | [ending-threads-stall-new-ones](ending-threads-stall-new-ones.md) | After a burst of blocked callbacks, no thread could start for over a second |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [entity-keys-share-one-entry](entity-keys-share-one-entry.md) | Keys with one hash code shared one entry |
@@ -192,6 +193,7 @@
 | [exact-tmpfs-leaves-no-room-for-policy](exact-tmpfs-leaves-no-room-for-policy.md) | On a tmpfs of the cache's own size, no policy was saved |
 | [exchanged-table-stays-not-found](exchanged-table-stays-not-found.md) | A Kafka feed missed a table that was exchanged with a partition and back |
 | [expired-self-signed-certificate-is-taken](expired-self-signed-certificate-is-taken.md) | An expired self-signed certificate was taken |
+| [expiring-values-undo-verdict](expiring-values-undo-verdict.md) | Values with a time to live pass the guard against a caught feed |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
 | [failed-second-start-hides-drops](failed-second-start-hides-drops.md) | A second start by mistake cut the running server off from drops |
@@ -293,6 +295,7 @@
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
 | [id-given-at-flush-is-foreseen-as-null](id-given-at-flush-is-foreseen-as-null.md) | An id that JPA gives during the commit was taken for null |
 | [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
+| [idle-backend-slows-clean-restart](idle-backend-slows-clean-restart.md) | One empty backend makes a clean restart take all its keys from its peers |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
 | [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
@@ -597,6 +600,7 @@
 | [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
 | [replaced-view-key-fails-until-restart](replaced-view-key-fails-until-restart.md) | After a view is replaced by one whose key joins numbers, lookups fail until a restart |
+| [replacement-ignores-missed-verdict](replacement-ignores-missed-verdict.md) | A new server keeps and spreads values from a peer that missed a verdict |
 | [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
 | [replayed-rows-fire-no-trigger](replayed-rows-fire-no-trigger.md) | Rows that were replayed from a binary log stayed stale |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
