@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tailblame.server.Daemon.Running;
+import io.tailblame.sources.testkit.Forwarder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,13 +56,16 @@ class FirstPolicyTest {
   }
 
   private void assertEachRestartRunsThePolicyAtOnce(boolean rebooting) throws IOException {
-    try (Running controller = start(new ControllerCommand(), "c", "")) {
-      String controllers = controller.address().toString();
+    try (Running controller = start(new ControllerCommand(), "c", "");
+        Forwarder route = new Forwarder(controller.address().port())) {
+      String controllers = "127.0.0.1:" + route.port();
       try (Running first = start(new ServerCommand(), "s", controllers)) {
         await()
             .atMost(Duration.ofMinutes(1))
             .untilAsserted(() -> assertRunsTheControllersPolicy(first));
       }
+      route.delayNewConnections(
+          Duration.ofMillis(1500)); // Or the policy may come in time by chance.
       for (int i = 0; i < STARTS; i++) {
         if (rebooting) {
           sharedMemory = Files.createTempDirectory(directory, "empty");
