@@ -620,6 +620,7 @@
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
 | [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gives up its entries |
 | [restarted-server-misses-rollback](restarted-server-misses-rollback.md) | A server that was away for a deploy and its rollback kept stale entries |
+| [restarted-server-takes-dropped-values](restarted-server-takes-dropped-values.md) | A server that has just restarted takes dropped values from a peer that wakes |
 | [restarted-sidecar-serves-dropped-values](restarted-sidecar-serves-dropped-values.md) | A restarted sidecar served dropped values until it met a peer |
 | [restarted-zone-tells-no-other-zone](restarted-zone-tells-no-other-zone.md) | A zone that restarted with no controller told no other zone of its drops |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
