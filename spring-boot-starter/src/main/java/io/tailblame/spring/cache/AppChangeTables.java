@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.springframework.util.StringUtils;
 
 /**
@@ -41,12 +40,12 @@ final class AppChangeTables implements AutoCloseable {
   private final String user;
   private final OwnConnections connections;
   private final UnsentFlag flag;
+  private final Namesakes namesakes;
   private final RowWriter writer;
   private final EvictionQueue queue;
   private final Followed shared;
   private final Map<String, Followed> ofWatchers = new ConcurrentHashMap<>();
   private final Map<String, Predicate<Object>> watchedIds = new ConcurrentHashMap<>();
-  private final Map<String, String> ambiguousTables = new ConcurrentHashMap<>();
 
   /** Makes the shared table if need be, and starts to read it. */
   AppChangeTables(CacheableProperties properties, AppSources sources) throws SQLException {
@@ -68,6 +67,7 @@ final class AppChangeTables implements AutoCloseable {
       writer = new RowWriter(sources, connections, database, address);
     }
     queue = new EvictionQueue(evictions -> writer.commitApart(rowsOf(evictions)));
+    namesakes = new Namesakes(connections);
     flag = new UnsentFlag(database, connections, name);
     try {
       shared = follow(describe(name));
@@ -92,8 +92,8 @@ final class AppChangeTables implements AutoCloseable {
       try (Connection connection = sources.primary.getConnection()) {
         watchedIds.put(cache, WatchedIds.of(connection, properties.of(cache).watch()));
         for (String table : properties.of(cache).watch().keySet()) {
-          if (database.isAmbiguous(connection, table)) {
-            ambiguousTables.put(cache, table);
+          if (database.followsSearchPath(connection, table)) {
+            namesakes.add(connection, cache, table, database.resolve(connection, table));
           }
         }
       }
@@ -145,9 +145,8 @@ final class AppChangeTables implements AutoCloseable {
     return sources;
   }
 
-  /** Returns a name that a cache watches, and by which the app may mean another table. */
-  @Nullable String ambiguousTableOf(String cache) {
-    return ambiguousTables.get(cache);
+  Namesakes namesakes() {
+    return namesakes;
   }
 
   /** Returns the test of whether a cache's triggers can name an id. */
@@ -196,6 +195,7 @@ final class AppChangeTables implements AutoCloseable {
   public void close() {
     queue.close();
     flag.close();
+    namesakes.close();
     connections.close();
     shared.feed().close();
     ofWatchers.values().forEach(table -> table.feed().close());

@@ -29,8 +29,8 @@ interface AppDatabase {
   /** Returns the name, in any session, of the table that the app's sessions know by this name. */
   String resolve(Connection apps, String table) throws SQLException;
 
-  /** Returns whether JPA or the app may choose another schema that has this table. */
-  boolean isAmbiguous(Connection apps, String table) throws SQLException;
+  /** Returns whether PostgreSQL's search path, which the app may set, decides what a name means. */
+  boolean followsSearchPath(Connection apps, String table) throws SQLException;
 
   /**
    * Returns a statement that inserts this many keys. It works under whatever role and database the

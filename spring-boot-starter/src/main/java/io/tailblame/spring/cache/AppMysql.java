@@ -114,7 +114,7 @@ final class AppMysql implements AppDatabase {
   }
 
   @Override
-  public boolean isAmbiguous(Connection apps, String table) {
+  public boolean followsSearchPath(Connection apps, String table) {
     return false;
   }
 

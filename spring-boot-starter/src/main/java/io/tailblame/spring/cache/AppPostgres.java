@@ -31,15 +31,6 @@ final class AppPostgres implements AppDatabase {
         FROM pg_class WHERE oid = to_regclass(?)), ?)
       """;
 
-  private static final String NAMESAKES =
-      """
-      SELECT other.oid FROM pg_class found JOIN pg_class other USING (relname)
-      WHERE found.oid = to_regclass(?) AND cardinality(parse_ident(?)) = 1
-        AND other.oid <> found.oid
-        AND other.relkind IN ('r', 'p') AND other.relpersistence <> 't'
-        AND has_table_privilege(other.oid, 'SELECT')
-      """;
-
   /** The first half of the key of our advisory locks, which spells "tail". */
   static final int LOCKS = 0x7461696c;
 
@@ -63,8 +54,8 @@ final class AppPostgres implements AppDatabase {
   }
 
   @Override
-  public boolean isAmbiguous(Connection apps, String table) throws SQLException {
-    return !Jdbc.rows(apps, NAMESAKES, table, table).isEmpty();
+  public boolean followsSearchPath(Connection apps, String table) throws SQLException {
+    return Jdbc.ask(apps, "SELECT cardinality(parse_ident(?))", table).equals("1");
   }
 
   @Override

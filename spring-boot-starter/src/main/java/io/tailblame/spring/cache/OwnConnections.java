@@ -53,6 +53,15 @@ final class OwnConnections implements AutoCloseable {
     }
   }
 
+  /** Takes one of the app's only if the spare is lost. */
+  Connection spareOrAny() throws SQLException {
+    try {
+      return spare();
+    } catch (SQLException lost) {
+      return any();
+    }
+  }
+
   Connection spare() throws SQLException {
     Connection connection = spare.getConnection();
     try {

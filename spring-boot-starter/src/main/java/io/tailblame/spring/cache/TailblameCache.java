@@ -194,7 +194,7 @@ final class TailblameCache {
               key,
               lookup,
               key.part() == Parts.NONE ? OpenLoad.UNDATED : snapshotNanos(lookup));
-      if (TransactionEvictions.readsUncommitted()) {
+      if (UncommittedReads.arePossible()) {
         load.read(OpenLoad.UNCOMMITTED, OpenLoad.UNDATED);
       }
       if (!willEnd) {

@@ -91,6 +91,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     if (table != null) {
       table.watch();
       table.whileEvictionsAreUnsent(() -> caches.keySet().forEach(this::dropAll));
+      table.namesakes().follow(name -> judgeAgain(name, found));
     }
     survey = found;
     caches.values().forEach(cache -> judge(cache, found));
@@ -188,6 +189,13 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     }
   }
 
+  private synchronized void judgeAgain(String name, RenewalSurvey found) {
+    TailblameCache cache = backendOf(name);
+    cache.renew(0, null);
+    dropAll(name);
+    judge(cache, found);
+  }
+
   private void judge(TailblameCache cache, RenewalSurvey found) {
     String name = cache.name();
     String flaw = flawOf(name, found);
@@ -215,7 +223,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     if (table.readsUncommitted) {
       return "the pool reads uncommitted rows, and no rollback evicts those. Use READ_COMMITTED";
     }
-    String ambiguous = table.ambiguousTableOf(name);
+    String ambiguous = table.namesakes().ambiguousNameOf(name);
     if (ambiguous != null) {
       return "several schemas have a table %1$s. Watch it in each schema that the app reads, as in watch.[public.%1$s]"
           .formatted(ambiguous);

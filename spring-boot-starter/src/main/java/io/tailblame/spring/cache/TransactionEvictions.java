@@ -1,7 +1,5 @@
 package io.tailblame.spring.cache;
 
-import static org.springframework.transaction.TransactionDefinition.ISOLATION_READ_UNCOMMITTED;
-import static org.springframework.transaction.support.TransactionSynchronizationManager.getCurrentTransactionIsolationLevel;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isCurrentTransactionReadOnly;
@@ -15,7 +13,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.TransactionExecution;
@@ -36,9 +33,7 @@ final class TransactionEvictions implements TransactionSynchronization {
               failure == null && transaction.isNewTransaction() ? hook() : null;
           if (begun != null) {
             begun.hasListener = true;
-            if (readsUncommitted()) {
-              CallScope.noteRead(OpenLoad.UNCOMMITTED, Long.MAX_VALUE);
-            }
+            UncommittedReads.noteTransaction();
           }
         }
 
@@ -101,13 +96,6 @@ final class TransactionEvictions implements TransactionSynchronization {
   static boolean isChanging(TailblameCache cache) {
     TransactionEvictions transaction = current();
     return transaction != null && transaction.caches.contains(cache);
-  }
-
-  /**
-   * Returns whether the thread's transaction may read rows that a rollback ends, with no eviction.
-   */
-  static boolean readsUncommitted() {
-    return Objects.equals(getCurrentTransactionIsolationLevel(), ISOLATION_READ_UNCOMMITTED);
   }
 
   private static @Nullable TransactionEvictions current() {

@@ -54,6 +54,7 @@ import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.transaction.annotation.EnableTransactionManagement;
+import org.springframework.transaction.support.ResourceHolderSupport;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 
@@ -329,9 +330,6 @@ class AppSetupsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "schemas are looked at only when the app starts",
-      withExceptions = AssertionError.class)
   void aWriteInASchemaThatIsNewerThanTheAppIsSeen() {
     try (Shop shop = start(WATCH + "sales=id")) {
       shop.awaitRenewals();
@@ -348,13 +346,16 @@ class AppSetupsTest {
 
       letTheBoundPass();
       assertThat(sold.get()).isEqualTo("1");
+      postgres.sql("INSERT INTO \"Shop\".sales VALUES (2)");
+      letTheBoundPass();
+      assertThat(sold.get()).isEqualTo("2");
+
+      postgres.sql("DROP SCHEMA \"Shop\" CASCADE");
+      shop.awaitRenewals();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the load's own transactions are looked at",
-      withExceptions = AssertionError.class)
   @SuppressWarnings("try")
   void whatASessionReadUncommittedEarlierIsNotRenewed() {
     try (Shop shop = start()) {
@@ -363,7 +364,7 @@ class AppSetupsTest {
       report.setReadOnly(true);
       report.setIsolationLevel(Connection.TRANSACTION_READ_UNCOMMITTED);
       // This stands for a JPA session that is open for the request, and remembers what it read.
-      TransactionSynchronizationManager.bindResource(this, "session");
+      TransactionSynchronizationManager.bindResource(this, new ResourceHolderSupport() {});
       try (var page = shop.context().getBean(Tailblame.class).openPage();
           var binding = page.bind()) {
         String remembered = report.execute(status -> "rolled back");
@@ -375,6 +376,7 @@ class AppSetupsTest {
       letTheBoundPass();
 
       assertThat(shop.sales().find(2L, () -> "committed")).isEqualTo("committed");
+      eventually().until(() -> lasts(() -> shop.find(3L)));
     }
   }
 
