@@ -100,12 +100,15 @@ public final class Backend {
             memory,
             scheduler);
 
+    long addedNanos = scheduler.nanos();
+    this.kept = new KeptEntries(opened, freshness, dataset, recorder, addedNanos);
     this.pooled =
         new PooledBackend(
             settings.name(),
             source.dataset(),
             settings.feed() != null,
             freshness,
+            kept,
             recorder,
             scheduler,
             homes ->
@@ -119,9 +122,7 @@ public final class Backend {
                     scheduler,
                     seed));
     this.fetcher = pooled.fetcher();
-    long addedNanos = scheduler.nanos();
     this.vouchedNanos = new AtomicLong(addedNanos);
-    this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
     pooled.keepDrops(opened.drops());
     ChangeFeed feed = settings.feed();
     this.follower =
@@ -255,10 +256,10 @@ public final class Backend {
   }
 
   /** Leaves its entries in the store for the next process, or at least the drops that it took. */
-  void keep(Store store) {
+  void keep(Store store, boolean keptMost) {
     closed = true;
     byte[] drops = pooled.keptDrops();
-    if (!kept.keep(drops, scheduler.nanos()) && pooled.hasDropsToTell()) {
+    if (!kept.keep(drops, keptMost, scheduler.nanos()) && pooled.hasDropsToTell()) {
       KeptEntries.keepOnlyDrops(store.open(name()), drops);
     }
   }

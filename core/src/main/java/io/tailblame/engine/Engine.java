@@ -12,6 +12,7 @@ import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.internal.peer.Pool;
+import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.internal.stats.Recorder;
@@ -418,7 +419,10 @@ public final class Engine implements AutoCloseable {
   private synchronized void close(Dispatch dispatch) {
     closed = true;
     leaveCell(dispatch);
-    backends.values().forEach(backend -> backend.keep(store));
+    boolean keptMost =
+        PooledBackend.keepMost(
+            backends.values().stream().map(backend -> backend.pooled).toList(), store.usage());
+    backends.values().forEach(backend -> backend.keep(store, keptMost));
     backends.keySet().forEach(name -> removeBackend(name, dispatch));
   }
 }

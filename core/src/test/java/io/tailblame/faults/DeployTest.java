@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import io.tailblame.engine.BackendSettings;
-import io.tailblame.internal.peer.MessageKind;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.ArenaStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which entries outlast a server's clean stop and start. */
 class DeployTest {
@@ -123,17 +125,44 @@ class DeployTest {
     cell.servers.get("b").read(fed, "kept");
     time.pass(3 * SECOND);
 
-    Server back = cell.start("b", 1, stop("b"), stockHasNoFeed);
-    for (Server server : cell.servers.values()) {
-      server.pool.setMembers(NAMES);
-      server.lostFrames.add(MessageKind.TRANSFER); // Its peers go on trying for a second.
-    }
-    time.pass(900 * Time.MS);
+    assertThat(waitsToBeFilled(cell.start("b", 1, stop("b"), stockHasNoFeed))).isTrue();
+  }
 
-    assertThat(back.pool.serving().toCompletableFuture()).isNotDone();
-    cell.servers.values().forEach(server -> server.lostFrames.clear());
-    time.pass(2 * SECOND);
-    assertThat(back.pool.serving().toCompletableFuture()).isDone();
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 30"})
+  void aServerThatKeptNearlyAllItsEntriesWaitsForNoFill(boolean otherHasFeed, int otherKeys) {
+    Origin other = cell.addOrigin("prices");
+    UnaryOperator<BackendSettings> settings =
+        it ->
+            otherHasFeed || it.name().equals(origin.name)
+                ? it
+                : it.withFeed(null).withMaxStalenessNanos(3600 * SECOND);
+    NAMES.forEach(name -> cell.start(name, settings));
+    cell.join();
+    read("b", keys("k", 12_000));
+    keys("p", otherKeys).forEach(key -> cell.servers.get("b").read(other, key));
+    time.pass(3 * SECOND);
+
+    assertThat(waitsToBeFilled(cell.start("b", 1, stop("b"), settings))).isFalse();
+  }
+
+  /** Runs until a server that has just started is ready. */
+  private boolean waitsToBeFilled(Server back) {
+    cell.servers.values().forEach(server -> server.pool.setMembers(NAMES));
+    CompletableFuture<Void> serving = back.pool.serving().toCompletableFuture();
+    boolean waited = false;
+    for (int ms = 0; ms < 3000 && !serving.isDone(); ms++) {
+      time.pass(Time.MS);
+      waited |=
+          back.engine
+              .measure()
+              .backends()
+              .get(origin.name)
+              .conditions()
+              .containsKey(Condition.TAKING_OVER);
+    }
+    assertThat(serving).isDone();
+    return waited;
   }
 
   @Test

@@ -39,37 +39,45 @@ public final class KeptEntries {
   private final BackendRecorder recorder;
   private final long openedNanos;
   private final boolean resumed;
+  private final boolean lostEntries;
 
-  /** A backend's partition, and the drops that the last process kept. */
+  /**
+   * A backend's partition, and the drops that the last process kept.
+   *
+   * @param lostEntries whether that process had many entries which this one does not get
+   */
   @SuppressWarnings("ArrayRecordComponent") // It is only handed over.
-  public record Opened(Partition partition, byte[] drops) {}
+  public record Opened(Partition partition, byte[] drops, boolean lostEntries) {}
 
   /**
    * Opens a backend's partition, with the last process's entries if they came from this dataset.
    */
   public static Opened open(Store store, String backend, String dataset, boolean hasFeed) {
     byte[][] drops = {{}};
+    boolean[] lost = {false};
     Partition partition =
         store.reopen(
             backend,
             note -> {
               boolean same = KeptNote.isOf(dataset, note);
-              if (same || KeptNote.isReadable(note)) {
-                drops[0] = KeptNote.read(note).drops();
+              if (!same && !KeptNote.isReadable(note)) {
+                lost[0] = true;
+                return false;
               }
-              return hasFeed && same && KeptNote.read(note).isWorthAReplay();
+              KeptNote read = KeptNote.read(note);
+              boolean usable = hasFeed && same;
+              drops[0] = read.drops();
+              lost[0] = !read.keptMost() || (!usable && read.goodEntries() > 0);
+              return usable && read.isWorthAReplay();
             });
-    return new Opened(partition, drops[0]);
+    return new Opened(partition, drops[0], lost[0]);
   }
 
   /** Puts the feed back where the partition's last process left it, before it is first asked. */
   public KeptEntries(
-      Partition partition,
-      Freshness freshness,
-      String dataset,
-      BackendRecorder recorder,
-      long nowNanos) {
-    this.partition = partition;
+      Opened opened, Freshness freshness, String dataset, BackendRecorder recorder, long nowNanos) {
+    this.partition = opened.partition();
+    this.lostEntries = opened.lostEntries();
     this.freshness = freshness;
     this.dataset = dataset;
     this.recorder = recorder;
@@ -90,6 +98,11 @@ public final class KeptEntries {
     return resumed;
   }
 
+  /** Returns whether the server has lost entries that its peers should first give back. */
+  public boolean needRefilling() {
+    return lostEntries || (resumed && freshness.feed().firstNanos() != Lease.NO_EVIDENCE);
+  }
+
   /** Returns whether entries are waiting for a replay that should soon end. */
   public boolean isReplaying(long nowNanos) {
     return resumed
@@ -100,9 +113,10 @@ public final class KeptEntries {
   /**
    * Closes the partition, and leaves in it what the next process could prove fresh.
    *
+   * @param keptMost whether the server keeps nearly all its entries
    * @return false if nothing could be kept, not even the drops
    */
-  public boolean keep(byte[] savedDrops, long nowNanos) {
+  public boolean keep(byte[] savedDrops, boolean keptMost, long nowNanos) {
     Verdict verdict = freshness.checks().verdict(nowNanos);
     return freshness.whileFeedStandsStill(
         feed -> {
@@ -128,7 +142,13 @@ public final class KeptEntries {
                 return GOOD;
               },
               () ->
-                  new KeptNote(position, good.sum(), verdict, savedDrops, recorder.saveSamples())
+                  new KeptNote(
+                          position,
+                          good.sum(),
+                          keptMost,
+                          verdict,
+                          savedDrops,
+                          recorder.saveSamples())
                       .write(dataset));
           return true;
         });

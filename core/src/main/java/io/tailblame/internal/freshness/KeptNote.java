@@ -8,18 +8,25 @@ import java.nio.ByteBuffer;
  * What a process leaves beside one backend's {@link KeptEntries}. It is written as
  *
  * <pre>
- * hash of format and dataset 8 | epoch 8 | logs 4 | offsets 8 each | good entries 8 | verdict 16
- *   | length 4 | drops | samples | hash of format 8
+ * hash of format and dataset 8 | epoch 8 | logs 4 | offsets 8 each | good entries 8 | most 1
+ *   | verdict 16 | length 4 | drops | samples | hash of format 8
  * </pre>
  *
  * <p>The last field lets a process with another dataset read the drops.
+ *
+ * @param keptMost whether the process kept nearly all of its entries, over all its backends
  */
 @SuppressWarnings("ArrayRecordComponent") // Notes are never compared.
 record KeptNote(
-    Position position, long goodEntries, Verdict verdict, byte[] drops, ByteBuffer samples) {
-  private static final int FORMAT = 7;
+    Position position,
+    long goodEntries,
+    boolean keptMost,
+    Verdict verdict,
+    byte[] drops,
+    ByteBuffer samples) {
+  private static final int FORMAT = 8;
   private static final long FORMAT_HASH = hash("");
-  private static final int LEAST_BYTES = 5 * Long.BYTES + 2 * Integer.BYTES;
+  private static final int LEAST_BYTES = 5 * Long.BYTES + 2 * Integer.BYTES + 1;
 
   /** A note in any other format is passed over, as if it were of another dataset. */
   private static long hash(String dataset) {
@@ -40,10 +47,11 @@ record KeptNote(
     ByteBuffer in = ByteBuffer.wrap(note).position(Long.BYTES);
     Position position = Position.of(in.getLong(), in.getInt(), log -> in.getLong());
     long goodEntries = in.getLong();
+    boolean keptMost = in.get() != 0;
     Verdict verdict = new Verdict(in.getLong(), in.getLong());
     byte[] drops = new byte[in.getInt()];
     in.get(drops);
-    return new KeptNote(position, goodEntries, verdict, drops, in);
+    return new KeptNote(position, goodEntries, keptMost, verdict, drops, in);
   }
 
   /** Returns whether it has an entry to renew, or a verdict to go on with. */
@@ -53,7 +61,8 @@ record KeptNote(
 
   /** Writes a note that is of no dataset. */
   static byte[] ofDropsAlone(byte[] drops) {
-    return new KeptNote(new Position(0, 0), 0, new Verdict(0, 0), drops, ByteBuffer.allocate(0))
+    return new KeptNote(
+            new Position(0, 0), 0, true, new Verdict(0, 0), drops, ByteBuffer.allocate(0))
         .write(0);
   }
 
@@ -72,6 +81,7 @@ record KeptNote(
       out.putLong(position.offsetIn(log));
     }
     return out.putLong(goodEntries)
+        .put((byte) (keptMost ? 1 : 0))
         .putLong(verdict.mark())
         .putLong(verdict.leftNanos())
         .putInt(drops.length)

@@ -43,10 +43,9 @@ final class Lifecycle {
   private long enteredNanos;
   private long gatheringNanos = NOT_YET;
 
-  Lifecycle(Members members, Rebalancer rebalancer, boolean hasEntries, long nowNanos) {
+  Lifecycle(Members members, Rebalancer rebalancer, long nowNanos) {
     this.members = members;
     this.rebalancer = rebalancer;
-    this.warm = hasEntries;
     this.enteredNanos = nowNanos;
   }
 
@@ -55,7 +54,9 @@ final class Lifecycle {
     Phase phase = members.self.phase;
     if (phase == Phase.STARTING && (gathered(backends, nowNanos) || spentNanos > MAX_START_NANOS)) {
       offered = backends;
-      warm &= backends.stream().allMatch(Lifecycle::keptItsEntries);
+      warm =
+          backends.stream().anyMatch(backend -> backend.kept.wereFound())
+              && backends.stream().noneMatch(backend -> backend.kept.needRefilling());
       enter(warm || owing() == 0 ? Phase.SERVING : Phase.FILLING, backends, nowNanos, dispatch);
     } else if (phase == Phase.FILLING && (owing() == 0 || spentNanos > MAX_FILL_NANOS)) {
       enter(Phase.SERVING, backends, nowNanos, dispatch);
@@ -94,11 +95,6 @@ final class Lifecycle {
     }
   }
 
-  /** A feed that began or was reset in this process renews nothing that the last one left. */
-  private static boolean keptItsEntries(PooledBackend backend) {
-    return !backend.isWorthMoving() || backend.freshness.feed().firstNanos() == Lease.NO_EVIDENCE;
-  }
-
   private boolean gathered(List<PooledBackend> backends, long nowNanos) {
     if (backends.size() != backendsSeen) {
       // An app adds its backends one by one, after it has joined.
@@ -121,9 +117,9 @@ final class Lifecycle {
    * after a service's deploy, then the peers have no entries to give either.
    */
   private static boolean awaitsFeed(PooledBackend backend, long nowNanos) {
+    long beganNanos = backend.freshness.feed().firstNanos();
     return !backend.feedIsCurrent(nowNanos)
-        && (keptItsEntries(backend)
-            || backend.freshness.feed().firstNanos() > nowNanos - Lease.NANOS / 2);
+        && (beganNanos == Lease.NO_EVIDENCE || beganNanos > nowNanos - Lease.NANOS / 2);
   }
 
   /** A feed's run may have begun again meanwhile, and renews nothing with evidence from before. */

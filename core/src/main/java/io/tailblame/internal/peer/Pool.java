@@ -76,7 +76,6 @@ public final class Pool implements Pooling {
       Scheduler scheduler,
       PeerNetwork network,
       LongSupplier lateNanos) {
-    boolean warm = store.usage().values().stream().anyMatch(usage -> usage.entries() > 0);
     this.scheduler = scheduler;
     this.network = network;
     this.lateNanos = lateNanos;
@@ -113,7 +112,7 @@ public final class Pool implements Pooling {
         new PeerServer(
             lock, scheduler, new BetweenCells(), frame, spares, /* gateway= */ true, path);
     rebalancer = new Rebalancer(members, store, network, frame);
-    lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
+    lifecycle = new Lifecycle(members, rebalancer, scheduler.nanos());
   }
 
   /** A new run keeps a late reply to an earlier one's ask from being taken for an answer. */

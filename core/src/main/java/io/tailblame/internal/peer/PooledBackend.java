@@ -7,13 +7,17 @@ import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.fetch.KeyHomes;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.KeptEntries;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
+import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Reach;
 import io.tailblame.time.Scheduler;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,7 @@ public final class PooledBackend implements KeyHomes {
   final long nameId;
 
   final boolean hasFeed;
+  final KeptEntries kept;
   final RetryBudget retries = new RetryBudget();
   final Redundancy redundancy;
 
@@ -84,6 +89,7 @@ public final class PooledBackend implements KeyHomes {
       String dataset,
       boolean hasFeed,
       Freshness freshness,
+      KeptEntries kept,
       BackendRecorder recorder,
       Scheduler scheduler,
       Function<KeyHomes, Fetcher> fetcher) {
@@ -92,6 +98,7 @@ public final class PooledBackend implements KeyHomes {
     this.nameId = Key.of(name).hash();
     this.hasFeed = hasFeed;
     this.freshness = freshness;
+    this.kept = kept;
     this.recorder = recorder;
     this.redundancy = new Redundancy(recorder);
     this.refreshes = new Refreshes(this, scheduler);
@@ -262,6 +269,25 @@ public final class PooledBackend implements KeyHomes {
     return hasFeed
         ? entry.renewed()
         : entry.unchallenged() && entry.satisfies(nowNanos - freshness.leaseNanos(), nowNanos);
+  }
+
+  /**
+   * Returns whether a restart would keep nine in ten of the entries that are worth moving. Those of
+   * a backend with no feed can only come back from peers.
+   */
+  public static boolean keepMost(List<PooledBackend> backends, Map<String, Usage> usage) {
+    long kept = 0;
+    long lost = 0;
+    for (PooledBackend backend : backends) {
+      Usage held = usage.get(backend.name);
+      long entries = held == null || !backend.isWorthMoving() ? 0 : held.entries();
+      if (backend.hasFeed) {
+        kept += entries;
+      } else {
+        lost += entries;
+      }
+    }
+    return 9 * lost <= kept;
   }
 
   /** Returns whether it can vouch for entries, or never will. */
