@@ -1,5 +1,6 @@
 package io.tailblame.sources.mysql;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import io.tailblame.data.Key;
@@ -25,9 +26,16 @@ import org.jspecify.annotations.Nullable;
 public final class MysqlIdentity implements DatabaseIdentity.Reader {
   private static final String TABLES =
       """
-      SELECT table_name, table_type, UNIX_TIMESTAMP(create_time) FROM information_schema.tables
-      WHERE table_schema = DATABASE() AND (? OR FIND_IN_SET(table_name, ?))
+      SELECT table_name, table_type, table_schema, UNIX_TIMESTAMP(create_time)
+      FROM information_schema.tables
       """;
+
+  private static final String IN_ANY_SCHEMA =
+      "WHERE table_schema NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')";
+
+  /** MariaDB lists every schema's files unless one schema is named. */
+  private static final String IN_ONE_SCHEMA =
+      "WHERE table_schema = IFNULL(NULLIF(?, ''), DATABASE()) AND FIND_IN_SET(table_name, ?)";
 
   private static final String COUNTS =
       "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_truncate', 'Com_alter_table', 'Com_rename_table', 'Com_create_table')";
@@ -55,24 +63,55 @@ public final class MysqlIdentity implements DatabaseIdentity.Reader {
 
   private static Map<String, String> marks(Connection connection, Set<String> asked)
       throws SQLException {
-    List<List<String>> tables =
-        Jdbc.rows(connection, TABLES, asked.contains(Survey.ALL_TABLES), String.join(",", asked));
+    Map<String, List<List<String>>> tables = tablesByName(connection, asked);
     Map<String, String> counts =
         Jdbc.rows(connection, COUNTS).stream().collect(toMap(row -> row.get(0), row -> row.get(1)));
-    Map<String, Long> sums = new HashMap<>();
-    for (List<String> table : tables) {
-      List<String> counted =
-          new ArrayList<>(List.of("Com_truncate", "Com_alter_table", "Com_rename_table"));
-      if (table.get(1).equals("VIEW")) {
-        counted.add("Com_create_table"); // The user may not see the tables behind a view.
-      }
-      long mark = Key.of(table.toString() + counted.stream().map(counts::get).toList()).hash();
-      for (String name : asked) {
-        if (name.equals(Survey.ALL_TABLES) || name.equalsIgnoreCase(table.get(0))) {
-          sums.merge(name, mark, Long::sum);
-        }
+    Map<String, String> marks = new HashMap<>();
+    tables.forEach(
+        (name, found) -> {
+          if (!found.isEmpty()) {
+            marks.put(name, "" + found.stream().mapToLong(table -> mark(table, counts)).sum());
+          }
+        });
+    return marks;
+  }
+
+  /** A name is {@code schema.table}, or that of a table in the URL's database. */
+  private static Map<String, List<List<String>>> tablesByName(
+      Connection connection, Set<String> asked) throws SQLException {
+    Map<String, List<List<String>>> tables = new HashMap<>();
+    Map<String, List<String>> bySchema = new HashMap<>();
+    for (String name : asked) {
+      if (name.equals(Survey.ALL_TABLES)) {
+        tables.put(name, Jdbc.rows(connection, TABLES + IN_ANY_SCHEMA));
+      } else {
+        int dot = name.indexOf('.');
+        String schema = dot < 0 ? "" : name.substring(0, dot);
+        bySchema.computeIfAbsent(schema, unseen -> new ArrayList<>()).add(name);
       }
     }
-    return sums.keySet().stream().collect(toMap(name -> name, name -> "" + sums.get(name)));
+    for (Map.Entry<String, List<String>> schema : bySchema.entrySet()) {
+      String names = schema.getValue().stream().map(MysqlIdentity::tableOf).collect(joining(","));
+      List<List<String>> rows =
+          Jdbc.rows(connection, TABLES + IN_ONE_SCHEMA, schema.getKey(), names);
+      for (String name : schema.getValue()) {
+        tables.put(
+            name, rows.stream().filter(row -> row.get(0).equalsIgnoreCase(tableOf(name))).toList());
+      }
+    }
+    return tables;
+  }
+
+  private static String tableOf(String name) {
+    return name.substring(name.indexOf('.') + 1);
+  }
+
+  private static long mark(List<String> table, Map<String, String> counts) {
+    List<String> counted =
+        new ArrayList<>(List.of("Com_truncate", "Com_alter_table", "Com_rename_table"));
+    if (table.get(1).equals("VIEW")) {
+      counted.add("Com_create_table"); // The user may not see the tables behind a view.
+    }
+    return Key.of(table.toString() + counted.stream().map(counts::get).toList()).hash();
   }
 }

@@ -7,6 +7,8 @@ import io.tailblame.sources.support.sql.DatabaseIdentity;
 import io.tailblame.sources.support.sql.DatabaseIdentity.Survey;
 import io.tailblame.sources.testkit.ScratchMysql;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -67,9 +69,38 @@ class MysqlIdentityTest {
     }
   }
 
-  @Test
-  void anExchangeAndBackOrAnotherSchemasTruncationStartsAHistory() throws Exception {
-    try (ScratchMysql server = new ScratchMysql(ScratchMysql.Flavour.MARIADB)) {
+  @ParameterizedTest
+  @EnumSource(ScratchMysql.Flavour.class)
+  void aDumpThatIsLoadedInAnotherSchemaStartsAHistoryForFeedsThatMayReadIt(
+      ScratchMysql.Flavour flavour) throws Exception {
+    assumeTrue(flavour.isInstalled());
+    try (ScratchMysql server = new ScratchMysql(flavour)) {
+      server.sql(
+          "CREATE TABLE prices (id int); CREATE DATABASE other; CREATE TABLE other.prices (id int)");
+      DatabaseIdentity.Login login = new MysqlIdentity().at(server.url(), ScratchMysql.USER, null);
+      Set<String> asked = Set.of(Survey.ALL_TABLES, "prices", "shop.prices", "other.prices");
+      Map<String, String> before = login.survey(asked).marks();
+
+      server.sql("DO SLEEP(1); CREATE TEMPORARY TABLE other.sums (id int)");
+      assertThat(login.survey(asked).marks()).isEqualTo(before);
+
+      server.sql("DROP TABLE other.prices; CREATE TABLE other.prices (id int)");
+      Map<String, String> after = login.survey(asked).marks();
+      assertThat(after.keySet())
+          .filteredOn(name -> !Objects.equals(after.get(name), before.get(name)))
+          .containsExactlyInAnyOrder(Survey.ALL_TABLES, "other.prices");
+      for (String name : asked) {
+        assertThat(login.survey(Set.of(name)).marks()).containsEntry(name, after.get(name));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(ScratchMysql.Flavour.class)
+  void anExchangeAndBackOrAnotherSchemasTruncationStartsAHistory(ScratchMysql.Flavour flavour)
+      throws Exception {
+    assumeTrue(flavour.isInstalled());
+    try (ScratchMysql server = new ScratchMysql(flavour)) {
       server.sql(
           """
           CREATE TABLE prices (id int); CREATE TABLE archive (id int) PARTITION BY HASH (id);
