@@ -2,8 +2,10 @@
 
 **Found by** an independent, model-run test of the Kafka and database fixes. On MySQL and on MariaDB, 75 of 75 lookups failed.
 
-**Cause.** `RowQuery` learns which collation to name only from a statement that succeeds. This one fails first, for a mix of collations.
+**Cause.** `RowQuery` learnt which collation to name only from a statement that succeeded. This one failed first, for a mix of collations.
 
-**Open.** No fix has been tried. Forgetting the table's shape at that error would do, but a key that its column cannot hold gives the same error, and would then cost more round trips.
+**Fix.** When a statement for one key fails in that way, `RowQuery` asks for the collation again. If that has changed, it repeats the statement.
 
-**Test.** `RowFetchTest.aViewMayBeReplacedByOneThatJoinsNumbersIntoItsKey` is expected to fail.
+**Cost.** A key that its column's character set cannot hold gives the same error, and now takes one more statement.
+
+**Test.** `RowFetchTest.aViewMayBeReplacedByOneThatJoinsNumbersIntoItsKey`.

@@ -30,6 +30,8 @@ final class RowQuery {
   /** What comes before the value's columns. */
   private static final int OTHER_COLUMNS = 4;
 
+  private static final int MIXED_COLLATIONS = 1267;
+
   /**
    * A row that the server found.
    *
@@ -96,6 +98,7 @@ final class RowQuery {
   @Nullable Rows run(Connection connection, Set<Key> keys, int maxValueBytes, int serverMillis)
       throws SQLException, Refusal {
     Shape assumed = shape;
+    String collate = afterText;
     List<Object> parameters = new ArrayList<>();
     StringJoiner list = new StringJoiner(",").setEmptyValue("NULL");
     StringBuilder times = new StringBuilder();
@@ -104,7 +107,7 @@ final class RowQuery {
         Object parameter = assumed.key().parameter(key);
         if (parameter != null) {
           parameters.add(parameter);
-          list.add(assumed.key().placeholder() + (parameter instanceof String ? afterText : ""));
+          list.add(assumed.key().placeholder() + (parameter instanceof String ? collate : ""));
         }
       }
       for (int column : assumed.times()) {
@@ -139,6 +142,15 @@ final class RowQuery {
       afterText = collateClause(connection);
       shape = found;
       return null;
+    } catch (SQLException e) {
+      // A key that its column cannot hold gives this too, so its batch is first split.
+      if (keys.size() == 1 && e.getErrorCode() == MIXED_COLLATIONS) {
+        afterText = collateClause(connection);
+        if (!afterText.equals(collate)) {
+          return null;
+        }
+      }
+      throw e;
     }
   }
 

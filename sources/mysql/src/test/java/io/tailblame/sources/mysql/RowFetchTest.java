@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowFetchTest extends EachFlavour {
   private static final String MISSPELT = "failed: the table spells this key in another way";
@@ -119,9 +118,6 @@ class RowFetchTest extends EachFlavour {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a view's collation is learnt only from a statement that succeeds",
-      withExceptions = AssertionError.class)
   void aViewMayBeReplacedByOneThatJoinsNumbersIntoItsKey() {
     db.sql(
         "CREATE TABLE named (k VARCHAR(9) PRIMARY KEY, v TEXT); CREATE VIEW t AS SELECT * FROM named");
