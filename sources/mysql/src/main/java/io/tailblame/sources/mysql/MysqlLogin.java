@@ -139,7 +139,7 @@ final class MysqlLogin {
           options.setProperty("socketFactory", LoginSockets.class.getName());
           return gate.pass(
               () -> {
-                LoginSockets.fallBackOn(reachable);
+                LoginSockets.route(host, reachable);
                 return new Driver().connect(dialled, options);
               });
         },

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailblame.sources.mysql.internal.LoginSockets;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchMysql;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.sql.Connection;
@@ -75,11 +76,22 @@ class LoginGateTest extends EachFlavour {
 
   @Test
   void aNameThatNoLongerResolvesIsDialledAtItsLastAddress() throws Exception {
+    assertReachesTheDatabase(InetSocketAddress.createUnresolved("db.invalid", db.port()));
+  }
+
+  @Test
+  void aNameThatHasMovedIsNotDialledAtTheAddressInTheJvmsCache() throws Exception {
+    InetAddress cached = InetAddress.getByAddress("db.invalid", new byte[] {127, 0, 0, 2});
+
+    assertReachesTheDatabase(new InetSocketAddress(cached, db.port()));
+  }
+
+  private void assertReachesTheDatabase(InetSocketAddress ofDriver) throws Exception {
     Callable<Connection> login =
         () -> {
-          LoginSockets.fallBackOn("127.0.0.1");
+          LoginSockets.route("db.invalid", "127.0.0.1");
           try (Socket socket = new LoginSockets().createSocket()) {
-            socket.connect(InetSocketAddress.createUnresolved("db.invalid", db.port()));
+            socket.connect(ofDriver);
             assertThat(socket.isConnected()).isTrue();
           }
           return dial("");

@@ -16,8 +16,10 @@ import javax.net.SocketFactory;
 /** The driver's sockets, which report how a login is going. The driver makes this by its name. */
 public final class LoginSockets extends SocketFactory {
   private static final int CONNECT_MILLIS = 2000;
-  private static final ThreadLocal<String> FALLBACK = new ThreadLocal<>();
+  private static final ThreadLocal<Route> ROUTE = new ThreadLocal<>();
   private static final ThreadLocal<Listener> LISTENER = new ThreadLocal<>();
+
+  private record Route(String host, String reachable) {}
 
   /** Is called by whichever thread reads the socket. */
   public interface Listener {
@@ -38,9 +40,21 @@ public final class LoginSockets extends SocketFactory {
     }
   }
 
-  /** Sets the host that this thread dials if the driver cannot resolve its own. */
-  public static void fallBackOn(String host) {
-    FALLBACK.set(host);
+  /**
+   * Sets where this thread dials for a host. The driver's own lookup may fail, or get an old
+   * address from the JVM's cache.
+   */
+  public static void route(String host, String reachable) {
+    ROUTE.set(new Route(host, reachable));
+  }
+
+  private static SocketAddress routed(SocketAddress address) {
+    Route route = ROUTE.get();
+    return route != null
+            && address instanceof InetSocketAddress named
+            && named.getHostString().equalsIgnoreCase(route.host())
+        ? new InetSocketAddress(route.reachable(), named.getPort())
+        : address;
   }
 
   @Override
@@ -49,12 +63,7 @@ public final class LoginSockets extends SocketFactory {
     return new Socket() {
       @Override
       public void connect(SocketAddress address, int millis) throws IOException {
-        String known = FALLBACK.get();
-        boolean lost =
-            known != null && address instanceof InetSocketAddress named && named.isUnresolved();
-        super.connect(
-            lost ? new InetSocketAddress(known, ((InetSocketAddress) address).getPort()) : address,
-            millis == 0 ? CONNECT_MILLIS : millis);
+        super.connect(routed(address), millis == 0 ? CONNECT_MILLIS : millis);
       }
 
       @Override

@@ -1,0 +1,12 @@
+# With verify-full, an embedded cache dialled a MySQL name's old address
+
+**Found by** a model-run reading of the code for following DNS names.
+
+**Cause.** Under `verify-full` the driver must be given the name, for the certificate. It looked that up in the JVM's cache, which keeps an answer for 30 s in an app. The socket used the newest address only if that lookup failed.
+So after a failover by DNS, each new login still reached the old primary.
+
+**Fix.** The socket always dials the URL's host where `NameWatch` says that it is.
+
+**Cost.** None.
+
+**Test.** `LoginGateTest.aNameThatHasMovedIsNotDialledAtTheAddressInTheJvmsCache`.
