@@ -126,7 +126,12 @@ public final class MysqlBackend implements SqlBackend {
       OpenSource fetches =
           fetchesBy(copy, primary, () -> new RowLink(connector.call(), null, dated, allowance));
       replicas.add(
-          new ReadReplica(copy.toString(), fetches, connector, MysqlHeartbeat.query(heartbeat)));
+          new ReadReplica(
+              copy.toString(),
+              fetches,
+              connector,
+              MysqlHeartbeat.query(heartbeat),
+              Replication::requireNoFilter));
     }
     return new ReplicaSource(source, heartbeat, () -> MysqlHeartbeat.open(primary), replicas);
   }

@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +32,14 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
       ) ENGINE = InnoDB;
       """
           .formatted(TABLE);
+
+  private static final String GRANT =
+      """
+      -- A replica shows its filters only to a user with this right.
+      SET @tailblame_step = CONCAT('GRANT ', %s, ' ON *.* TO ', %s);
+      PREPARE tailblame_step FROM @tailblame_step;
+      EXECUTE tailblame_step;
+      """;
 
   /** The bits in which the ids of one process differ. */
   private static final long OWN_BITS = (1 << 20) - 1;
@@ -64,13 +71,6 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
           AND (Value = 0 /*!80000 OR @@gtid_mode = 'ON' AND GTID_SUBSET(@@gtid_executed, @@gtid_purged) */ )
       """;
 
-  private static final String FILTERS = "it filters what it replicates; rebuild it as a whole copy";
-
-  /** Hosted replicas leave out some of the server's own tables. */
-  private static final Pattern SERVERS_OWN =
-      Pattern.compile(
-          "((mysql|sys|information_schema|performance_schema|innodb_memcache)(\\.[^,]*)?(,|$))*");
-
   /** Something without which a heartbeat would prove nothing about a replica's other rows. */
   private record ReplicaNeed(String test, String otherwise) {}
 
@@ -91,10 +91,12 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
               """
               TRUE /*M! AND CONCAT_WS('', @@replicate_do_db, @@replicate_ignore_db, @@replicate_do_table,
                 @@replicate_ignore_table, @@replicate_wild_do_table, @@replicate_wild_ignore_table) = '' */""",
-              FILTERS));
+              Replication.FILTERS));
 
   static String script(@Nullable String user) {
-    return SCRIPT + MysqlText.grants(user, List.of("SELECT, INSERT, UPDATE, DELETE ON " + TABLE));
+    return SCRIPT
+        + MysqlText.grants(user, List.of("SELECT, INSERT, UPDATE, DELETE ON " + TABLE))
+        + GRANT.formatted(Replication.RIGHT, MysqlText.asString(MysqlText.account(user)));
   }
 
   /**
@@ -122,23 +124,11 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
           throw new Refusal(need.otherwise());
         }
       }
-      requireNoFilter(connection);
+      Replication.requireNoFilter(connection);
       return connection;
     } catch (SQLException | Refusal e) {
       Jdbc.closeQuietly(connection);
       throw e;
-    }
-  }
-
-  /** These six columns list, by turns, what is replicated and what is left out. */
-  private static void requireNoFilter(Connection connection) throws SQLException, Refusal {
-    for (List<String> status : MysqlPrimary.replicaStatus(connection)) {
-      for (int column = 12; column < 18; column += 2) {
-        String leftOut = status.get(column + 1).replace("\\", "");
-        if (!status.get(column).isEmpty() || !SERVERS_OWN.matcher(leftOut).matches()) {
-          throw new Refusal(FILTERS);
-        }
-      }
     }
   }
 

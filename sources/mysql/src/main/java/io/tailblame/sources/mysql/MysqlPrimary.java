@@ -130,26 +130,9 @@ final class MysqlPrimary implements PrimaryWatch.Login<String> {
     if (!Jdbc.rows(connection, multiPrimary).isEmpty()) {
       throw new Refusal(Fault.UNREACHED, MANY_PRIMARIES);
     }
-    if (replicaStatus(connection).stream().anyMatch(MysqlPrimary::isReplicating)) {
+    if (Replication.isRunning(connection)) {
       throw new Refusal(Fault.UNREACHED, REPLICA);
     }
-  }
-
-  /** Returns a row for each channel, or none if the user may not ask. */
-  static List<List<String>> replicaStatus(Connection connection) throws SQLException {
-    try {
-      return Jdbc.rows(connection, "SHOW REPLICA STATUS");
-    } catch (SQLException e) {
-      if ("42000".equals(e.getSQLState())) {
-        return List.of();
-      }
-      throw e;
-    }
-  }
-
-  /** These columns say whether its receiver and its applier are running. */
-  private static boolean isReplicating(List<String> status) {
-    return status.subList(10, 12).contains("Yes");
   }
 
   @Override

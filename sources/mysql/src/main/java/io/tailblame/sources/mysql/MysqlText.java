@@ -39,12 +39,16 @@ final class MysqlText {
         .formatted(column);
   }
 
-  /** Returns the end of a script, which gives the user these rights. */
-  static String grants(@Nullable String user, List<String> rights) {
+  static String account(@Nullable String user) {
     if (user == null) {
       throw new IllegalStateException("set the user, whom the SQL gives rights");
     }
-    String account = "`" + user.replace("`", "``") + "`@'%'";
+    return "`" + user.replace("`", "``") + "`@'%'";
+  }
+
+  /** Returns the end of a script, which gives the user these rights. */
+  static String grants(@Nullable String user, List<String> rights) {
+    String account = account(user);
     return """
         -- MariaDB could otherwise make a missing account, with no password.
         SET sql_mode = CONCAT(@@sql_mode, IF(VERSION() LIKE '%MariaDB%', ',NO_AUTO_CREATE_USER', ''));

@@ -1,6 +1,7 @@
 package io.tailblame.sources.mysql;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
@@ -82,47 +85,108 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     for (String filter :
         List.of(
             "DO_DB = (other)",
+            "REWRITE_DB = ((staging, shop))",
             "IGNORE_TABLE = (mysql.plugin, shop.p)",
             "WILD_IGNORE_TABLE = ('s%.p')")) {
-      assertThat(refusalUnder(filter, ScratchMysql.USER))
-          .as(filter)
-          .hasMessageContaining("filters");
+      assertThat(refusalUnder(filter)).as(filter).hasMessageContaining("filters");
     }
-    assertThat(refusalUnder("WILD_IGNORE_TABLE = ('mysql.%', 'sys.%')", ScratchMysql.USER))
-        .isNull();
+    assertThat(refusalUnder("WILD_IGNORE_TABLE = ('mysql.%', 'sys.%')")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SET GLOBAL replicate_rewrite_db = 'staging->shop' # SET GLOBAL replicate_rewrite_db = ''
+          CHANGE MASTER TO IGNORE_DOMAIN_IDS = (1) # CHANGE MASTER TO IGNORE_DOMAIN_IDS = ()
+          CHANGE MASTER 'named' TO MASTER_HOST = '127.0.0.1'; SET default_master_connection = 'named'; SET GLOBAL replicate_ignore_table = 'shop.p' # RESET REPLICA 'named' ALL
+          """)
+  void aFilterOfMariaDbsIsRefused(String filter, String undo) {
+    assumeTrue(flavour == Flavour.MARIADB);
+
+    assertThat(refusalBetween("STOP REPLICA; " + filter, undo)).hasMessageContaining("filters");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "MySQL hides its filters from that user",
-      withExceptions = AssertionError.class)
-  void aFilterIsRefusedThoughTheUserLacksReplicationClient() {
-    assumeTrue(flavour == Flavour.MYSQL);
+  void aReplicaThatHidesItsFiltersIsRefusedWithTheCure() {
+    String right = flavour == Flavour.MYSQL ? "REPLICATION CLIENT" : "SLAVE MONITOR";
+    String unlogged = "SET sql_log_bin = 0; %s " + right + " ON *.* %s follower";
 
-    assertThat(refusalUnder("IGNORE_TABLE = (shop.p)", "follower")).hasMessageContaining("filters");
+    assertThat(
+            refusalBetween(unlogged.formatted("REVOKE", "FROM"), unlogged.formatted("GRANT", "TO")))
+        .hasMessageContaining(right);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "MySQL hides replication from that user",
-      withExceptions = AssertionError.class)
-  void aWritableReplicaIsNoPrimaryThoughTheUserLacksReplicationClient() {
+  void aReplicaThatIsInUseIsLeftOnceItGetsAFilter() {
     assumeTrue(flavour == Flavour.MYSQL);
+    String filter =
+        "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (%s); START REPLICA";
     awaitReplica();
-    replica.sql("SET GLOBAL read_only = 0");
-    MysqlPrimary mistaken = new MysqlPrimary(new MysqlLogin(replica.url(), "follower", null));
+    replica.sql(filter.formatted("shop.p"));
+    try {
+      db.sql("UPDATE p SET v = 'new'");
+      letTheBoundPass();
+
+      assertThat(Outcomes.of("1").allowing(Duration.ofHours(1)).from(source))
+          .containsExactly("new");
+    } finally {
+      replica.sql(filter.formatted(""));
+    }
+  }
+
+  @Test
+  void aWritableReplicaIsNoPrimaryThoughTheUserLacksReplicationClient() throws Exception {
+    MysqlPrimary mistaken = writableReplicaWithoutReplicationClient();
 
     assertThatThrownBy(() -> mistaken.connect().connection.close())
         .hasMessageContaining("use the primary");
+
+    replica.sql("STOP REPLICA");
+    mistaken.connect().connection.close();
   }
 
-  private Throwable refusalUnder(String filter, String user) {
+  @Test
+  @ExpectedToFail(
+      value = "MySQL hides its channels' names from that user",
+      withExceptions = AssertionError.class)
+  void aWritableReplicaWithANamedChannelIsNoPrimaryThoughTheUserLacksReplicationClient() {
+    MysqlPrimary mistaken = writableReplicaWithoutReplicationClient();
+    replica.sql(
+        """
+        STOP REPLICA;
+        CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %s, SOURCE_USER = 'root',
+          SOURCE_AUTO_POSITION = 1 FOR CHANNEL 'named';
+        START REPLICA FOR CHANNEL 'named'
+        """
+            .formatted(db.port()));
+    Throwable refusal = catchThrowable(() -> mistaken.connect().connection.close());
+    replica.sql("STOP REPLICA; RESET REPLICA ALL FOR CHANNEL 'named'");
+
+    assertThat(refusal).hasMessageContaining("use the primary");
+  }
+
+  private MysqlPrimary writableReplicaWithoutReplicationClient() {
+    assumeTrue(flavour == Flavour.MYSQL);
     awaitReplica();
+    replica.sql(
+        "SET GLOBAL read_only = 0; SET sql_log_bin = 0; REVOKE REPLICATION CLIENT ON *.* FROM follower");
+    return new MysqlPrimary(new MysqlLogin(replica.url(), "follower", null));
+  }
+
+  private Throwable refusalUnder(String filter) {
     String change = "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_" + filter;
+    return refusalBetween(change, change.replaceFirst("\\(.*", "()"));
+  }
+
+  private Throwable refusalBetween(String change, String undo) {
+    awaitReplica();
     replica.sql(change);
-    MysqlLogin login = new MysqlLogin(replica.url(), user, null);
+    MysqlLogin login = new MysqlLogin(replica.url(), "follower", null);
     Throwable refusal = catchThrowable(() -> MysqlHeartbeat.connectToReplica(login).close());
-    replica.sql(change.replaceFirst("\\(.*", "()"));
+    replica.sql(undo);
     return refusal;
   }
 
