@@ -6,7 +6,7 @@
 
 **Cause.** A new reader replays the last minute as one batch. A server whose position was after the restore so got the records from before it, and their versions were the highest.
 
-**Fix.** Records from before a reader's first probe only name their keys.
+**Fix.** Records from before a reader's first probe only name their keys. [A later fix](late-record-revives-restored-value.md) extends that by 3 minutes.
 
 **Cost.** After a reader starts, keys that changed in the last minute may be fetched once more.
 

@@ -40,6 +40,10 @@ public final class FeedTrial {
   private static final double LEAST_HITS = 0.95;
   private static final int FEED_START_MS = 90_000;
   private static final int FEED_RETURN_MS = 20_000;
+
+  /** For this long after a restore or a relay's start, Kafka's records only name their keys. */
+  private static final int KAFKA_WITHHOLDS_VALUES_MS = 180_000;
+
   private static final int WARMERS = 2;
   private static final Set<Promise> REQUIRED =
       Set.of(
@@ -249,6 +253,9 @@ public final class FeedTrial {
   }
 
   private void checkCarried() throws Exception {
+    if (kind == TrialKind.EVENT_VALUES) {
+      Threads.sleep(KAFKA_WITHHOLDS_VALUES_MS);
+    }
     List<Key> keys = coldKeys();
     stage.read(Read.PLAIN, keys, fleet.servers);
     long fetches =

@@ -39,6 +39,7 @@ public final class KafkaFeed {
   private boolean restoresAnnounced;
   private boolean consumersSkipProbes;
   private @Nullable Duration timeToLive;
+  private Duration longestSend = LateRecords.LONGEST_SEND;
 
   private KafkaFeed(KafkaCluster cluster, @Nullable String probeTopic, List<String> outboxes) {
     this.cluster = cluster;
@@ -136,6 +137,12 @@ public final class KafkaFeed {
     return this;
   }
 
+  /** Lets a test see carried values without waiting for minutes. */
+  KafkaFeed longestSend(Duration longestSend) {
+    this.longestSend = longestSend;
+    return this;
+  }
+
   KafkaFeed add(String topic, EventFormat format) {
     if (checkTopic(topic).equals(probeTopic)) {
       throw new IllegalArgumentException(
@@ -179,6 +186,7 @@ public final class KafkaFeed {
         outboxes,
         timeToLive,
         List.copyOf(databases),
-        consumersSkipProbes);
+        consumersSkipProbes,
+        longestSend);
   }
 }

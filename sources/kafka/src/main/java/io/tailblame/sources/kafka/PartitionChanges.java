@@ -40,10 +40,8 @@ final class PartitionChanges {
   private static final long LEAST_KEPT_NANOS = SECONDS.toNanos(2);
 
   private final EventFormat format;
-
-  /** Records from before our first probe may tell of writes that a restore has since undone. */
-  private final EventFormat replayFormat;
-
+  private final EventFormat keysOnly;
+  private final LateRecords late;
   private final Clock clock;
   private final ChangeLog log;
   private final long epoch;
@@ -64,13 +62,15 @@ final class PartitionChanges {
   PartitionChanges(
       TopicFacts topic,
       EventFormat format,
+      LateRecords late,
       int partitionsInFeed,
       Tally room,
       String reason,
       Clock clock) {
     this.room = room;
     this.format = format;
-    replayFormat = format.withoutValues();
+    this.late = late;
+    keysOnly = format.withoutValues();
     this.reason = reason;
     this.clock = clock;
     log = ChangeLog.mirror(clock, LOG_BYTES);
@@ -116,9 +116,19 @@ final class PartitionChanges {
     return clock.nanos() - (provenNanos < clock.wokeNanos() ? Probes.NEVER : provenNanos) > nanos;
   }
 
+  /** Returns the key or wildcard that the record names. Call {@link #makeRoom} next. */
+  Key takeEvent(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
+    return (late.mayInclude(record) ? keysOnly : format).read(record, unpublished);
+  }
+
+  /** The values that have been read must not reach a server after the news of the restore. */
+  void noteRestore() {
+    publishAnyChanges();
+    late.noteRestore();
+  }
+
   /** Returns false if the process has no room for what is now unpublished. */
-  boolean takeEvent(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
-    (provenNanos == Probes.NEVER ? replayFormat : format).read(record, unpublished);
+  boolean makeRoom() {
     if (unpublished.size() >= Changes.MAX_KEYS || unpublished.weight() >= unpublishedBytes) {
       publish();
     }
@@ -135,11 +145,12 @@ final class PartitionChanges {
   }
 
   /** Takes a probe, which is evidence once each of so many outboxes has passed it on. */
-  void takeProbe(String outbox, int outboxes, long sentNanos) {
+  void takeProbe(ConsumerRecord<?, ?> probe, String outbox, int outboxes, long sentNanos) {
     if (sentNanos == Probes.NEVER) {
       return;
     }
     publish();
+    late.noteProbe(probe, sentNanos);
     echoedNanos.merge(outbox, sentNanos, Math::max);
     if (echoedNanos.size() == outboxes) {
       provenNanos = Collections.min(echoedNanos.values());

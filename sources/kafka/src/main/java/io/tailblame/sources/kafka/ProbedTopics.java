@@ -10,6 +10,7 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.NamedLogs;
 import io.tailblame.source.Position;
+import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.time.Duration;
 import java.util.Collections;
@@ -68,8 +69,9 @@ final class ProbedTopics implements TopicReader {
     for (TopicFacts topic : topics) {
       EventFormat format = requireNonNull(pipeline.formats().get(topic.name()));
       for (TopicPartition partition : topic.partitions()) {
+        LateRecords late = new LateRecords(pipeline.longestSend(), clock);
         PartitionChanges log =
-            new PartitionChanges(topic, format, count, unpublishedRoom, reason, clock);
+            new PartitionChanges(topic, format, late, count, unpublishedRoom, reason, clock);
         logs.put(partition, log);
         byName.put(partition.toString(), log.feed());
       }
@@ -137,12 +139,12 @@ final class ProbedTopics implements TopicReader {
     }
     try {
       if (Probes.isProbe(record)) {
-        log.takeProbe(outboxOf(record), pipeline.outboxes().size(), provenBy(record));
+        log.takeProbe(record, outboxOf(record), pipeline.outboxes().size(), provenBy(record));
         if (partition.equals(firstPartition)) {
           probeLog.take(record, probes.sentNanos(record));
         }
-      } else if (!log.takeEvent(record)) {
-        logs.values().forEach(PartitionChanges::publishAnyChanges);
+      } else {
+        takeEvent(log, record);
       }
     } catch (LostChanges e) {
       String why = e.at(record).reason();
@@ -151,6 +153,16 @@ final class ProbedTopics implements TopicReader {
         warnedNanos = clock.nanos();
         LOG.warn("Reset a feed: {}", why);
       }
+    }
+  }
+
+  private void takeEvent(PartitionChanges log, ConsumerRecord<byte[], byte[]> record)
+      throws LostChanges {
+    if (log.takeEvent(record).equals(Wildcards.EVERYTHING) && pipeline.databases().isEmpty()) {
+      logs.values().forEach(PartitionChanges::noteRestore);
+    }
+    if (!log.makeRoom()) {
+      logs.values().forEach(PartitionChanges::publishAnyChanges);
     }
   }
 

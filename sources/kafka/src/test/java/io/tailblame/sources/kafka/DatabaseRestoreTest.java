@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service's database is restored or fails over, and no record says so. */
 class DatabaseRestoreTest {
@@ -122,9 +121,6 @@ class DatabaseRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a record that comes after the restore is taken for a new write",
-      withExceptions = AssertionError.class)
   void aLateRecordBringsBackNoValueThatARestoreUndid() {
     try (OpenFeed feed =
         KafkaFeed.ofService(kafka.cluster())

@@ -175,11 +175,16 @@ final class ScratchKafka implements AutoCloseable {
   /** Returns a record as a consumer would get it. */
   static ConsumerRecord<byte[], byte[]> delivered(
       ProducerRecord<byte[], byte[]> sent, int leaderEpoch, long offset) {
+    return delivered(sent, leaderEpoch, offset, 0);
+  }
+
+  static ConsumerRecord<byte[], byte[]> delivered(
+      ProducerRecord<byte[], byte[]> sent, int leaderEpoch, long offset, long timestamp) {
     return new ConsumerRecord<>(
         sent.topic(),
         sent.partition(),
         offset,
-        0,
+        timestamp,
         TimestampType.CREATE_TIME,
         0,
         0,

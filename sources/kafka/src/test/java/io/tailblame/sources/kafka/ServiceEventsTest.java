@@ -217,6 +217,7 @@ class ServiceEventsTest implements FeedContract {
     try (OpenFeed prices =
             KafkaFeed.ofService(kafka.cluster())
                 .restoresAnnounced()
+                .longestSend(Duration.ofSeconds(1))
                 .topicWithValues("prices", "$key", "$header.version")
                 .openFeed();
         Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
