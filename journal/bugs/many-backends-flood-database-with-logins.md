@@ -11,4 +11,4 @@ A query for each feed on a shared connection would have been a smaller change, b
 
 **Test.** `WatchedDatabaseTest`.
 
-The shared survey of PostgreSQL's tables first had a subquery, whose estimated cost set off the JIT compiler at each login. With 3,000 tables it took 114 ms. As a join it takes 28 ms, against 11 ms before feeds shared it. No test guards that.
+The shared survey of PostgreSQL's tables first had a subquery, whose estimated cost set off the JIT compiler at each login. With 3,000 tables it took 114 ms. As a join it takes 28 ms, against 11 ms before feeds shared it. `PostgresIdentityTest` checks its estimated cost.

@@ -19,7 +19,7 @@ public final class PostgresIdentity implements DatabaseIdentity.Reader {
    * Gives a sum of names and files for each name that is found. Indexes count, since a dump makes
    * them once its rows are in. The empty name stands for every table, and so does a view's.
    */
-  private static final String MARKS =
+  static final String MARKS =
       """
       WITH RECURSIVE asked(given, name) AS (SELECT given, CASE
           WHEN given IN (SELECT relname::text FROM pg_class WHERE relkind IN ('v', 'm', 'f')) THEN ''
