@@ -6,6 +6,8 @@
 
 **Cause.** The error comes as the result is sent, outside the block that catches errors, so the batch is halved.
 
-**Open.** No fix has been tried. Calling `convert_to(value, 'UTF8')` inside that block should raise the error there.
+**Fix.** That block calls `convert_to(value, 'UTF8')` on each text value, which raises the error there.
 
-**Test.** `MigrationTest.rowsWithNoUtf8SpellingCostTheirBatchFewRoundTrips` is expected to fail.
+**Cost.** In a batch that has a bad row, the database makes one more pass over each text value.
+
+**Test.** `MigrationTest.rowsWithNoUtf8SpellingCostTheirBatchFewRoundTrips`, on WIN1252 and SQL_ASCII.

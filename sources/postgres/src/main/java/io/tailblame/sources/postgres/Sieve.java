@@ -54,6 +54,7 @@ final class Sieve {
             LOOP
               FETCH tailblame_rows INTO tailblame_row;
               EXIT WHEN NOT FOUND;
+              %6$s
               tailblame_values[tailblame_done + 1] := tailblame_row.v;
               tailblame_notes[tailblame_done + 1] := tailblame_row.note;
               tailblame_left := array_remove(tailblame_left, tailblame_row.tailblame_key);
@@ -77,6 +78,9 @@ final class Sieve {
       END
       """;
 
+  /** Text with no spelling in UTF-8 would otherwise raise its error only as the result is sent. */
+  private static final String CHECK_TEXT = "PERFORM convert_to(tailblame_row.v, 'UTF8');";
+
   private Sieve() {}
 
   /**
@@ -98,7 +102,8 @@ final class Sieve {
             shape.binaryValues() ? "bytea" : "text",
             shape.binaryValues(),
             key.equals(NEXT_KEY) ? "ARRAY[" + NEXT_KEY + "]" : "tailblame_left",
-            sent);
+            sent,
+            shape.binaryValues() ? "" : CHECK_TEXT);
     return STATEMENTS.formatted(type, SqlText.literal(block));
   }
 }

@@ -168,13 +168,11 @@ class MigrationTest extends EachVersion {
     assertThat(roundTripsWithFiveBadKeys(query)).isLessThan(9);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the error comes as the result is sent, so the batch is halved",
-      withExceptions = AssertionError.class)
-  void rowsWithNoUtf8SpellingCostTheirBatchFewRoundTrips() throws Exception {
-    db.sql("CREATE DATABASE legacy ENCODING win1252 TEMPLATE template0");
-    String url = db.url().replaceFirst("postgres$", "legacy");
+  @ParameterizedTest
+  @ValueSource(strings = {"win1252", "sql_ascii"})
+  void rowsWithNoUtf8SpellingCostTheirBatchFewRoundTrips(String encoding) throws Exception {
+    db.sql("CREATE DATABASE %1$s ENCODING %1$s TEMPLATE template0".formatted(encoding));
+    String url = db.url().replaceFirst("postgres$", encoding);
     try (Connection legacy = new Database(url, ScratchPostgres.USER, null).connect()) {
       Jdbc.execute(
           legacy,
