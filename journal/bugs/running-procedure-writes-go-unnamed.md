@@ -16,6 +16,10 @@ The end of each drops the entries once, whether it wrote or not.
 
 **What is left.** A connection that is reset, and so loses its lock, between its first such write and the next poll. Its writes are missed until it ends.
 
+**What failed.** A cure for that was built and run on MariaDB 10.11: a reader does not start until it has seen each listed connection idle. It held the feed back for just as long as the job ran, so the reset no longer mattered.
+But the server does not show whether a busy connection is in a procedure. Beside a standby that only repeated `SELECT GET_LOCK('leader', 5)`, 20 of 20 starts in 17 s were refused, and the feed began only once the standby had its lock.
+A long report would do the same. That would stop the feeds of ordinary apps for hours, so it was undone.
+
 **Test.** `SealSetupTest.aProcedureThatBeganBeforeTheSetUpStopsTheFeedUntilItsConnectionEnds` and `suchAProcedureIsNoticedThoughItsConnectionEndsBetweenTwoRounds`. `suchAProcedureIsNoticedThoughItsLocksAreReleasedBetweenTwoRounds` is expected to fail.
 
 **Cost.** A pooled connection that ran such a job, or wrote while a restore had dropped the change table, stops the feed until the pool closes it.
