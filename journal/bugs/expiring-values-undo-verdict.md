@@ -1,11 +1,11 @@
-# Values with a time to live pass the guard against a caught feed
+# Values with a time to live passed the guard against a caught feed
 
 **Found by** an independent, model-run test of drops and spot checks.
 
 **Showed as** 456 and 114 values that had been replaced 16 s before, in the half second after a paused peer woke. They were Redis keys with a time to live, under `feed: immutable`.
 
-**Cause**, by reading. [The guard](woken-peer-undoes-verdict.md) goes by whether a value comes with the feed's position. These have none, though the feed gave their evidence.
+**Cause.** [The guard](woken-peer-undoes-verdict.md) went by whether a value came with the feed's position. These have none, though the feed gave their evidence.
 
-**Open.** No fix has been tried. While a feed is caught, take stored values only from peers that have shown that they heard the verdict. That should also cure [the case of zones](woken-zone-undoes-verdict.md).
+**Fix and cost.** The same as for [zones](woken-zone-undoes-verdict.md): each reply says whether its evidence may rest on the feed.
 
-**Test.** None yet.
+**Test.** `CaughtFeedTest.aPeerThatHasYetToHearGivesNoOldValueWithATimeToLive`.

@@ -1,11 +1,15 @@
-# A new server keeps and spreads values from a peer that missed a verdict
+# A new server kept and spread values from a peer that missed a verdict
 
 **Found by** an independent, model-run test of drops and spot checks.
 
 **Showed as** 200 of 200 old values on both remaining servers, 8 s after they met. One server was cut off for a whole verdict, and was replaced before the cut healed. It handed its entries over.
 
-**Cause**, by reading. `FeedJudge.hear` ignores a verdict that ended before this server began to read the feed. That overlooks values taken from peers.
+**Cause.** `FeedJudge.hear` ignores a verdict that ended before this server began to read the feed. That overlooked values taken from peers.
 
-**Open.** No fix has been tried. Ignore such a verdict only if no value has come from a peer, as drops do with `tookPeersValue`.
+**Fix.** Until it first hears of a verdict, a server notes which processes gave it stored values. If one of those is then gone, or does not show within 11 s that it knows the verdict, the fleet stops believing the feed for 5 s.
 
-**Test.** None yet.
+**Also considered.** Doing so if any value had come from a peer. A new server under load often takes a value before it hears, so every deploy after a verdict would end the backend's entries.
+
+**Cost.** A needless 5 s of disbelief, if a peer stops between giving a new server a value and telling it of an old verdict.
+
+**Tests.** `MissedVerdictTest.theSuccessorOfAServerThatMissedAVerdictGivesUpWhatItWasHanded`. `newServersThatTakeValuesBeforeTheyHearOfAnOldVerdictStartNoOther` guards deploys.

@@ -6,6 +6,6 @@
 
 **Fix.** While a server does not believe a feed, it refuses a peer's stored value that comes with the feed's position. Acting on a verdict as it is heard would not do, since a new link's first asks come before the verdict.
 
-**Cost.** A few more fetches as a verdict begins and ends. A value with a time to live carries no position, so it can still pass in the second before the peer hears.
+**Cost.** A few more fetches as a verdict begins and ends. This missed [values with a time to live](expiring-values-undo-verdict.md), and those [from other zones](woken-zone-undoes-verdict.md).
 
 **Test.** `MissedVerdictTest.aServerThatHasCaughtTheFeedTakesNoValueOnItsWordFromAPeer`.

@@ -1,11 +1,17 @@
-# A returning zone hands old values to a server that has caught the feed
+# A returning zone handed old values to a server that had caught the feed
 
 **Found by** an independent, model-run test of [the fix for woken peers](woken-peer-undoes-verdict.md).
 
 **Showed as** 30 values that were 15 s old after a cut healed, and 6 after a pause.
 
-**Cause.** That fix trusts a value which a peer says that it fetched. A gateway that passes an ask on to the key's home says so of the home's stored value too.
+**Cause.** The asker guessed from the kind of reply whether a value's evidence came of a fetch or of the feed. A gateway passes on its home's stored value in the kind that means "fetched".
 
-**Open.** No fix has been tried. The gateway should pass on whether its home fetched the value. The exception for a lookup just after a drop, in `PeerClient.keep`, rests on the same flag.
+**Fix.** The answering server says which it is, and a gateway passes that on. A server that does not believe a feed takes only evidence that came of a fetch. The lowest bit of the value's age carries this, so 0.7.0 reads the reply as before. For a peer of 0.7.0, the asker still guesses.
 
-**Test.** None yet. Three forms of a test in virtual time did not show it. Each had a cell of one that caught the feed, beside a cell of three or seven that never heard the verdict. The cause was found by reading, and may be incomplete.
+**Also considered.** Taking no value from any peer during a verdict would multiply the backend's load by the number of servers. Trusting only peers that have shown the verdict would do that as it begins, when every entry ends at once.
+
+**Wrong guess.** The exception for a lookup just after a drop makes the same guess. A test showed no harm, since the stored value's evidence ends at the drop anyway.
+
+**Cost.** A few more fetches in a verdict's first 2 s and its last second.
+
+**Test.** `CaughtFeedTest.aZoneThatHasYetToHearGivesNoOldValue`. Three earlier tests in virtual time did not show the bug. The test network's `lostFrames` loses no frame between cells, which may be why.

@@ -117,6 +117,48 @@ class DropDeliveryTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"a2, a2", "b1, b2"})
+  void aDropThatWaitedForAPausedServerIsOverdueThoughItsSenderIsGone(String paused, String reader) {
+    start("a1", "a2", "b1", "b2");
+    reachOnly(paused);
+    server(paused).host.pause();
+    writeAndDrop();
+    time.pass(10 * SECOND);
+    server("a1").host.kill();
+
+    server(paused).host.resume(fleet.random);
+    time.pass(10 * MS); // Its feed answers before it reads the frames.
+    fleet.peerWire("a1", paused).heal();
+    time.pass(10 * MS);
+
+    assertThat(server(reader).peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a2, a2", "b1, b2"})
+  void aDropThatArrivesAsItsLinkClosesIsOverdue(String receiver, String reader) {
+    start("a1", "a2", "b1", "b2");
+    reachOnly(receiver);
+    writeAndDrop();
+    time.pass(10 * SECOND);
+
+    fleet.peerWire(receiver, "a1").lose(1);
+    fleet.peerWire("a1", receiver).heal();
+    time.pass(MS);
+    server("a2").pool.unreachable("a1");
+    server("b1").pool.partedFrom("a1");
+    time.pass(10 * MS);
+
+    assertThat(server(reader).peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  /** Holds a1's frames to one server, and loses the rest. */
+  private void reachOnly(String receiver) {
+    names.forEach(name -> fleet.peerWire("a1", name).lose(1));
+    fleet.peerWire("a1", receiver).hold();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"a2", "a3", "b1", "b2"})
   void aServerOfFormatThreeIsToldByItsDatasetsId(String older) {
     names = List.of("a1", "a2", "a3", "b1", "b2");

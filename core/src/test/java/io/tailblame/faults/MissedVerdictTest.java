@@ -173,6 +173,45 @@ class MissedVerdictTest {
     MENDED.forEach(key -> assertThat(server("finder").read(origin, key).content).isEqualTo("v1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSuccessorOfAServerThatMissedAVerdictGivesUpWhatItWasHanded(boolean nameIsUsedAgain) {
+    withWiresOf("away", wire -> wire.lose(1));
+    withWiresOf("successor", wire -> wire.lose(1));
+    mendByHandAndPassAVerdict();
+    start("successor", new ArenaStore(Server.CAPACITY_BYTES));
+    time.pass(2 * SECOND);
+    MENDED.forEach(key -> lookUp(server("successor"), key));
+    cell.servers.remove("away").stop();
+    if (nameIsUsedAgain) {
+      cell.start("away", settings -> settings);
+    }
+    cell.join();
+    assertThat(server("successor").peek(origin, MENDED.toArray(String[]::new))).contains("v0");
+
+    withWiresOf("away", Wire::heal);
+    withWiresOf("successor", Wire::heal);
+    time.pass(SECOND);
+
+    assertThat(server("successor").peek(origin, MENDED.toArray(String[]::new))).isEmpty();
+    assertSoonMended();
+  }
+
+  @Test
+  void newServersThatTakeValuesBeforeTheyHearOfAnOldVerdictStartNoOther() {
+    passAVerdict();
+    List<Server> old = List.copyOf(cell.servers.values());
+    old.forEach(server -> server.lostFrames.add(MessageKind.SPOT_CHECK));
+    for (String name : List.of("first", "second")) {
+      start(name, new ArenaStore(Server.CAPACITY_BYTES));
+      MENDED.forEach(key -> lookUp(server(name), key));
+    }
+
+    old.forEach(server -> server.lostFrames.clear());
+
+    assertBelievedFor(20);
+  }
+
   @Test
   void aMissedVerdictIsMadeUpForOnce() {
     aServerThatWasCutOffGivesUpItsOldEntries(3);
@@ -237,9 +276,13 @@ class MissedVerdictTest {
   }
 
   private void withWiresOfAway(Consumer<Wire> action) {
+    withWiresOf("away", action);
+  }
+
+  private void withWiresOf(String name, Consumer<Wire> action) {
     for (String peer : List.of("finder", "other")) {
-      action.accept(cell.peerWire("away", peer));
-      action.accept(cell.peerWire(peer, "away"));
+      action.accept(cell.peerWire(name, peer));
+      action.accept(cell.peerWire(peer, name));
     }
   }
 

@@ -177,6 +177,24 @@ class ReplacedValuesTest {
   }
 
   @Test
+  void whileTheFeedIsSilentAReplicaUndoesNoDropThatWasMissed() {
+    start(each -> bound(60, true).apply(each.withSource(origin.replica(() -> 20 * SECOND))));
+    time.pass(30 * SECOND);
+    cell.peerWire("a", "b").lose(1);
+    origin.writeUnannounced("unread");
+    asker.drop(origin, "unread");
+    IntStream.range(0, 50_000).forEach(key -> asker.drop(origin, "other" + key));
+    time.pass(5 * SECOND);
+    cell.peerWire("a", "b").heal();
+    time.pass(SECOND);
+    asker.host.kill();
+    home.feedReplies.hold();
+    time.pass(5 * SECOND);
+
+    assertThat(home.read(origin, "unread").content).isEqualTo("v1");
+  }
+
+  @Test
   void withNoFeedDropsOutlastACleanStop() {
     start(bound(60, false));
     cell.peerWire("a", "b").lose(1);

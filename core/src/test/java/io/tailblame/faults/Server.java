@@ -121,6 +121,9 @@ final class Server {
   /** Whether it gets no frame of drops, though it answers for values. */
   boolean hearsNoDrops;
 
+  /** Whether its frames about spot checks are lost, to other cells too. */
+  boolean tellsNoVerdicts;
+
   int fetches;
 
   int asksSent;
@@ -423,6 +426,9 @@ final class Server {
   }
 
   private boolean isPassedOver(Frame frame, String receiver) {
+    if (frame.kind() == MessageKind.SPOT_CHECK) {
+      return tellsNoVerdicts;
+    }
     Server to = cell.servers.get(receiver);
     return frame.kind() == MessageKind.DROP
         && ((to != null && (to.knowsOnlyFormatThree || to.hearsNoDrops))

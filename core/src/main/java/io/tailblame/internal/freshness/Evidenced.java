@@ -42,6 +42,11 @@ public record Evidenced(
     return new Evidenced(value, knownNanos, isFromCache() ? null : goodAt, fetchedNanos);
   }
 
+  /** Adds a peer's word on when its fetch began. */
+  public Evidenced fetchedAt(long nanos) {
+    return new Evidenced(value, evidenceNanos, goodAt, Math.min(nanos, evidenceNanos));
+  }
+
   /** Returns it as one that no feed may renew. */
   Evidenced unrenewable() {
     return new Evidenced(value, evidenceNanos, null, fetchedNanos);

@@ -141,9 +141,13 @@ final class FeedJudge {
     boolean cameAfter =
         mark == 0 && firstNanos != Lease.NO_EVIDENCE && firstNanos > endOf(verdict, nowNanos);
     if (verdict.mark() > mark && verdict.leftNanos() < ALL_BUT_OVER_NANOS && !cameAfter) {
-      distrustUntil(nowNanos + BRIEF_SPELL_NANOS);
+      makeUpForVerdict(nowNanos);
     }
     adopt(verdict, nowNanos);
+  }
+
+  void makeUpForVerdict(long nowNanos) {
+    distrustUntil(nowNanos + BRIEF_SPELL_NANOS);
   }
 
   private static long endOf(Verdict verdict, long nowNanos) {

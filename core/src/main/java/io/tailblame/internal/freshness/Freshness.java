@@ -102,6 +102,9 @@ public final class Freshness {
   /** See {@link Source#feedIncompleteUntilNanos}. */
   private final AtomicLong incompleteUntilNanos = new AtomicLong(Long.MIN_VALUE);
 
+  /** When the verdict in force began here. No later evidence rests on any server's feed. */
+  private volatile long believedUntilNanos = Long.MAX_VALUE;
+
   private volatile long heededFailoversNanos;
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
@@ -703,13 +706,32 @@ public final class Freshness {
       changes.trim(nowNanos);
     }
     if (trust != feed.trust()) {
-      synchronized (applying) {
-        feed = feed.trusted(trust, clock.nanos());
-      }
+      changeTrust(trust);
     }
     heedFailovers();
     heedIncompleteFeed();
     checks.takeLogLines().forEach(Runnable::run);
+  }
+
+  private void changeTrust(Trust trust) {
+    synchronized (applying) {
+      believedUntilNanos = Long.MAX_VALUE;
+      if (feed.first() == null) {
+        // With no run to begin again, a longer bound would cover the entries from before.
+        synchronized (this) {
+          groups.add(Wildcards.EVERYTHING, clock.nanos(), Lease.NO_EVIDENCE);
+        }
+      }
+      feed = feed.trusted(trust, clock.nanos());
+      if (trust != Trust.BELIEVED) {
+        believedUntilNanos = clock.nanos();
+      }
+    }
+  }
+
+  /** Returns false only if evidence that is held here comes of a fetch, and not of a feed. */
+  public boolean mayRestOnFeed(long evidenceNanos) {
+    return hasFeed && evidenceNanos <= believedUntilNanos;
   }
 
   /** Returns until when the feed may omit changes, on the word of any server's source. */
@@ -838,6 +860,7 @@ public final class Freshness {
       droppedByPeer(Wildcards.EVERYTHING, Lease.NO_EVIDENCE, latestNanos);
       return;
     }
+    barOldValues(Wildcards.EVERYTHING, latestNanos);
     synchronized (applying) {
       feed = feed.trusted(feed.trust(), clock.nanos() + RecentDrops.HEARD_NANOS);
     }

@@ -271,7 +271,12 @@ public final class SpotChecks {
     judge.accusedBySource(nowNanos);
   }
 
-  synchronized Verdict verdict(long nowNanos) {
+  /** Stops believing the feed for a moment, for values that may have escaped a verdict. */
+  public synchronized void makeUpForVerdict(long nowNanos) {
+    judge.makeUpForVerdict(nowNanos);
+  }
+
+  public synchronized Verdict verdict(long nowNanos) {
     return judge.verdict(nowNanos);
   }
 

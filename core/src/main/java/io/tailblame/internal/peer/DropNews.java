@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A drop's 2 s allow {@link Drop#HOP_NANOS} for each wire. If a frame's answer shows that the
  * frame may have taken longer, its drops are sent again as overdue, and then end their values at
- * once. See journal/drop-log.md.
+ * once. The receiver does as much for {@link UntimedRuns}. See journal/drop-log.md.
  */
 final class DropNews {
   /** Stands in a frame for the backend, so that a release before format 4 passes the frame over. */
@@ -75,6 +75,7 @@ final class DropNews {
   private final DropIntake intake;
   private final OlderPeers older;
   private final KeptDrops kept;
+  private final UntimedRuns untimed = new UntimedRuns();
 
   /** For each of its own streams that has drops yet to be sent, the number before them. */
   private final Map<Stream, Long> unsent = new LinkedHashMap<>();
@@ -225,6 +226,7 @@ final class DropNews {
   void tick(long nowNanos) {
     offersDue = false;
     intake.tick(nowNanos);
+    untimed.tick(nowNanos);
     members.peers().forEach(peer -> offer(listeners, peer.name, peer.hearing, nowNanos));
     otherCells.get().gateways.forEach((name, its) -> offer(betweenCells, name, its, nowNanos));
     older.tick(backends, nowNanos);
@@ -285,20 +287,21 @@ final class DropNews {
       return;
     }
     DropRun run = DropRun.read(in, form == OVERDUE ? Drop.MAX_HOPS : 1, nowNanos);
-    PooledBackend backend = backends.forDrops(run.backendId());
-    if (form == OVERDUE && backend != null) {
-      run.applyTo(backend.freshness, run.after());
-    }
     boolean news = run.through() > log.heard(run.streamId());
     intake.take(run, backends, nowNanos);
     if (hasFullFrame()) {
       sendNew(nowNanos);
     }
-    if (otherCell && (form == OVERDUE || (form == NEW && news))) {
-      write(form, run, nowNanos);
-      members.peers().forEach(peer -> listeners.send(peer.name, frame));
+    boolean forCell = otherCell && form != MISSED;
+    if (news && form == NEW && forCell) {
+      passOn(NEW, run, nowNanos);
     } else if (news && form == MISSED && isOld(run, nowNanos)) {
       offerSoon();
+    }
+    if (form == OVERDUE || (news && untimed.isCatchingUp(nowNanos))) {
+      endAtOnce(run, forCell, nowNanos);
+    } else if (news) {
+      untimed.add(new UntimedRuns.Arrival(from, forCell, run, nowNanos));
     }
     if (form != OVERDUE) {
       begin(MessageKind.DROPS_HEARD, form, sentNanos)
@@ -307,6 +310,26 @@ final class DropNews {
           .putLong(run.through());
       back.send(from, frame);
     }
+  }
+
+  /** Notes that a link has closed, so that its server cannot say whether its frames were slow. */
+  void lostLinkTo(String server, long nowNanos) {
+    untimed.takeFrom(server).forEach(each -> endAtOnce(each.run(), each.forCell(), nowNanos));
+  }
+
+  private void endAtOnce(DropRun run, boolean forCell, long nowNanos) {
+    PooledBackend backend = backends.forDrops(run.backendId());
+    if (backend != null) {
+      run.overdue().applyTo(backend.freshness, run.after());
+    }
+    if (forCell) {
+      passOn(OVERDUE, run, nowNanos);
+    }
+  }
+
+  private void passOn(byte form, DropRun run, long nowNanos) {
+    write(form, run, nowNanos);
+    members.peers().forEach(peer -> listeners.send(peer.name, frame));
   }
 
   /** A younger run may only have overtaken the frames that bring it to everyone. */

@@ -69,6 +69,15 @@ record DropRun(
         backendId, streamId, after + from, followsLoss && from == 0, lostNanos, some);
   }
 
+  /** Returns it as one whose drops end their values at once. */
+  DropRun overdue() {
+    List<Drop> late =
+        drops.stream()
+            .map(drop -> new Drop(drop.key(), drop.madeNanos(), Drop.MAX_HOPS, drop.cause()))
+            .toList();
+    return new DropRun(backendId, streamId, after, followsLoss, lostNanos, late);
+  }
+
   /** Applies it to entries that have heard its stream up to a number. */
   void applyTo(Freshness freshness, long heard) {
     if (followsLoss && after > heard) {

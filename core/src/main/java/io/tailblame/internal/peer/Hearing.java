@@ -14,6 +14,9 @@ final class Hearing {
   /** An answer to an offer from before this may be another process's. */
   long sinceNanos = Long.MIN_VALUE;
 
+  /** Names the process that last gave its status. A process may count its random run up. */
+  long process;
+
   private long run;
 
   /**
@@ -25,6 +28,7 @@ final class Hearing {
     }
     part(nowNanos);
     run = itsRun;
+    process = itsRun >>> Integer.SIZE;
     return true;
   }
 

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The code says whether there is a tag, and the kind whether there is a position and a count of
- * logs. Format 2 has no tag and no count.
+ * logs. Format 2 has no tag and no count. From format 4, an age is odd if its evidence {@link
+ * #mayRestOnFeed}, which an older release need not know.
  *
  * @param value null if the peer has none to give
  * @param ageNanos how old the value's evidence was when the ask arrived: negative if it came later
@@ -84,6 +85,18 @@ record Outcome(
           index, null, 0, null, null); // A later release's encoding is as if declined.
     }
     return new Outcome(index, code == NOT_FOUND ? Value.NOT_FOUND : value, ageNanos, goodAt, null);
+  }
+
+  /**
+   * Returns false only if a peer of format 4 had its evidence from a fetch, and not from a feed.
+   */
+  boolean mayRestOnFeed() {
+    return (ageNanos & 1) != 0;
+  }
+
+  /** Rounds an age up to one that says so. */
+  static long markedAge(long ageNanos, boolean mayRestOnFeed) {
+    return mayRestOnFeed ? ageNanos | 1 : ageNanos + (ageNanos & 1);
   }
 
   private static Value readTagged(ByteBuffer in, int length, int sizeBytes) {

@@ -77,8 +77,12 @@ final class Peer {
     return format >= 3;
   }
 
-  /** Format 4 has the {@link DropLog}. */
+  /** Format 4 has the {@link DropLog}, and {@link Outcome#mayRestOnFeed}. */
+  boolean knowsFormatFour() {
+    return format >= 4;
+  }
+
   boolean isBeforeFormatFour() {
-    return hasSpoken() && format < 4;
+    return hasSpoken() && !knowsFormatFour();
   }
 }

@@ -165,9 +165,15 @@ final class PeerClient {
     long latestNanos =
         search.pooled.freshness.isFromBeforeWaking(ask.sentNanos) ? ask.sentNanos : nowNanos;
     Evidenced arrival = ask.arrival(value, outcome, latestNanos);
-    Evidenced answer = keep(ask, search, arrival, /* fetched= */ backendNanos > 0);
+    boolean fetched = backendNanos > 0;
+    boolean marks = ask.peer.knowsFormatFour();
+    boolean onFeedsWord = marks ? outcome.mayRestOnFeed() : !fetched && outcome.goodAt() != null;
+    Evidenced answer = keep(ask, search, arrival, fetched, onFeedsWord);
     if (answer == null || !search.takes(answer)) {
       return false;
+    }
+    if (search instanceof Errand && marks && !onFeedsWord) {
+      answer = answer.fetchedAt(arrival.evidenceNanos());
     }
     search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
     dispatch.answer(search, answer, backendNanos);
@@ -176,16 +182,17 @@ final class PeerClient {
 
   /** Returns a peer's value with the evidence that counts here, or null if none does. */
   private static @Nullable Evidenced keep(
-      Ask ask, Search search, Evidenced arrival, boolean fetched) {
+      Ask ask, Search search, Evidenced arrival, boolean fetched, boolean onFeedsWord) {
     long evidenceNanos = arrival.evidenceNanos();
     if (ask.peer.isBeforeFormatFour()
         && search.pooled.freshness.fetchNeedsNanos(search.key, evidenceNanos) > evidenceNanos) {
       return null; // An older release may serve a dropped value though it has heard.
     }
-    if (!fetched
-        && arrival.goodAt() != null
-        && search.pooled.freshness.feed().trust() != Trust.BELIEVED) {
-      return null; // The peer has yet to hear the verdict, and gives the feed's word.
+    if (onFeedsWord) {
+      if (search.pooled.freshness.feed().trust() != Trust.BELIEVED) {
+        return null; // The value's evidence is from before the peer heard the verdict.
+      }
+      search.pooled.donors.add(ask.peer.hearing);
     }
     long heard = ask.peer.heardThrough(search.pooled, ask.heardThrough);
     long trustedNanos = search.pooled.trustedUntilNanos(search.key, heard, ask.sentNanos);

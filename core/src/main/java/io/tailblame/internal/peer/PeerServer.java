@@ -193,7 +193,7 @@ final class PeerServer {
     backend.recorder.hopServed(
         gateway || need.fromOtherCell(), hit || backend.fetcher().isFetching(key));
     if (hit) {
-      found(request, backend, key, entry.evidenceNanos(), entry.goodAt());
+      found(request, backend, key, entry);
       if (!out.isPacked()) {
         backend.freshness.packer().sentPlain(key, out.sizeBytes());
       }
@@ -215,7 +215,7 @@ final class PeerServer {
     Reading entry = backend.freshness.peek(key, out);
     if (backend.isWorthMoving(entry, request.arrivedNanos())
         && entry.satisfies(oldestNanos, request.arrivedNanos())) {
-      found(request, backend, key, entry.evidenceNanos(), entry.goodAt());
+      found(request, backend, key, entry);
     } else {
       out.declined();
     }
@@ -225,17 +225,23 @@ final class PeerServer {
     frame.begin(MessageKind.REPLY).putLong(request.id());
   }
 
+  private void found(Request request, PooledBackend backend, Key key, Reading entry) {
+    found(request, backend, key, entry.evidenceNanos(), /* ofFetch= */ false, entry.goodAt());
+  }
+
   private void found(
       Request request,
       PooledBackend backend,
       Key key,
       long evidenceNanos,
+      boolean ofFetch,
       @Nullable Position goodAt) {
     if (out.sizeBytes() > LARGE_BYTES && network.backlogBytes(request.from()) > MAX_BACKLOG_BYTES) {
       out.declined();
     } else {
+      boolean mayRestOnFeed = !ofFetch && backend.freshness.mayRestOnFeed(evidenceNanos);
       out.found(
-          request.ageOf(evidenceNanos),
+          Outcome.markedAge(request.ageOf(evidenceNanos), mayRestOnFeed),
           goodAt,
           packed -> backend.freshness.packer().plain(key, packed));
     }
@@ -281,11 +287,13 @@ final class PeerServer {
         out.accept(answer.value());
         // With the fetch's own start, the peer can tell whether what it holds is newer.
         long ownNanos = answer.fetchedNanos();
+        boolean ofFetch = ownNanos >= oldestNanos;
         found(
             request,
             backend,
             key,
-            ownNanos >= oldestNanos ? ownNanos : answer.evidenceNanos(),
+            ofFetch ? ownNanos : answer.evidenceNanos(),
+            ofFetch,
             answer.goodAt());
         network.send(request.from(), frame);
       }

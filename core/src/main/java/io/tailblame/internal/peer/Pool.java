@@ -209,6 +209,7 @@ public final class Pool implements Pooling {
   /** Notes that such a server's last link has closed. */
   public void partedFrom(String name) {
     synchronized (lock) {
+      drops.lostLinkTo(name, scheduler.nanos());
       linked.remove(name);
       otherCells.gateways.setLinked(linked);
     }
@@ -319,7 +320,7 @@ public final class Pool implements Pooling {
     switch (kind) {
       case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
-      case SPOT_CHECK -> SpotCheckNews.receive(in, allBackends, nowNanos);
+      case SPOT_CHECK -> news.receiveFromPeer(from, in, allBackends, nowNanos);
       case DROP, DROPS_HEARD, DROPS_LODGED ->
           drops.receive(from, /* otherCell= */ false, kind, in, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
@@ -336,7 +337,7 @@ public final class Pool implements Pooling {
         meet(otherCells.gateways.hearingOf(from), in, nowNanos);
         otherCells.onStatus(from, kind, in, backends, nowNanos);
       }
-      case SPOT_CHECK -> news.receiveAsGateway(in, allBackends, nowNanos);
+      case SPOT_CHECK -> news.receiveAsGateway(from, in, allBackends, nowNanos);
       case DROP, DROPS_HEARD -> drops.receive(from, /* otherCell= */ true, kind, in, nowNanos);
       default -> throw new IllegalArgumentException("no " + kind + " passes between cells");
     }
@@ -375,6 +376,7 @@ public final class Pool implements Pooling {
   public void unreachable(String name) {
     owned(
         (nowNanos, dispatch) -> {
+          drops.lostLinkTo(name, nowNanos);
           Peer peer = members.get(name);
           if (peer != null && peer.health.isPrompt()) {
             members.fellSilent(peer, nowNanos);

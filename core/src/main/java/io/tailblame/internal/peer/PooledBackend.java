@@ -55,6 +55,7 @@ public final class PooledBackend implements KeyHomes {
   final KeptEntries kept;
   final RetryBudget retries = new RetryBudget();
   final Redundancy redundancy;
+  final Donors donors = new Donors();
 
   /** The pool that last named it to peers, even if its misses do not go through that. */
   volatile @Nullable Pooling cell;

@@ -3,9 +3,13 @@ package io.tailblame.internal.peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.freshness.SpotChecks;
+import io.tailblame.internal.freshness.Trust;
 import io.tailblame.internal.freshness.Verdict;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the cell of this server's spot checks, so that one check serves for all, and so does one
@@ -29,6 +33,11 @@ record SpotCheckNews(
 
   void sendVerdict(PooledBackend backend, long nowNanos) {
     sendPause(backend, nowNanos);
+    if (backend.freshness.feed().trust() != Trust.BELIEVED) {
+      backend.donors.clear();
+    } else if (backend.donors.anyIsLost(this::presentProcesses, nowNanos)) {
+      backend.freshness.checks().makeUpForVerdict(nowNanos);
+    }
     Verdict verdict = backend.freshness.checks().takeWarning(nowNanos);
     if (verdict != null) {
       frame
@@ -42,15 +51,22 @@ record SpotCheckNews(
     }
   }
 
+  private Set<Long> presentProcesses() {
+    Set<Long> present = new HashSet<>();
+    members.peers().forEach(peer -> present.add(peer.hearing.process));
+    otherCells.get().gateways.forEach((name, its) -> present.add(its.process));
+    return present;
+  }
+
   /** Has every verdict sent on the next tick, for a server that may have been away. */
   static void remindSoon(BackendTable backends) {
     backends.all.forEach(backend -> backend.freshness.checks().remindSoon());
   }
 
   /** A gateway that has the backend repeats the verdict as its own. Any other sends it on. */
-  void receiveAsGateway(ByteBuffer in, BackendTable backends, long nowNanos) {
+  void receiveAsGateway(String from, ByteBuffer in, BackendTable backends, long nowNanos) {
     if (backends.get(in.duplicate().getLong()) != null) {
-      receive(in, backends, nowNanos);
+      receive(otherCells.get().gateways.hearingOf(from), in, backends, nowNanos);
       return;
     }
     frame.begin(MessageKind.SPOT_CHECK);
@@ -58,7 +74,13 @@ record SpotCheckNews(
     members.peers().forEach(peer -> network.send(peer.name, frame));
   }
 
-  static void receive(ByteBuffer in, BackendTable backends, long nowNanos) {
+  void receiveFromPeer(String from, ByteBuffer in, BackendTable backends, long nowNanos) {
+    Peer peer = members.get(from);
+    receive(peer == null ? null : peer.hearing, in, backends, nowNanos);
+  }
+
+  private static void receive(
+      @Nullable Hearing sender, ByteBuffer in, BackendTable backends, long nowNanos) {
     PooledBackend backend = backends.get(in.getLong());
     if (backend == null) {
       return;
@@ -74,6 +96,10 @@ record SpotCheckNews(
       long leftNanos = in.getLong();
       long mark = in.getLong();
       checks.hear(new Verdict(mark, leftNanos), backend.freshness.feed(), nowNanos);
+      backend.donors.heardOfVerdict(nowNanos);
+      if (sender != null && mark >= checks.verdict(nowNanos).mark()) {
+        backend.donors.confirm(sender);
+      }
     }
   }
 
