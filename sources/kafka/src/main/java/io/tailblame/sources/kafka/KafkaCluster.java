@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,22 @@ public final class KafkaCluster {
   }
 
   List<String> hosts() {
-    return brokers.stream().map(broker -> broker.substring(0, broker.lastIndexOf(':'))).toList();
+    return brokers.stream().map(KafkaCluster::hostOf).toList();
+  }
+
+  /** Returns the same cluster, with each listed host spelt another way. */
+  KafkaCluster respelt(UnaryOperator<String> spelling) {
+    List<String> respelt =
+        brokers.stream()
+            .map(
+                broker ->
+                    spelling.apply(hostOf(broker)) + broker.substring(broker.lastIndexOf(':')))
+            .toList();
+    return new KafkaCluster(respelt, tls, sasl, password);
+  }
+
+  private static String hostOf(String broker) {
+    return broker.substring(0, broker.lastIndexOf(':'));
   }
 
   private Map<String, Object> settings(@Nullable String secret) {

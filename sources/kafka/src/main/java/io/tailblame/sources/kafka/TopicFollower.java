@@ -5,12 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
-import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +48,7 @@ final class TopicFollower implements OpenFeed {
   }
 
   private final KafkaCluster cluster;
-  private final NameWatch.Resolver resolver;
+  private final BrokerNames.Resolvers resolvers;
   private final Pipeline pipeline;
   private final Thread thread;
   private volatile boolean closed;
@@ -73,20 +71,19 @@ final class TopicFollower implements OpenFeed {
   private String logged = "";
   private long retryMillis;
 
-  private TopicFollower(KafkaCluster cluster, Pipeline pipeline, NameWatch.Resolver resolver) {
+  private TopicFollower(KafkaCluster cluster, Pipeline pipeline, BrokerNames.Resolvers resolvers) {
     this.cluster = cluster;
-    this.resolver = resolver;
+    this.resolvers = resolvers;
     this.pipeline = pipeline;
     thread = Tasks.daemons("tailblame-kafka").newThread(this::follow);
   }
 
   static OpenFeed start(KafkaCluster cluster, Pipeline pipeline) {
-    // Kafka's client uses the JVM's cache, so it could not follow a move that was seen sooner.
-    return start(cluster, pipeline, InetAddress::getAllByName);
+    return start(cluster, pipeline, BrokerNames.Resolvers.SYSTEM);
   }
 
-  static OpenFeed start(KafkaCluster cluster, Pipeline pipeline, NameWatch.Resolver resolver) {
-    TopicFollower follower = new TopicFollower(cluster, pipeline, resolver);
+  static OpenFeed start(KafkaCluster cluster, Pipeline pipeline, BrokerNames.Resolvers resolvers) {
+    TopicFollower follower = new TopicFollower(cluster, pipeline, resolvers);
     follower.thread.start();
     return follower;
   }
@@ -122,8 +119,8 @@ final class TopicFollower implements OpenFeed {
   private void connectAndRead() {
     try {
       Thread.sleep(retryMillis);
-      BrokerNames dialled = new BrokerNames(cluster, resolver);
-      try (KafkaClients clients = cluster.connect()) {
+      BrokerNames dialled = new BrokerNames(cluster, resolvers);
+      try (KafkaClients clients = dialled.connect()) {
         dialled.noteBrokers(clients.admin());
         read(clients, dialled);
       }

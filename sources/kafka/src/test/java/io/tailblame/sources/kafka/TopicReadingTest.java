@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.time.Clock;
 import java.io.InputStream;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts, compaction and moves, as one reader of a service's topics meets them. */
 class TopicReadingTest {
@@ -124,7 +126,7 @@ class TopicReadingTest {
     AtomicReference<String> address = new AtomicReference<>("127.0.0.1");
     OpenFeed feed =
         TopicFollower.start(
-            kafka.cluster(), pipeline, host -> InetAddress.getAllByName(address.get()));
+            kafka.cluster(), pipeline, uncached(host -> InetAddress.getAllByName(address.get())));
     try (feed) {
       int before = eventually().until(pipeline.connections()::get, count -> count > 0);
       address.set("127.0.0.2");
@@ -142,17 +144,46 @@ class TopicReadingTest {
         TopicFollower.start(
             KafkaCluster.at(kafka.address().replace("127.0.0.1", "localhost")),
             pipeline,
-            host ->
-                InetAddress.getAllByName(
-                    host.equals("localhost")
-                        ? "127.0.0." + (1 + answers.incrementAndGet() % 3)
-                        : host));
+            uncached(
+                host ->
+                    InetAddress.getAllByName(
+                        host.equals("localhost")
+                            ? "127.0.0." + (1 + answers.incrementAndGet() % 3)
+                            : host)));
     try (feed) {
       int before = eventually().until(pipeline.connections()::get, count -> count > 0);
       int enough = answers.get() + 10;
       eventually().until(() -> answers.get() > enough);
 
       assertThat(pipeline.connections()).hasValue(before);
+    }
+  }
+
+  private static BrokerNames.Resolvers uncached(NameWatch.Resolver dns) {
+    return new BrokerNames.Resolvers(dns, dns);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Kafka's client looks a broker's own name up in the JVM's cache",
+      withExceptions = AssertionError.class)
+  void aFeedLeavesABrokerWhoseOwnNameHasMovedThoughTheJvmStillCachesIt() throws Exception {
+    ScratchKafka kafka = ScratchKafka.shared();
+    AlwaysProven pipeline = new AlwaysProven(Set.of(kafka.newTopic(1)), new AtomicInteger());
+    AtomicReference<String> address = new AtomicReference<>("127.0.0.1");
+    NameWatch.Resolver dns =
+        host -> InetAddress.getAllByName(host.equals("localhost") ? host : address.get());
+    OpenFeed feed =
+        TopicFollower.start(
+            KafkaCluster.at(kafka.address().replace("127.0.0.1", "localhost")),
+            pipeline,
+            new BrokerNames.Resolvers(dns, InetAddress::getAllByName));
+    try (feed) {
+      int before = eventually().until(pipeline.connections()::get, count -> count > 0);
+      address.set("127.0.0.2");
+      Thread.sleep(2000);
+
+      assertThat(pipeline.connections()).hasValueGreaterThan(before);
     }
   }
 
@@ -164,7 +195,7 @@ class TopicReadingTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Djdk.net.hosts.file=" + pointNameAt("127.0.0.1", folder),
-                "-Dsun.net.inetaddr.ttl=10",
+                "-Dsun.net.inetaddr.ttl=60",
                 "--class-path=" + System.getProperty("java.class.path"),
                 App.class.getName(),
                 "kafka:" + port,
