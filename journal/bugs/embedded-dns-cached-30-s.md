@@ -9,7 +9,7 @@ A spelling counts only once one has agreed with the plain name, in case a system
 
 **Rejected.** Setting the JVM's property, which changes the whole app, and is read only before its first lookup. A resolver of our own, which would not follow the system's rules.
 
-**Left.** A name with under five letters has too few spellings. Kafka's client and the links between servers still use the JVM's cache.
+**Left.** A name with under five letters has too few spellings. The names that [Kafka's brokers advertise](embedded-feed-stays-with-old-kafka.md) and the links between servers still use the JVM's cache.
 
 **Cost.** One DNS query a second for each name in use, as in the sidecar.
 

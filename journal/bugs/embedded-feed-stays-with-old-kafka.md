@@ -6,10 +6,12 @@
 
 **Cause.** The watch saw the move at once, but Kafka's client still got the old address from the JVM's cache. It found the same brokers, so the move passed for a rotation, and was never looked at again.
 
-**Fix.** The watch of Kafka's names uses the JVM's cache again.
+**Fix.** The watch and the client now get the same answer. The client is given each listed name in the spelling that the watch looked up. It cannot be given a spelling for a name that a broker advertises, so the watch of those uses the JVM's cache.
+
+**Rejected.** Vouching for nothing while that cache is behind on an advertised name. A broker that restarts at a new address would stop the feed for up to 30 s, though its partitions had new leaders.
 
 The same change had a twin. For up to 30 s after a move, PostgreSQL was dialled by address, which broke `.pgpass` and sent no name for SNI. It is now dialled by the name's newest spelling, and the password file is searched under the name as written.
 
-**Cost.** An embedded feed follows a move of Kafka's name up to 30 s late.
+**Cost.** An embedded feed follows a move of an advertised name up to 30 s late.
 
-**Test.** `TopicReadingTest.aFeedInAJvmThatCachesNamesDialsItsNamesNewAddress`; PostgreSQL's `TlsTest.aNameThatHasJustMovedIsStillDialledAndVerifiedByName` and `aNameThatHasJustMovedStillFindsItsLineInThePasswordFile`.
+**Test.** `TopicReadingTest.aFeedInAJvmThatCachesNamesDialsItsNamesNewAddress`; PostgreSQL's `TlsTest.aNameThatHasJustMovedIsStillDialledAndVerifiedByName` and `aNameThatHasJustMovedStillFindsItsLineInThePasswordFile`. `TopicReadingTest.aFeedLeavesABrokerWhoseOwnNameHasMovedThoughTheJvmStillCachesIt` is expected to fail.

@@ -24,6 +24,10 @@ module tailblame.api {
       tailblame.source.postgres,
       tailblame.source.redis,
       tailblame.source.support;
+  exports io.tailblame.internal.position to
+      tailblame.core,
+      tailblame.source.postgres,
+      tailblame.source.support;
 
   uses io.tailblame.source.Transactions;
 }

@@ -3,7 +3,9 @@ package io.tailblame.engine;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.freshness.UnwatchedFetches;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Tier;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +67,8 @@ public final class Aside {
   public void store(Key key, Value value, long asOfNanos, long spanNanos) {
     backend.packer.timeFetch(value, asOfNanos);
     Value kept = backend.packer.fetched(key, value);
-    var unused =
-        backend.freshness.admit(
-            key, backend.freshness.dateLoad(key, kept, asOfNanos), spanNanos, Tier.HOME);
+    Evidenced dated = backend.freshness.dateLoad(key, kept, asOfNanos);
+    Evidenced arrival = UnwatchedFetches.screen(dated, backend.freshness.feed(), asOfNanos);
+    var unused = backend.freshness.admit(key, arrival, spanNanos, Tier.HOME);
   }
 }

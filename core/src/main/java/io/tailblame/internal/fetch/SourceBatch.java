@@ -9,7 +9,9 @@ import io.tailblame.data.TraceParent;
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.FeedState;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.UnwatchedFetches;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
@@ -38,7 +40,7 @@ final class SourceBatch implements Batch {
   private final Fetcher fetcher;
   private final Clock clock;
   private final List<Key> keys;
-  private final @Nullable Position position;
+  private final FeedState feed;
   final long beganNanos;
 
   /** The oldest evidence that the source was told would do. */
@@ -85,7 +87,7 @@ final class SourceBatch implements Batch {
     Arrays.setAll(keyArray, index -> flights.get(index).key);
     this.keys = List.of(keyArray);
     this.unanswered = keyArray.length;
-    this.position = fetcher.freshness.feed().position();
+    this.feed = fetcher.freshness.feed();
     this.lifetimeNanos = fetcher.limits().lifetimeNanos();
     this.beganNanos = clock.nanos();
     this.neededNanos = neededNanos(flights, fetcher.freshness, beganNanos);
@@ -180,7 +182,7 @@ final class SourceBatch implements Batch {
 
   @Override
   public @Nullable Position notBefore() {
-    return position;
+    return feed.position();
   }
 
   @Override
@@ -249,7 +251,8 @@ final class SourceBatch implements Batch {
         packer.timeFetch(value, beganNanos);
       }
       Value kept = packer.fetched(flight.key, value);
-      Evidenced arrival = fetcher.freshness.date(flight.key, kept, dating, beganNanos, position);
+      Evidenced dated = fetcher.freshness.date(flight.key, kept, dating, beganNanos, notBefore());
+      Evidenced arrival = UnwatchedFetches.screen(dated, feed, beganNanos);
       answer =
           fetcher.freshness.admit(
               flight.key, arrival, dating.validForNanos(), fetcher.homes.tierOf(flight.key));

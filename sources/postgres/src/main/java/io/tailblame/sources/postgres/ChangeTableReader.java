@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.position.FeedKind;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * relays.
  */
 final class ChangeTableReader implements Follower.Session {
-  private static final char KIND = 't';
+  private static final char KIND = FeedKind.POLLS_CATALOG;
 
   /** That of a source's own change table, whose epoch ends with some bits of its catalog's sum. */
   private static final char SUMMED_KIND = 'u';
@@ -322,7 +323,7 @@ final class ChangeTableReader implements Follower.Session {
    * be undone before any reader looks, and leave no trace.
    */
   static boolean sawAnotherCatalog(Position feed, Transactions.Server fetch) {
-    return feed.offset() >>> 56 == SUMMED_KIND
+    return FeedKind.of(feed) == SUMMED_KIND
         && !fetch.sum().isEmpty()
         && (!fetch.steady() || (feed.epoch() & ((1 << SUM_BITS) - 1)) != bitsOf(fetch.sum()));
   }

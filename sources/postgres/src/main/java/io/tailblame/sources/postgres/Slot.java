@@ -1,6 +1,7 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.position.FeedKind;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.ServerRun;
 import java.util.Optional;
@@ -83,7 +84,7 @@ record Slot(int backend, int session, long epoch, int id) {
 
   /** Returns whether the position is one of a PostgreSQL feed, and not one that an app brings. */
   static boolean issued(@Nullable Position position) {
-    return position != null && position.offset() >>> 56 == KIND;
+    return position != null && FeedKind.of(position) == KIND;
   }
 
   /** Returns whether this slot's feed gave the position, and proved the query in this view. */

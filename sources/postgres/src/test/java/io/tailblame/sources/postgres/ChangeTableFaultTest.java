@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Forwarder;
+import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPgBouncer;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +84,29 @@ class ChangeTableFaultTest {
 
         assertThat(List.of(cache.get("1"), cache.get("2"))).containsOnly("new");
       }
+    }
+  }
+
+  @Test
+  void whatWasReadFromATableThatHidAWatchedOneWhileNoReaderLookedIsNotRenewed() throws Exception {
+    db.sql("GRANT SELECT ON p TO follower");
+    try (OpenSource source =
+            PostgresBackend.at(db.url()).user("follower").query(Shop.QUERY).openSource();
+        OpenFeed feed = changes.openFeed();
+        TestCache cache = new TestCache(source.pairedWith(changes.dataset()), feed);
+        Connection upkeep = db.connect()) {
+      cache.awaitRenewal("2");
+      Jdbc.execute(upkeep, "BEGIN; LOCK tailblame.changes_head");
+      letTheBoundPass();
+      db.sql("CREATE SCHEMA AUTHORIZATION follower CREATE TABLE p (id int, v text)");
+      assertThat(cache.get("1")).isEqualTo(Outcomes.NOT_FOUND);
+      db.sql("DROP SCHEMA follower CASCADE");
+      Jdbc.execute(upkeep, "COMMIT");
+      cache.awaitCached(Map.of());
+      letTheBoundPass();
+
+      assertThat(cache.get("1")).isEqualTo("old");
+      assertThat(cache.hits("2")).isTrue();
     }
   }
 

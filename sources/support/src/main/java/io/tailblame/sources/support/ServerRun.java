@@ -1,6 +1,7 @@
 package io.tailblame.sources.support;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.position.FeedKind;
 import io.tailblame.source.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerRun {
   private static final long RUN_BITS = -1L << 38;
-  private static final int KIND_SHIFT = 56;
 
   /**
    * An epoch's top two bits. An app's own feed may count or time its epochs, which then lack it.
@@ -31,12 +31,12 @@ public final class ServerRun {
 
   /** Returns a position for a feed of this run. The history's low bits tell its epochs apart. */
   public Position position(long history, long offset) {
-    return new Position(run | (history & ~RUN_BITS), kind << KIND_SHIFT | offset);
+    return new Position(run | (history & ~RUN_BITS), kind << FeedKind.SHIFT | offset);
   }
 
   /** Returns whether the position is from this kind of feed, but of another run. */
   public boolean isForeign(@Nullable Position feed) {
-    return feed != null && feed.offset() >>> KIND_SHIFT == kind && !shared(run, feed.epoch());
+    return feed != null && FeedKind.of(feed) == kind && !shared(run, feed.epoch());
   }
 
   /** Returns whether two epochs name one run. */
