@@ -6,6 +6,10 @@
 
 **Cause.** Spring Boot makes no manager beside tailblame's, which has another name and class.
 
-**Fix.** tailblame's takes that name too. The class, advice and wrappers are open, and no fix was tried for lack of time. The starter would have to keep its manager apart from the bean that the app sees.
+**Fix.** tailblame's takes that name too. The starter keeps its manager apart from the bean that the app sees, and sends annotated calls through any wrapper, since that may add a tenant.
 
-**Test.** `BootsManagerTest.anAnnotationMayNameIt`; `itMayBeInjectedByItsClass` and `itMayBeWrapped`, expected to fail.
+**Cost.** Behind a wrapper, values last under 2 s. An app that also has a manager of its own still stops, now with the cure: tailblame's manager calls that one, so the wrapper would apply twice.
+
+**Still open.** Injection as a `CaffeineCacheManager`. tailblame's manager cannot extend that class, which an app may lack, and a second bean of it would reach every app that injects all managers, as the actuator does. None of these apps started under 0.7.0 either.
+
+**Test.** `BootsManagerTest`, and `AppManagersTest.aWrappedManagerHitsButNothingLasts` and `noTenantGetsAnothersValueByAnnotationOrByHand`. `itMayBeInjectedByItsClass` is expected to fail.

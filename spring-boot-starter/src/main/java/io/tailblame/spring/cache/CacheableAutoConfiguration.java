@@ -28,6 +28,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
+import org.springframework.cache.CacheManager;
 import org.springframework.cache.interceptor.BeanFactoryCacheOperationSourceAdvisor;
 import org.springframework.cache.interceptor.CacheAspectSupport;
 import org.springframework.cache.interceptor.CacheInterceptor;
@@ -104,20 +105,26 @@ public class CacheableAutoConfiguration {
       Environment environment,
       ObjectProvider<AppChangeTables> table,
       ReplacedManager replaced,
+      ServedCaches caches,
       ApplicationContext app) {
-    return new TailblameCacheManager(
-        cache,
-        properties.cacheable(),
-        environment,
-        table.getIfAvailable(),
-        replaced,
-        new BootsManager(app));
+    var manager =
+        new TailblameCacheManager(
+            cache,
+            properties.cacheable(),
+            environment,
+            table.getIfAvailable(),
+            replaced,
+            new BootsManager(app));
+    caches.noteManager(manager);
+    return manager;
   }
 
   @Bean
   @Lazy(false)
-  Takeover tailblameTakeover(CacheInterceptor springs, ConfigurableListableBeanFactory beans) {
-    Takeover takeover = new Takeover(beans.getBean(MANAGER, TailblameCacheManager.class), springs);
+  Takeover tailblameTakeover(
+      CacheInterceptor springs, ServedCaches caches, ConfigurableListableBeanFactory beans) {
+    Takeover takeover =
+        new Takeover(caches.managerIn(beans.getBean(MANAGER, CacheManager.class)), springs);
     springs.setCacheResolver(call -> takeover.noting(takeover.resolve(call)));
     springs.setBeanFactory(takeover.noting(beans));
     tellJCache(beans, "cacheManager", takeover.asManager());

@@ -1,5 +1,7 @@
 package io.tailblame.spring.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -8,9 +10,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.BeansException;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
 import org.springframework.cache.interceptor.CacheOperation;
 import org.springframework.cache.interceptor.CacheOperationInvocationContext;
 import org.springframework.cache.support.NoOpCache;
@@ -23,6 +27,7 @@ final class ServedCaches {
   private static final Logger LOG = LoggerFactory.getLogger(ServedCaches.class);
 
   private final BeanFactory beans;
+  private volatile @Nullable TailblameCacheManager bare;
   private volatile @Nullable Takeover takeover;
   private volatile boolean mustWaitForStart;
   private volatile boolean started;
@@ -33,6 +38,20 @@ final class ServedCaches {
 
   ServedCaches(BeanFactory beans) {
     this.beans = beans;
+  }
+
+  void noteManager(TailblameCacheManager made) {
+    bare = made;
+  }
+
+  /** Returns the manager that is behind its bean, which the app may have wrapped or advised. */
+  TailblameCacheManager managerIn(CacheManager bean) {
+    if (bean instanceof TailblameCacheManager manager && !AopUtils.isAopProxy(bean)) {
+      return manager;
+    }
+    TailblameCacheManager manager = requireNonNull(bare);
+    manager.noteWrapper(bean);
+    return manager;
   }
 
   boolean hasStarted() {

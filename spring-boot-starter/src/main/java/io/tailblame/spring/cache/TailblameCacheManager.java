@@ -27,9 +27,12 @@ import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.core.env.Environment;
 
-/** Makes each of Spring's caches a backend, and decides which the change table may renew. */
+/**
+ * Makes each of Spring's caches a backend, and decides which the change table may renew. It is not
+ * final, since an app may advise every manager.
+ */
 @Priority(Integer.MAX_VALUE)
-final class TailblameCacheManager implements CacheManager, AutoCloseable {
+class TailblameCacheManager implements CacheManager, AutoCloseable {
   private static final Duration USUAL_BOUND = Duration.ofSeconds(2);
   private static final Duration DEFAULT_TIME_TO_LIVE = Duration.ofMinutes(10);
   private static final long DEFAULT_MAX_ON_HEAP = 10_000;
@@ -52,6 +55,7 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
   private final long maxOnHeap;
   private final PlainData plain = new PlainData();
   private final Map<String, TailblameCache> caches = new ConcurrentHashMap<>();
+  private volatile @Nullable CacheManager wrapper;
 
   // Guarded by this object's lock.
   private @Nullable RenewalSurvey survey;
@@ -123,6 +127,20 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
 
   @Nullable CacheManager replaced() {
     return replaced.get();
+  }
+
+  /** Takes what the app has put around this bean, as it would have around Spring Boot's. */
+  void noteWrapper(CacheManager apps) {
+    if (!replaced.isBoots()) {
+      throw new IllegalStateException(
+          "%s wraps the bean tailblameCacheManager, which calls your own CacheManager, so it could change a name or a key twice. Have your aspect or BeanPostProcessor skip that bean"
+              .formatted(apps.getClass().getName()));
+    }
+    wrapper = apps;
+  }
+
+  @Nullable CacheManager wrapper() {
+    return wrapper;
   }
 
   /** It is made late and under no lock, since the app's beans that it needs may need this one. */
@@ -227,6 +245,9 @@ final class TailblameCacheManager implements CacheManager, AutoCloseable {
     if (ambiguous != null) {
       return "several schemas have a table %1$s. Watch it in each schema that the app reads, as in watch.[public.%1$s]"
           .formatted(ambiguous);
+    }
+    if (wrapper != null) {
+      return "the bean tailblameCacheManager is wrapped or advised, which may change or delay evictions. Put any tenant in the key, and have your aspect or BeanPostProcessor skip that bean";
     }
     String rival = found.rivalManager();
     if (rival != null) {

@@ -40,6 +40,7 @@ final class Takeover {
         apps != null
                 && SpringsCaches.field(apps, "cacheManager") instanceof CacheManager known
                 && !manager.equals(known)
+                && !known.equals(manager.wrapper())
             ? known
             : null;
   }
@@ -127,7 +128,11 @@ final class Takeover {
   }
 
   private Cache cacheNamed(String name) {
-    Cache cache = manager.inPlaceOf(configured != null ? configured : manager.replaced(), name);
+    CacheManager wrapper = manager.wrapper();
+    Cache cache =
+        configured == null && wrapper != null
+            ? caches().inPlaceOf(wrapper, name)
+            : manager.inPlaceOf(configured != null ? configured : manager.replaced(), name);
     if (cache == null) {
       throw new IllegalArgumentException("the app's CacheManager has no cache named " + name);
     }

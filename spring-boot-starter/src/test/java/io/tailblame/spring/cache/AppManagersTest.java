@@ -15,6 +15,8 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.CacheEvict;
@@ -175,6 +178,47 @@ class AppManagersTest {
     }
   }
 
+  static class AdviceOnNames implements BeanPostProcessor {
+    @Nullable Object getCache(MethodInvocation call) throws Throwable {
+      call.getArguments()[0] = TENANT.get().concat((String) call.getArguments()[0]);
+      return call.proceed();
+    }
+
+    @Override
+    public Object postProcessAfterInitialization(Object bean, String name) {
+      if (!(bean instanceof CacheManager)) {
+        return bean;
+      }
+      ProxyFactory proxies = new ProxyFactory(bean);
+      proxies.setProxyTargetClass(true);
+      proxies.addAdvice(
+          (MethodInterceptor)
+              call ->
+                  call.getMethod().getName().equals("getCache") ? getCache(call) : call.proceed());
+      return proxies.getProxy();
+    }
+  }
+
+  static class AdviceOnKeys extends AdviceOnNames {
+    @Override
+    Object getCache(MethodInvocation call) throws Throwable {
+      return prefixingKeys((Cache) call.proceed());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {AdviceOnNames.class, AdviceOnKeys.class, BootsManagerTest.Wrapping.class})
+  void aWrappedManagerHitsButNothingLasts(Class<?> setup) {
+    try (Shop shop = start(setup);
+        Shop plain = start()) {
+      plain.awaitRenewals();
+      Supplier<Object> lookup = () -> as("north", () -> shop.find(1L));
+
+      eventually().until(() -> lookup.get().equals(lookup.get()));
+      assertThat(Shop.lasts(lookup)).isFalse();
+    }
+  }
+
   /** Looks up a key in each of four ways, for each of two tenants. */
   private static List<UUID> valuesOfTenants(Shop shop) {
     Supplier<Stream<UUID>> lookups =
@@ -216,7 +260,14 @@ class AppManagersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {ManagerPerTenant.class, ManagerOfDecorators.class, DecoratorBean.class})
+  @ValueSource(
+      classes = {
+        ManagerPerTenant.class,
+        ManagerOfDecorators.class,
+        DecoratorBean.class,
+        AdviceOnNames.class,
+        AdviceOnKeys.class
+      })
   void noTenantGetsAnothersValueByAnnotationOrByHand(Class<?> setup) {
     try (Shop shop = start(setup, AppSetupsTest.Standard.class, LAX)) {
       assertThat(valuesOfTenants(shop)).doesNotHaveDuplicates();

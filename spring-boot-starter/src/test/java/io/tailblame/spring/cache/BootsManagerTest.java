@@ -2,7 +2,7 @@ package io.tailblame.spring.cache;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -54,10 +54,31 @@ class BootsManagerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the starter finds its manager by class",
-      withExceptions = AssertionError.class)
   void itMayBeWrapped() {
-    assertThatNoException().isThrownBy(() -> Shop.withNoDatabase(Wrapping.class).close());
+    try (Shop shop = Shop.withNoDatabase(Wrapping.class)) {
+      UUID before = eventually().until(() -> shop.find(1L), first -> shop.find(1L).equals(first));
+
+      shop.cache().evict(1L);
+
+      assertThat(shop.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  static class SkippingOurs extends Wrapping {
+    @Override
+    public Object postProcessAfterInitialization(Object bean, String name) {
+      return name.equals("tailblameCacheManager")
+          ? bean
+          : super.postProcessAfterInitialization(bean, name);
+    }
+  }
+
+  @Test
+  void aWrapperThatWouldApplyTwiceIsRefusedWithItsCure() {
+    assertThatThrownBy(
+            () -> Shop.withNoDatabase(Wrapping.class, CaffeineCacheManager.class).close())
+        .hasMessageContaining("skip that bean");
+
+    Shop.withNoDatabase(SkippingOurs.class, CaffeineCacheManager.class).close();
   }
 }
