@@ -6,6 +6,8 @@
 
 **Cause.** A cached method is any code, and tailblame sees only its key and its result. Two methods that differ only in a second table look alike until that is written, so the only full cure is to renew neither.
 
-**Weighed, not built.** A proxy around the app's `DataSource` would show a load's SQL, but would be in the way of every write, and would need a parser for views and functions. PostgreSQL's `pg_locks` shows the tables that a transaction has read, but a load usually has no transaction, and has given its connection back when it returns.
+**Weighed, not built.** A proxy around the app's `DataSource` would show a load's SQL, but would be in the way of every write, and would need a parser for views and functions.
+
+**Tried, and not kept.** Before a load's transaction committed, it read its tables from PostgreSQL's `pg_locks`, and was not renewed if one was unwatched. That cured one of three loads. A load with no transaction, which is the usual kind, stayed stale, as did one that read on another thread. It also puts a query in the app's transactions.
 
 **Test.** `AppSetupsTest.aValueFromATableThatItsWatchOmitsIsNotRenewed`, expected to fail.

@@ -10,7 +10,9 @@
 
 **Still open.** The flag rises a second after the first refused eviction, and a crash before that tells nobody.
 
-**Weighed, not built.** Holding the commit until readers had seen the flag would stall the app's writes for over a second whenever the table is locked. PostgreSQL's `NOTIFY` needs no right and commits with the write, but a stuck listener can fail other writers, and poolers lose it.
+**Tried, and not kept.** The refused transaction raised the flag itself. If it then committed at once, the reader missed the flag and stayed stale. Holding the commit for 0.6 s passed the test, but the writes took 641, 608 and 622 ms, against 72 ms, and kept their row locks meanwhile. A busy app would run out of connections, and a reader that paused for that long would still miss the flag.
+
+**Weighed, not built.** PostgreSQL's `NOTIFY` needs no right and commits with the write, but a stuck listener can fail other writers, and poolers lose it.
 Readers could check their own right, which covers only instances that share a user.
 
 **Cost.** One more drop.

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.config.BeanPostProcessor;
@@ -196,6 +197,35 @@ class AppManagersTest {
               call ->
                   call.getMethod().getName().equals("getCache") ? getCache(call) : call.proceed());
       return proxies.getProxy();
+    }
+  }
+
+  static class AdviceOnCaffeine extends AdviceOnNames {
+    @Override
+    public Object postProcessAfterInitialization(Object bean, String name) {
+      return bean instanceof CaffeineCacheManager
+          ? super.postProcessAfterInitialization(bean, name)
+          : bean;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Spring Boot makes no manager for it to wrap",
+      withExceptions = AssertionError.class)
+  void aWrapperThatPicksBootsManagerByClassKeepsTenantsApart() {
+    noTenantGetsAnothersValueByAnnotationOrByHand(AdviceOnCaffeine.class);
+  }
+
+  @Test
+  void aWrapperThatPicksTheAppsManagerByClassKeepsTenantsApart() {
+    try (Shop shop =
+        start(
+            AdviceOnCaffeine.class,
+            CaffeineCacheManager.class,
+            AppSetupsTest.Standard.class,
+            LAX)) {
+      assertThat(valuesOfTenants(shop)).doesNotHaveDuplicates();
     }
   }
 

@@ -1,0 +1,11 @@
+# A wrapper that picks Spring Boot's manager is dropped, and tenants share values
+
+**Open. Found by** the project itself, while fixing [wrappers of every manager](boots-manager-name-is-gone.md).
+
+**Shows.** A `BeanPostProcessor` adds the tenant to each name in any `CaffeineCacheManager`. One tenant gets another's values.
+
+**Cause.** Spring Boot makes no manager beside tailblame's, so nothing is wrapped. Only running the post-processor shows that it would have been.
+
+**Tried, and not kept.** The starter passed its own Caffeine manager through the app's post-processors, as the bean `cacheManager`. The app then failed at its start, where that manager is asked for caches with no tenant. Working around that would still show a second manager to every app's post-processors, and one that remembers the last manager would evict from the wrong one.
+
+**Test.** `AppManagersTest.aWrapperThatPicksBootsManagerByClassKeepsTenantsApart`, expected to fail. `aWrapperThatPicksTheAppsManagerByClassKeepsTenantsApart` shows that a manager bean cures it.
