@@ -150,6 +150,24 @@ class SourceConcurrencyTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "each source has its own cap, or mending a hung source would fail lookups for longer",
+      withExceptions = AssertionError.class)
+  void aBackendThatIsOpenedAnewGetsNoMoreThanMaxFetches() {
+    Server server = cell.start("a", settings -> settings.withSource(this::answerLiveKeys));
+
+    for (int i = 0; i < 1000; i++) {
+      if (i == 500) {
+        server.engine.replaceBackend(server.backend(prices).settings(), () -> {});
+      }
+      server.send(prices, "dead" + i);
+      cell.time.pass(MS);
+    }
+
+    assertThat(keysSent).isLessThanOrEqualTo(256);
+  }
+
+  @Test
   void aGatewayThatGives502WhenItTiresOfWaitingGetsNoMoreThanMaxFetches() {
     assertDeadKeysKeepToMaxFetches(
         batch -> {
