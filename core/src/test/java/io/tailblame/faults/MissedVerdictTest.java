@@ -88,6 +88,18 @@ class MissedVerdictTest {
   }
 
   @Test
+  void aServerThatWasSuspendedForLongerThanItHadRunGivesUpItsOldEntries() {
+    withWiresOfAway(wire -> wire.lose(1));
+    mendByHandAndPassAVerdict();
+    server("away").host.suspendFor(300 * SECOND);
+    server("away").host.resume(cell.random);
+
+    withWiresOfAway(Wire::heal);
+
+    assertSoonMended();
+  }
+
+  @Test
   void aVerdictReachesServersThatDoNotPoolTheBackend() {
     for (Server server : cell.servers.values()) {
       server.engine.changeBackend(server.backend(origin).settings().withPooled(false));

@@ -105,6 +105,9 @@ public final class Freshness {
   /** When the verdict in force began here. No later evidence rests on any server's feed. */
   private volatile long believedUntilNanos = Long.MAX_VALUE;
 
+  /** When drops were last found missing. Earlier evidence may be a peer's feed's word. */
+  private volatile long missedDropsNanos = Long.MIN_VALUE;
+
   private volatile long heededFailoversNanos;
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
@@ -498,7 +501,8 @@ public final class Freshness {
 
   private long underDoubts(FeedState before, long stamp) {
     long ownNanos = Lease.evidenceNanos(stamp);
-    if (before.evidenceFor(stamp) == ownNanos && source.doubts(ownNanos)) {
+    if (before.evidenceFor(stamp) == ownNanos
+        && (ownNanos < missedDropsNanos || source.doubts(ownNanos))) {
       return Lease.stamp(Lease.NO_EVIDENCE, 0);
     }
     // A time to live may have run out while the clock stood still.
@@ -713,6 +717,12 @@ public final class Freshness {
     checks.takeLogLines().forEach(Runnable::run);
   }
 
+  /** Takes a peer's verdict, which may have ended while this server was away. */
+  public void hear(Verdict verdict, long nowNanos) {
+    long firstNanos = feed.firstNanos();
+    checks.hear(verdict, isFromBeforeWaking(firstNanos) ? Lease.NO_EVIDENCE : firstNanos, nowNanos);
+  }
+
   private void changeTrust(Trust trust) {
     synchronized (applying) {
       believedUntilNanos = Long.MAX_VALUE;
@@ -807,7 +817,7 @@ public final class Freshness {
    * @param latestNanos nor later than this
    */
   public synchronized void droppedByPeer(Key key, long earliestNanos, long latestNanos) {
-    peersDrops.add(key, latestNanos);
+    peersDrops.add(key, allowingForSuspend(latestNanos));
     if (!mayHoldValuesFrom(latestNanos)) {
       return;
     }
@@ -815,6 +825,7 @@ public final class Freshness {
     long doubtedUpToNanos = hasFeed ? clock.nanos() : latestNanos;
     OptionalLong hash = WildcardHashes.ofConcealedKey(key);
     if (hash.isEmpty() && Wildcards.isWildcard(key)) {
+      groups.allowForLateDrop(hasFeed ? doubtedUpToNanos - earliestNanos : 0);
       changeGroups(List.of(key), doubtedUpToNanos, earliestNanos);
     }
     FeedState before = feed;
@@ -861,6 +872,7 @@ public final class Freshness {
       return;
     }
     barOldValues(Wildcards.EVERYTHING, latestNanos);
+    missedDropsNanos = clock.nanos();
     synchronized (applying) {
       feed = feed.trusted(feed.trust(), clock.nanos() + RecentDrops.HEARD_NANOS);
     }
@@ -878,7 +890,12 @@ public final class Freshness {
     // With no feed, even an entry that is past its lease would serve under a longer bound.
     long firstNanos = state.first() == null ? openedNanos : state.firstNanos();
     return firstNanos == Lease.NO_EVIDENCE
-        || nanos > Math.min(firstNanos, clock.nanos()) - leaseNanos;
+        || allowingForSuspend(nanos) > Math.min(firstNanos, clock.nanos()) - leaseNanos;
+  }
+
+  /** An instant that was worked out from an age is too early if the clock has stood still since. */
+  private long allowingForSuspend(long nanos) {
+    return Math.max(nanos, clock.wokeNanos());
   }
 
   /**

@@ -33,6 +33,13 @@ final class GroupChanges {
    */
   private volatile Map<Long, Change> recent = new ConcurrentHashMap<>();
 
+  /** The most by which any drop of the last lease or two was noted late. */
+  private volatile long latenessNanos;
+
+  /** The same for the drops since {@link #turnedNanos}. */
+  private long newLatenessNanos;
+
+  private long turnedNanos;
   private boolean closed;
 
   GroupChanges(Allowance allowance) {
@@ -50,6 +57,17 @@ final class GroupChanges {
       recent.put(hash, new Change(notedNanos, evidenceNanos, noted.get(hash)));
     }
     noted.put(hash, notedNanos);
+  }
+
+  /**
+   * Says that a change is being noted up to this long after it was made, and that the feed omitted
+   * it. An entry's own evidence may then be as much too late, if a peer's feed gave it.
+   */
+  void allowForLateDrop(long lateNanos) {
+    newLatenessNanos = Math.max(newLatenessNanos, lateNanos);
+    if (lateNanos > latenessNanos) {
+      latenessNanos = lateNanos;
+    }
   }
 
   /** Returns whether an entry with this evidence of its own may have missed any change. */
@@ -74,15 +92,21 @@ final class GroupChanges {
     if (notedNanos < ownNanos) {
       return Lease.FOREVER;
     }
+    long sureNanos = ownNanos - latenessNanos;
     Change last = recent.get(hash);
     if (last == null || last.notedNanos != notedNanos || last.earlierNanos >= ownNanos) {
-      return ownNanos; // It may have missed more than the last change.
+      return sureNanos; // It may have missed more than the last change.
     }
-    return Math.max(ownNanos, last.evidenceNanos);
+    return Math.max(sureNanos, last.evidenceNanos);
   }
 
   /** Lets go of the changes whose entries have served out their leases. */
   void trim(long nowNanos) {
+    if (nowNanos - turnedNanos > Lease.NANOS) {
+      turnedNanos = nowNanos;
+      latenessNanos = newLatenessNanos;
+      newLatenessNanos = 0;
+    }
     int before = recent.size();
     if (recent.values().removeIf(change -> nowNanos - change.notedNanos > Lease.NANOS)) {
       charged.remove((long) RECENT_BYTES * (before - recent.size()));

@@ -263,8 +263,8 @@ public final class SpotChecks {
   }
 
   /** Does the same for a peer's, which may have ended while this server was away. */
-  public synchronized void hear(Verdict verdict, FeedState feed, long nowNanos) {
-    judge.hear(verdict, feed.firstNanos(), nowNanos);
+  synchronized void hear(Verdict verdict, long firstNanos, long nowNanos) {
+    judge.hear(verdict, firstNanos, nowNanos);
   }
 
   synchronized void accusedBySource(long nowNanos) {

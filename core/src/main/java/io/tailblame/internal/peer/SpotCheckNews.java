@@ -95,7 +95,7 @@ record SpotCheckNews(
     } else {
       long leftNanos = in.getLong();
       long mark = in.getLong();
-      checks.hear(new Verdict(mark, leftNanos), backend.freshness.feed(), nowNanos);
+      backend.freshness.hear(new Verdict(mark, leftNanos), nowNanos);
       backend.donors.heardOfVerdict(nowNanos);
       if (sender != null && mark >= checks.verdict(nowNanos).mark()) {
         backend.donors.confirm(sender);
