@@ -99,7 +99,7 @@ final class AppCaches implements AutoCloseable {
     if (ours != null || apps.getClass() == NoOpCache.class) {
       return ours != null ? ours : apps;
     }
-    if (SpringsCaches.readsOrWritesThrough(apps)) {
+    if (WriteThrough.isSetInJCache(apps)) {
       backends
           .apply(name)
           .explain("stays the app's own, with no bound", "its JCache reads or writes through");

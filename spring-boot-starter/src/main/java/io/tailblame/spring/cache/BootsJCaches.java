@@ -1,5 +1,7 @@
 package io.tailblame.spring.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -34,14 +36,19 @@ final class BootsJCaches implements CacheManager {
   private final JCacheCacheManager all;
   private final Map<String, Optional<Cache>> through = new ConcurrentHashMap<>();
 
-  private BootsJCaches(JCacheCacheManager all) {
+  /** Whether the app has the manager, and so may make a cache at any time. */
+  private final boolean isBean;
+
+  private BootsJCaches(JCacheCacheManager all, boolean isBean) {
+    this.isBean = isBean;
     this.all = all;
   }
 
   /** Returns null if the app has no JCaches. */
   static @Nullable CacheManager of(BootsManager boots, ApplicationContext app) {
     var jcaches = app.getBeanProvider(javax.cache.CacheManager.class).getIfUnique();
-    if (jcaches == null) {
+    boolean isBean = jcaches != null;
+    if (!isBean) {
       jcaches = make(boots, app);
     }
     if (jcaches == null) {
@@ -50,7 +57,7 @@ final class BootsJCaches implements CacheManager {
     JCacheCacheManager all = new JCacheCacheManager(jcaches);
     boots.customize(all, "CacheManagerCustomizer");
     all.afterPropertiesSet();
-    return new BootsJCaches(all);
+    return new BootsJCaches(all, isBean);
   }
 
   private static javax.cache.@Nullable CacheManager make(
@@ -104,12 +111,17 @@ final class BootsJCaches implements CacheManager {
 
   @Override
   public @Nullable Cache getCache(String name) {
+    if (isBean
+        && !through.containsKey(name)
+        && (requireNonNull(all.getCacheManager()).isClosed() || all.getCache(name) == null)) {
+      return null;
+    }
     return through.computeIfAbsent(name, this::find).orElse(null);
   }
 
   private Optional<Cache> find(String name) {
     return Optional.ofNullable(all.getCache(name))
-        .filter(it -> SpringsCaches.readsOrWritesThrough(SpringsCaches.undecorated(it)));
+        .filter(it -> WriteThrough.isSetInJCache(SpringsCaches.undecorated(it)));
   }
 
   @Override

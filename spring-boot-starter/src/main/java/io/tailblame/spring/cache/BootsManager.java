@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.CaffeineSpec;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.springframework.beans.BeanUtils;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.BeanCreationException;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.DependencyDescriptor;
 import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.util.LambdaSafe;
@@ -27,7 +30,6 @@ import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
 import org.springframework.cache.support.CompositeCacheManager;
 import org.springframework.cache.support.NoOpCacheManager;
 import org.springframework.context.ApplicationContext;
-import org.springframework.core.ResolvableType;
 import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
@@ -41,6 +43,7 @@ final class BootsManager implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BootsManager.class);
   private static final ClassLoader CLASSES = BootsManager.class.getClassLoader();
   private static final String CAFFEINES = "org.springframework.cache.caffeine.CaffeineCacheManager";
+  private static final String JCACHES = "javax.cache.CacheManager";
   private static final String REDIS = "org.springframework.data.redis.";
 
   /** Those of Boot 3 and 4. */
@@ -48,6 +51,11 @@ final class BootsManager implements AutoCloseable {
       List.of(
           "org.springframework.boot.autoconfigure.cache.",
           "org.springframework.boot.cache.autoconfigure.");
+
+  /** The manager's properties, in the types that Spring Boot asks for. */
+  private record Wanted(
+      ObjectProvider<Caffeine<Object, Object>> caffeine,
+      ObjectProvider<CacheLoader<Object, Object>> cacheLoader) {}
 
   private final ApplicationContext beans;
   private final String type;
@@ -93,6 +101,13 @@ final class BootsManager implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Names the app's JCache managers, if Spring Boot would have served the annotations from one. */
+  List<String> jcacheBeans() {
+    return mayBe("jcache") && ClassUtils.isPresent(JCACHES, CLASSES)
+        ? List.of(beans.getBeanNamesForType(classOf(JCACHES)))
+        : List.of();
+  }
+
   private boolean mayBe(String kind) {
     return type.isEmpty() || type.equalsIgnoreCase(kind);
   }
@@ -121,10 +136,7 @@ final class BootsManager implements AutoCloseable {
     CacheManager manager = plain();
     if (!(manager instanceof ConcurrentMapCacheManager)) {
       BeanWrapperImpl settings = new BeanWrapperImpl(manager);
-      beans
-          .getBeanProvider(
-              ResolvableType.forClassWithGenerics(CacheLoader.class, Object.class, Object.class))
-          .ifUnique(it -> settings.setPropertyValue("cacheLoader", it));
+      inject(settings, "cacheLoader");
       if (mayBe("caffeine")) {
         limit(settings);
       }
@@ -143,7 +155,18 @@ final class BootsManager implements AutoCloseable {
     beans
         .getBeanProvider(CaffeineSpec.class)
         .ifUnique(it -> manager.setPropertyValue("caffeineSpec", it));
-    beans.getBeanProvider(Caffeine.class).ifUnique(it -> manager.setPropertyValue("caffeine", it));
+    inject(manager, "caffeine");
+  }
+
+  /** Only injection heeds the type arguments with which a bean was declared. */
+  private void inject(BeanWrapperImpl manager, String property) {
+    Field wanted = requireNonNull(ReflectionUtils.findField(Wanted.class, property));
+    Object provider =
+        beans
+            .getAutowireCapableBeanFactory()
+            .resolveDependency(new DependencyDescriptor(wanted, false), null);
+    ((ObjectProvider<?>) requireNonNull(provider))
+        .ifUnique(it -> manager.setPropertyValue(property, it));
   }
 
   boolean has(String customizer) {

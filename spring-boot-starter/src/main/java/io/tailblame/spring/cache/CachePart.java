@@ -1,6 +1,8 @@
 package io.tailblame.spring.cache;
 
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,16 +33,18 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
   public @Nullable ValueWrapper get(Object key) {
     ValueWrapper hit = whole.get(whole.numberOf(store), key);
     // An annotation has its method to run. The app's own code may rely on the loader.
-    if (hit == null
-        && replaced != null
-        && CallScope.ofAnnotation() == null
-        && SpringsCaches.nativeOf(replaced) instanceof LoadingCache) {
+    if (hit == null && replaced != null && answersThisCall(replaced)) {
       whole.explain(
-          "has no bound on the values of its CacheLoader",
-          "Caffeine keeps those itself. Pass the loader to Cache.get");
+          "has no bound on what your own code gets from it",
+          "its CacheLoader or data grid keeps those values. Pass a loader to Cache.get");
       return replaced.get(key);
     }
     return hit;
+  }
+
+  private static boolean answersThisCall(Cache apps) {
+    return CallScope.ofAnnotation() == null
+        && (SpringsCaches.nativeOf(apps) instanceof LoadingCache || WriteThrough.isDataGrid(apps));
   }
 
   @Override
@@ -72,11 +76,29 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
 
   @Override
   public void put(Object key, @Nullable Object value) {
-    if (!whole.completeLoad(whole.numberOf(store), key, value)) {
+    boolean followsMiss = whole.completeLoad(whole.numberOf(store), key, value);
+    if (replaced != null && Parts.NO_STORE.equals(store)) {
+      // A class that is not known may write through, and an eviction would then delete a row.
+      if (!followsMiss) {
+        whole.announce(CacheKey.of(key).change());
+      }
+      if (!followsMiss || answersThisCall(replaced)) {
+        replaced.put(key, value);
+      }
+    } else if (!followsMiss) {
       evict(key);
     } else if (CallScope.ofAnnotation() == null) {
       unload(loading -> loading.evict(key));
     }
+  }
+
+  @Override
+  public @Nullable ValueWrapper putIfAbsent(Object key, @Nullable Object value) {
+    if (replaced == null || !WriteThrough.isDataGrid(replaced)) {
+      return Cache.super.putIfAbsent(key, value);
+    }
+    whole.announce(CacheKey.of(key).change());
+    return replaced.putIfAbsent(key, value);
   }
 
   @Override
@@ -105,13 +127,28 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
     Cache loading = SpringsCaches.undecorated(replaced);
     eviction.accept(loading);
     if (TransactionSynchronizationManager.isSynchronizationActive()) {
-      TransactionSynchronizationManager.registerSynchronization(
-          new TransactionSynchronization() {
-            @Override
-            public void afterCompletion(int status) {
-              eviction.accept(loading);
-            }
-          });
+      Repeats.ofTransaction().tasks.add(() -> eviction.accept(loading));
+    }
+  }
+
+  /** A transaction has only one, since Spring sorts its hooks whenever it lists them. */
+  private static final class Repeats implements TransactionSynchronization {
+    final List<Runnable> tasks = new ArrayList<>();
+
+    static Repeats ofTransaction() {
+      for (var hook : TransactionSynchronizationManager.getSynchronizations()) {
+        if (hook instanceof Repeats found) {
+          return found;
+        }
+      }
+      Repeats first = new Repeats();
+      TransactionSynchronizationManager.registerSynchronization(first);
+      return first;
+    }
+
+    @Override
+    public void afterCompletion(int status) {
+      tasks.forEach(Runnable::run);
     }
   }
 }

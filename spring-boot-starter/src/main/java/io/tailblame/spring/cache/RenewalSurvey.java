@@ -125,6 +125,18 @@ final class RenewalSurvey {
     return null;
   }
 
+  /** Returns how the app's own evictions may go to one of these JCache managers, if they may. */
+  @Nullable String rivalAmong(List<String> jcacheManagers) {
+    for (String manager : jcacheManagers) {
+      String holder = holderOf(beans, manager);
+      if (holder != null) {
+        return "the bean %s holds the JCache manager %s, whose evictions reach no annotated cache. Evict through Spring's CacheManager. If no annotated cache is a JCache, set spring.cache.type=caffeine"
+            .formatted(holder, manager);
+      }
+    }
+    return null;
+  }
+
   /** Returns whether a cache or its store is itself a bean, which any code may look up. */
   boolean isBean(Cache cache) {
     Set<Object> ways = Collections.newSetFromMap(new IdentityHashMap<>());

@@ -4,12 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Field;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.cache.Cache;
-import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
 /** What is known of Spring's own cache classes, some of which an app may lack. */
@@ -69,25 +67,5 @@ final class SpringsCaches {
     } catch (RuntimeException hasNone) {
       return null;
     }
-  }
-
-  /** Returns whether it is a JCache that loads its misses or saves its puts. */
-  static boolean readsOrWritesThrough(Cache cache) {
-    if (!cache.getClass().getName().equals(PACKAGE + "jcache.JCacheCache")) {
-      return false;
-    }
-    ClassLoader classes = cache.getClass().getClassLoader();
-    Object settings =
-        ReflectionUtils.invokeMethod(
-            ClassUtils.getMethod(
-                ClassUtils.resolveClassName("javax.cache.Cache", classes),
-                "getConfiguration",
-                Class.class),
-            cache.getNativeCache(),
-            ClassUtils.resolveClassName("javax.cache.configuration.Configuration", classes));
-    BeanWrapperImpl flags = new BeanWrapperImpl(requireNonNull(settings));
-    return Stream.of("readThrough", "writeThrough")
-        .anyMatch(
-            it -> flags.isReadableProperty(it) && Boolean.TRUE.equals(flags.getPropertyValue(it)));
   }
 }

@@ -300,6 +300,10 @@ final class TailblameCache {
    * other instances are told of it. If another value has got in first, it must evict.
    */
   private boolean completeAppsOwn(OpenLoad load, @Nullable Object value) {
+    if (load.key.part() == Parts.NONE) {
+      announce(load.key.change());
+      return true;
+    }
     if (isActualTransactionActive() && !isCurrentTransactionReadOnly()) {
       return false;
     }

@@ -59,6 +59,7 @@ class TailblameCacheManager implements CacheManager, AutoCloseable {
 
   // Guarded by this object's lock.
   private @Nullable RenewalSurvey survey;
+  private @Nullable String rival;
 
   TailblameCacheManager(
       Tailblame tailblame,
@@ -98,6 +99,10 @@ class TailblameCacheManager implements CacheManager, AutoCloseable {
       table.namesakes().follow(name -> judgeAgain(name, found));
     }
     survey = found;
+    rival = found.rivalManager();
+    if (rival == null && replaced.isBoots()) {
+      rival = found.rivalAmong(boots.jcacheBeans());
+    }
     caches.values().forEach(cache -> judge(cache, found));
     found.cacheNames().forEach(this::backendOf);
     for (String name : properties.caches().keySet()) {
@@ -249,7 +254,6 @@ class TailblameCacheManager implements CacheManager, AutoCloseable {
     if (wrapper != null) {
       return "the bean tailblameCacheManager is wrapped or advised, which may change or delay evictions. Put any tenant in the key, and have your aspect or BeanPostProcessor skip that bean";
     }
-    String rival = found.rivalManager();
     if (rival != null) {
       return rival;
     }

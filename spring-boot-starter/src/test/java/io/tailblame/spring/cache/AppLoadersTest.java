@@ -10,6 +10,7 @@ import com.github.benmanes.caffeine.cache.CacheLoader;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.CaffeineSpec;
 import com.github.benmanes.caffeine.jcache.spi.CaffeineCachingProvider;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -40,6 +41,7 @@ import org.springframework.cache.jcache.JCacheCache;
 import org.springframework.cglib.proxy.Enhancer;
 import org.springframework.cglib.proxy.NoOp;
 import org.springframework.context.annotation.Bean;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Caches that load their own misses, and native caches that the app reads. */
 @Timeout(120)
@@ -324,6 +326,31 @@ class AppLoadersTest {
     }
   }
 
+  static class RawBuilderBean {
+    @Bean
+    @SuppressWarnings("rawtypes")
+    Caffeine builder() {
+      return Caffeine.newBuilder().maximumSize(7);
+    }
+  }
+
+  static class UnrelatedBuilderBean {
+    @Bean
+    Caffeine<String, String> builder() {
+      return Caffeine.newBuilder()
+          .refreshAfterWrite(Duration.ofMinutes(1))
+          .<String, String>removalListener((key, value, cause) -> {});
+    }
+  }
+
+  @Test
+  void aBuilderOfOtherTypesIsIgnoredAsBySpringBoot() {
+    try (Shop shop = Shop.withNoDatabase(UnrelatedBuilderBean.class)) {
+      assertThat(((CaffeineCache) shop.cache()).getNativeCache().policy().refreshAfterWrite())
+          .isEmpty();
+    }
+  }
+
   static class SpecBean {
     @Bean
     CaffeineSpec spec() {
@@ -335,7 +362,10 @@ class AppLoadersTest {
   void theAppsLimitsApplyToWhatCaffeineKeepsItself() {
     for (Object limit :
         List.<Object>of(
-            "spring.cache.caffeine.spec=maximumSize=7", BuilderBean.class, SpecBean.class)) {
+            "spring.cache.caffeine.spec=maximumSize=7",
+            BuilderBean.class,
+            RawBuilderBean.class,
+            SpecBean.class)) {
       try (Shop shop = Shop.withNoDatabase(LoaderBean.class, limit)) {
         var policy = ((CaffeineCache) shop.cache()).getNativeCache().policy();
         assertThat(policy.eviction().map(it -> it.getMaximum())).contains(7L);
@@ -362,6 +392,23 @@ class AppLoadersTest {
 
       letTheBoundPass();
       assertThat(stock.get(1, Integer.class)).isEqualTo(99);
+    }
+  }
+
+  @Test
+  void furtherEvictionsAddNoHooksToTheirTransaction() {
+    try (Shop shop = Shop.withNoDatabase(Stock.class, LoadsTest.Manager.class)) {
+      shop.transactions()
+          .executeWithoutResult(
+              status -> {
+                shop.cache().evict(1);
+                var hooks = TransactionSynchronizationManager.getSynchronizations();
+
+                shop.cache().evict(2);
+
+                assertThat(TransactionSynchronizationManager.getSynchronizations())
+                    .isEqualTo(hooks);
+              });
     }
   }
 

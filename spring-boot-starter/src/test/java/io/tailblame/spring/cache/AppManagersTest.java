@@ -347,6 +347,22 @@ class AppManagersTest {
     }
   }
 
+  static class HolderOfJCaches {
+    @Autowired javax.cache.CacheManager jcaches;
+  }
+
+  @Test
+  void nothingLastsWhileABeanHoldsTheJCacheManager() {
+    try (Shop holding =
+            start(
+                WriteThroughTest.JCaches.class, HolderOfJCaches.class, "spring.cache.type=jcache");
+        Shop plain = start(WriteThroughTest.JCaches.class, "spring.cache.type=jcache")) {
+      plain.awaitRenewals();
+
+      assertThat(Shop.lasts(() -> holding.find(1L))).isFalse();
+    }
+  }
+
   static class LookedUpCache {
     @Bean
     static Cache salesCache() {

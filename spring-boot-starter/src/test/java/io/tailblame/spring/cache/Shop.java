@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 
+import com.github.benmanes.caffeine.jcache.spi.CaffeineCachingProvider;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -123,6 +124,7 @@ record Shop(ConfigurableApplicationContext context) implements AutoCloseable {
             .properties(
                 "logging.level.root=warn",
                 "spring.main.banner-mode=off",
+                "spring.cache.jcache.provider=" + CaffeineCachingProvider.class.getName(),
                 "tailblame.cacheable.enabled=true")
             .properties(properties);
     for (Object extra : extras) {
