@@ -6,7 +6,7 @@
 
 **Fix.** `Headroom` stops the feed while a Redis with `noeviction` has under 64 MB to spare.
 
-A second model-run test still failed writes: with four backends on one Redis, and under `volatile-lru` with no key that expires. So the feed now wants 32 MB for each tracking client, and counts a volatile policy as evicting only if most keys expire. An app's own tracking clients count too, which can stop a feed needlessly. `FeedGuardsTest.eachFeedNeedsRoomForItsOwnBuffer` failed without that.
+A second model-run test still failed writes: with four backends on one Redis, and under `volatile-lru` with no key that expires. So the feed now wants 32 MB for each tracking client, and counts a volatile policy as evicting only if most keys expire. An app's own tracking clients counted too, which [stopped feeds needlessly](others-tracking-stops-redis-feed.md). `FeedGuardsTest.eachFeedNeedsRoomForItsOwnBuffer` failed without that.
 
 **Left.** A Redis that evicts is always full, so the same rule would take away its feed for good. No client can lower its own buffer's limit, and a paused one cannot hang up. `FeedGuardsTest.aPausedFeedMakesRedisEvictNothing` is expected to fail. So is `FeedGuardsTest.aPausedFeedFailsNoWriteOfARedisThatFillsUpMeanwhile`, where the room runs out after the feed has checked it.
 

@@ -1,6 +1,7 @@
 package io.tailblame.sources.redis;
 
 import io.tailblame.sources.support.Refusal;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /**
@@ -15,24 +16,38 @@ final class Headroom {
 
   private static final Pattern USED = Pattern.compile("\nused_memory:(\\d{1,18})");
   private static final Pattern LIMIT = Pattern.compile("\nmaxmemory:(\\d{1,18})");
-  private static final Pattern FEEDS = Pattern.compile("\ntracking_clients:(\\d{1,9})");
+  private static final Pattern TRACKERS = Pattern.compile("\ntracking_clients:(\\d{1,9})");
   private static final Pattern KEYS = Pattern.compile(":keys=(\\d{1,12})");
   private static final Pattern EXPIRING = Pattern.compile(",expires=(\\d{1,12})");
 
   private Headroom() {}
 
-  /** Takes the reply to {@code INFO memory clients keyspace}. */
-  static void require(String info) throws Refusal {
+  /** Takes the reply to {@code INFO memory clients keyspace}, and the connection that gave it. */
+  static void require(String info, Subscriber redis) throws Refusal, InterruptedException {
     long limitBytes = sum(LIMIT, info);
     if (limitBytes == 0 || isMeantToRunFull(info)) {
       return;
     }
-    long neededMb = BUFFER_MB * Math.max(LEAST_BUFFERS, sum(FEEDS, info));
-    if (limitBytes - sum(USED, info) < (neededMb << 20)) {
-      throw new Refusal(
-          "Redis has under %d MB to spare, so its buffers for feeds could fail its writes; raise maxmemory"
-              .formatted(neededMb));
+    long spareMb = (limitBytes - sum(USED, info)) >> 20;
+    long trackers = sum(TRACKERS, info); // Every feed is one, but other apps may have many.
+    if (spareMb >= neededMb(trackers)) {
+      return;
     }
+    OptionalLong feeds = trackers > LEAST_BUFFERS ? redis.countFeeds() : OptionalLong.of(trackers);
+    long neededMb = neededMb(feeds.orElse(trackers));
+    if (spareMb < neededMb) {
+      throw new Refusal(
+          "Redis has under %d MB to spare, so its buffers for feeds could fail its writes; raise maxmemory%s"
+              .formatted(
+                  neededMb,
+                  feeds.isPresent()
+                      ? ""
+                      : " or, if other apps use client tracking, allow this user +pubsub|numsub"));
+    }
+  }
+
+  private static long neededMb(long feeds) {
+    return BUFFER_MB * Math.max(LEAST_BUFFERS, feeds);
   }
 
   /** A volatile policy evicts only keys that expire. */

@@ -8,6 +8,8 @@ import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.CommandArguments;
@@ -19,6 +21,7 @@ import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.PushConsumerChain;
 import redis.clients.jedis.exceptions.JedisBusyException;
 import redis.clients.jedis.exceptions.JedisConnectionException;
+import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.util.RedisInputStream;
 
 /**
@@ -31,6 +34,7 @@ import redis.clients.jedis.util.RedisInputStream;
  * shows that Redis itself is well.
  */
 final class Subscriber extends Connection {
+  private static final String CHANNEL = "tailblame:feed";
   private static final byte[] INVALIDATE = "invalidate".getBytes(UTF_8);
   private static final long LONGEST_STALL_NANOS = SECONDS.toNanos(60);
   private static final long BUSY_PAUSE_MILLIS = 100;
@@ -52,11 +56,24 @@ final class Subscriber extends Connection {
     round = current;
     // Redis limits its buffer for a subscriber, but would let an ordinary client's grow for as
     // long as this process were paused. Nothing is published on the channel.
-    sendCommand(Command.SUBSCRIBE, "tailblame:feed");
+    sendCommand(Command.SUBSCRIBE, CHANNEL);
     executeCommand(
         new CommandArguments(Command.CLIENT)
             .addObjects("TRACKING", "ON", "BCAST", "PREFIX")
             .add(prefix));
+  }
+
+  /** Returns how many feeds of any process read this Redis, if it will tell this user. */
+  OptionalLong countFeeds() throws InterruptedException {
+    try {
+      return send(Command.PUBSUB, "NUMSUB", CHANNEL) instanceof List<?> reply
+              && reply.size() == 2
+              && reply.get(1) instanceof Long count
+          ? OptionalLong.of(count)
+          : OptionalLong.empty();
+    } catch (JedisDataException e) {
+      return OptionalLong.empty();
+    }
   }
 
   /** Returns a command's reply, and has heard every invalidation that came before it. */

@@ -80,7 +80,7 @@ final class Tracking implements Follower.Session {
                 Command.INFO, "server", "stats", "commandstats", "memory", "clients", "keyspace");
     long answeredNanos = clock.nanos();
     String report = new String(info, UTF_8);
-    Headroom.require(report);
+    Headroom.require(report, redis);
     Statistics now = Statistics.in(report);
     Heard earlier = heard;
     heard = new Heard(allowance);

@@ -35,6 +35,7 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.params.SetParams;
 
 /** What makes the feed drop every entry, and what must not. */
@@ -256,6 +257,30 @@ class FeedGuardsTest {
       FeedReader.caughtUp(other);
 
       assertThatThrownBy(tracking::start).hasMessageContaining("under 96 MB to spare");
+    }
+  }
+
+  @Test
+  void anotherAppsTrackingClientsNeedNoRoom() {
+    assertThatCode(this::startBesideTwoTrackingClients).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aUserThatMayNotCountTheFeedsIsToldWhichRightItLacks() {
+    redis.aclSetUser("default", "-pubsub");
+
+    assertThatThrownBy(this::startBesideTwoTrackingClients)
+        .hasMessageContainingAll("under 96 MB to spare", "+pubsub|numsub");
+  }
+
+  private void startBesideTwoTrackingClients() throws Refusal, InterruptedException {
+    redis.configSet("maxmemory", "80mb");
+    try (Jedis one = new Jedis(address, config);
+        Jedis other = new Jedis(address, config)) {
+      one.sendCommand(Command.CLIENT, "TRACKING", "ON");
+      other.sendCommand(Command.CLIENT, "TRACKING", "ON");
+      tracking.start();
+      tracking.catchUp();
     }
   }
 
