@@ -16,4 +16,4 @@ Found by an independent, model-run test of the HTTP, gRPC and Redis sources. 1,1
 
 **Test.** `DeployTest.aServerThatTurnsToARelayWhichMissedTheDeployStopsBelievingTheFeed`, `HandoversTest`. `DeployTest.aLoneServerThatStartsDuringADeploySeesTheOldProcessesLastWrite` is expected to fail.
 
-**Cost.** The verdict raises the alert for a feed that is not believed. A server that first hears of a handover late can raise it needlessly.
+**Cost.** The verdict raises the alert for a feed that is not believed. A server that first hears of a handover late [raised it needlessly](server-started-in-deploy-accuses-feed.md).

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * started since the deploy knows nothing of that process. Any thread may call it.
  *
  * <p>If one is seen to vouch all the same, the cell stops believing the feed, which raises an
- * alert.
+ * alert. A server that heard of the deploy late cannot tell what is too soon, so it only waits.
  */
 final class Handovers {
   static final String REASON =
@@ -27,13 +27,27 @@ final class Handovers {
   /** A feed that has stood for this long may only be cut off, and must not hold the others up. */
   private static final long LONGEST_WAIT_NANOS = MINUTES.toNanos(5);
 
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
   private @Nullable Position lastInLog;
   private long inLogNanos;
   private long waitsUntilNanos = Long.MIN_VALUE;
   private @Nullable Position standing;
-  private long beganNanos = Long.MIN_VALUE / 2;
+  private long beganNanos = NEVER;
   private long heardNanos;
+  private long evidenceNanos = NEVER;
+
+  /**
+   * The handover began between this and {@link #beganNanos}, when this server first heard of it.
+   */
+  private long notBeforeNanos = NEVER;
+
   private boolean ignored;
+
+  /** Notes an instant up to which the feed has vouched. */
+  synchronized void noteEvidence(long asOfNanos) {
+    evidenceNanos = Math.max(evidenceNanos, asOfNanos);
+  }
 
   /** Notes the position of one of the feed's answers. */
   synchronized void noteFeedAt(Position feed, long nowNanos) {
@@ -54,6 +68,7 @@ final class Handovers {
     if (standing == null) {
       ignored = isIgnored(nowNanos);
       beganNanos = nowNanos;
+      notBeforeNanos = evidenceNanos;
     }
     standing = feed;
     heardNanos = nowNanos;
@@ -65,9 +80,18 @@ final class Handovers {
    * Notes that some feed vouches in this epoch. Values of the old log may still be on their way.
    */
   synchronized void noteVouching(long epoch, long nowNanos) {
-    ignored |=
-        nowNanos - beganNanos < EARLIEST_END_NANOS
-            && !Positions.handoverFrom(epoch).equals(standing);
+    if (nowNanos - beganNanos >= EARLIEST_END_NANOS
+        || Positions.handoverFrom(epoch).equals(standing)) {
+      return;
+    }
+    if (nowNanos - notBeforeNanos < EARLIEST_END_NANOS) {
+      ignored = true;
+      return;
+    }
+    // The fleet relies on the servers that knew the old log, so they wait as long as a verdict.
+    long fromNanos = notBeforeNanos == NEVER ? beganNanos : heardNanos;
+    waitsUntilNanos =
+        Math.max(waitsUntilNanos, fromNanos + HttpFeed.LAST_WRITES_NANOS + PASSING_ON_NANOS);
   }
 
   synchronized boolean isIgnored(long nowNanos) {

@@ -136,6 +136,7 @@ final class ServiceLog {
     vouchedNanos.accumulateAndGet(asOfNanos, Math::max);
     if (changes.ageNanos() != Changes.NO_EVIDENCE) {
       noteHead(changes.to(), asOfNanos);
+      handovers.noteEvidence(asOfNanos);
     }
     handovers.noteFeedAt(changes.to(), nowNanos);
     rivals.note(changes.to().epoch(), asOfNanos, nowNanos);

@@ -15,23 +15,57 @@ import org.junitpioneer.jupiter.StdIo;
 
 class HandoversTest {
   private final Handovers handovers = new Handovers();
+  private long nowNanos;
+  private final ServiceLog service = new ServiceLog(null, () -> nowNanos);
 
   @ParameterizedTest
   @CsvSource({"2, 1, true", "2, 13, true", "2, 15, false", "1, 1, false"})
   void onlyAPeerThatRenewsInTheNewLogTooSoonCounts(long epoch, long second, boolean counts) {
-    handovers.noteFeedAt(Positions.handoverFrom(1), 0);
-    handovers.noteVouching(epoch, SECONDS.toNanos(second));
+    pollAt(0, new Position(1, 0));
+    pollAt(0, Positions.handoverFrom(1));
+    nowNanos = SECONDS.toNanos(second);
+    service.peerIsIn(epoch);
 
-    assertThat(handovers.isIgnored(SECONDS.toNanos(second))).isEqualTo(counts);
+    assertThat(service.hasRivals("reviews.internal")).isEqualTo(counts);
+  }
+
+  @Test
+  void aServerThatStartsDuringAHandoverWaitsItOutWithNoAlarm() {
+    pollAt(5, Positions.handoverFrom(1));
+    pollAt(14, Positions.handoverFrom(1));
+    service.peerIsIn(2);
+    pollAt(15, new Position(2, 0));
+
+    assertThat(service.hasRivals("reviews.internal")).isFalse();
+    assertThat(service.incompleteUntilNanos()).isEqualTo(SECONDS.toNanos(5 + 19));
+  }
+
+  @Test
+  void aServerThatWasAwayAsAHandoverBeganWaitsWithNoAlarm() {
+    pollAt(0, new Position(1, 0));
+    pollAt(5, Positions.handoverFrom(1));
+    pollAt(14, Positions.handoverFrom(1));
+    pollAt(15, new Position(2, 0));
+
+    assertThat(service.hasRivals("reviews.internal")).isFalse();
+    assertThat(service.incompleteUntilNanos()).isEqualTo(SECONDS.toNanos(14 + 19));
+  }
+
+  private void pollAt(long second, Position at) {
+    nowNanos = SECONDS.toNanos(second);
+    Changes answer =
+        Positions.isInNoLog(at)
+            ? Changes.startAt(at, "")
+            : new Changes(at, at, List.of(), 0, false);
+    service.follow(since -> completedFuture(answer)).changesSince(at).join();
   }
 
   @Test
   @StdIo
   void aServerThatStopsBelievingTheFeedLogsWhy(StdErr log) {
-    ServiceLog service = new ServiceLog(null, () -> 0);
-    for (Position at : List.of(Positions.handoverFrom(1), new Position(2, 0))) {
-      service.follow(since -> completedFuture(Changes.startAt(at, ""))).changesSince(null).join();
-    }
+    pollAt(0, new Position(1, 0));
+    pollAt(0, Positions.handoverFrom(1));
+    pollAt(0, new Position(2, 0));
 
     assertThat(service.hasRivals("reviews.internal")).isTrue();
     assertThat(log.capturedString()).contains("reviews.internal", "started during a deploy");
