@@ -10,6 +10,6 @@
 
 **Left.** A failure in the words of an absence that names nothing on the list.
 
-**Cost.** A service whose items are hosts or tables, and whose message says so, fails its absent keys.
+**Cost.** A service whose items are hosts or tables, and whose message says so, fails its absent keys. At first [so did many others](shop-words-fail-absent-keys.md).
 
 **Test.** New cases of `AbsentKeysTest.aMemberThatComesOnlyWithAnAbsentKeyFailsItInAnyWords` and `aMemberThatAnAbsentKeyExplainsFailsNothing` failed without the fix.

@@ -95,7 +95,7 @@ final class ProtoSplitter {
     boolean isSent = message.hasField(field.getNumber());
     if (field.isRepeated() || depth == MAX_DEPTH) {
       if (isFilled(sent)) {
-        signs.noteOpaque(field.getName(), wordsIn(sent));
+        signs.noteOpaque(field.getName(), ListText.of(sent, field));
       }
     } else if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
       if (isSent || !field.hasPresence()) {
@@ -141,12 +141,6 @@ final class ProtoSplitter {
     return field.getType() == FieldDescriptor.Type.BOOL
         ? String.valueOf(FieldPath.lastOf(sent.getVarintList(), 0L) != 0)
         : FieldPath.textOf(sent, field);
-  }
-
-  /** Returns the start of a list as text, in which a message's strings show too. */
-  private static String wordsIn(UnknownFieldSet.Field list) {
-    ByteString all = ByteString.copyFrom(list.getLengthDelimitedList());
-    return all.substring(0, Math.min(all.size(), ReplySigns.MAX_TEXT_CHARS)).toStringUtf8();
   }
 
   private static boolean isFilled(UnknownFieldSet.Field field) {

@@ -277,6 +277,44 @@ class GrpcSourceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          table- | not_found           | '@'                                | (not found)
+          1      | discontinued        | {'id': @, 'sku': 'Oak table'}      | (not found)
+          1      | missing_service_ids | @                                  | (not found)
+          1      | missing_service_ids | 2                                  | failed
+          table- | not_found           | '@: connection refused'            | failed
+          """)
+  void keysAndDataInAListOfAbsentKeysAreNoError(
+      String stem, String list, String element, String outcome) {
+    server.handler =
+        (ask, replies) -> {
+          List<?> skus = (List<?>) PriceServer.field(ask, "skus");
+          List<String> items =
+              skus.stream()
+                  .filter(sku -> sku.toString().startsWith("a"))
+                  .map(sku -> "{'sku': '" + sku + "'}")
+                  .toList();
+          List<String> absent =
+              skus.stream()
+                  .filter(sku -> !sku.toString().startsWith("a"))
+                  .map(sku -> element.replace("@", sku.toString()))
+                  .toList();
+          String reply = "{'prices': %s, '%s': %s}".formatted(items, list, absent);
+          PriceServer.send(replies, message("Page", reply));
+        };
+    try (OpenSource source = batched().openSource()) {
+      Outcomes.of("a", "a2", "a3", "a4").from(source);
+
+      assertThat(Outcomes.of("a", stem + 1, stem + 2).from(source).subList(1, 3))
+          .allSatisfy(each -> assertThat(each).contains(outcome));
+    }
+  }
+
   @Test
   void aZeroThatIsNamedForFailureIsNotLearnedByASourceThatStartsInAnOutage() {
     server.handler =

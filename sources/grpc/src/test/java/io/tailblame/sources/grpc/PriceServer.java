@@ -62,6 +62,9 @@ final class PriceServer implements AutoCloseable {
             field { name: "code" number: 8 type: TYPE_INT32 }
             field { name: "mood" number: 10 type: TYPE_STRING }
             field { name: "extra" number: 11 type_name: ".google.protobuf.Any" }
+            field { name: "not_found" number: 20 type: TYPE_STRING label: LABEL_REPEATED }
+            field { name: "discontinued" number: 21 type_name: "Price" label: LABEL_REPEATED }
+            field { name: "missing_service_ids" number: 22 type: TYPE_INT32 label: LABEL_REPEATED }
             enum_type { name: "Outcome" value { name: "OK" number: 0 }
               value { name: "ERROR" number: 1 } value { name: "DEGRADED" number: 2 } }
             nested_type { name: "ByIdEntry" options { map_entry: true }

@@ -293,6 +293,54 @@ class AbsentKeysTest {
     assertThat(fetch("a", key).get(1)).startsWith("failed: ");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          table-1     | 'not_found':{'@':'no such sku'}
+          the-terror  | 'not_found':{'@':true}
+          error-codes | 'not_found':{'@':true}
+          table-1     | 'statuses':{'@':404}
+          b           | 'not_found':[{'sku':'@','reason':'not in the database'}]
+          b           | 'missing_service_ids':['@']
+          17          | 'missing_service_ids':[@]
+          17          | 'discontinued':[{'id':@,'title':'Oak table'}]
+          17          | 'discontinued':{'@':{'title':'Oak table'}}
+          b           | 'message':'Product @ was not found in the database'
+          b           | 'message':'Some portable routers were not found'
+          missing     | 'meta':{'missing':['@']}
+          """)
+  void keysAndDataInAReportOfAbsenceAreNoError(String key, String report) {
+    assertThat(fetchReportedAs(key, report)).endsWith(NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          2            | 'missing_shard_ids':[2]
+          2            | 'missing_nodes':[2]
+          2            | 'missing':['shard-2']
+          2            | 'missing_nodes':['node-2']
+          17           | 'missing_node_ids':[2]
+          host         | 'note':'no such host: shard 2'
+          missing-link | 'skipped':{'@':true}
+          """)
+  void aKeyMakesNoFailureLookLikeAnAbsence(String key, String report) {
+    assertThat(fetchReportedAs(key, report)).startsWith("failed: ");
+  }
+
+  private String fetchReportedAs(String key, String report) {
+    replies =
+        ids -> "{" + (ids.contains(key) ? report.replace("@", key) + "," : "") + rows(ids) + "}";
+    fetch("a");
+    return fetch("a", key).get(1);
+  }
+
   @Test
   void aLookupAtASlowServiceWaitsForNoProofThatItCanDoWithout() {
     fetch("a");
@@ -329,6 +377,13 @@ class AbsentKeysTest {
           'missing_shards':0          | 'missing_shards':1
           'status':'ok'               | 'status':'ok','note':'no healthy upstream'
           '_shards':{'successful':2}  | '_shards':{'successful':1}
+          'note':''                   | 'note':'java.net.UnknownHostException: p2'
+          'note':''                   | 'note':'b: table not found in database'
+          'note':''                   | 'note':'priceservice not found'
+          'missing':[]                | 'missing':['host-2']
+          'missing':{}                | 'missing':{'shards':{'2':['b']}}
+          'missing':{}                | 'missing':{'b':'no such host'}
+          'missing':[]                | 'missing':[{'id':'b','why':'connection refused'}]
           'health':'green'            | 'health':'yellow'
           'shards':{'down':0}         | 'shards':{'down':1}
           'warnings':[]               | 'warnings':['shard 2 failed: host not found']

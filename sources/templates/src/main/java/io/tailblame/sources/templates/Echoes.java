@@ -20,6 +20,10 @@ final class Echoes {
         parts.distinct().sorted(Comparator.comparingInt(String::length).reversed()).toList();
   }
 
+  boolean isPart(String text) {
+    return parts.contains(text);
+  }
+
   /** Takes out each part that stands whole in the text, exactly as it was sent or URL-encoded. */
   String removeFrom(String text) {
     String rest = removeUnencoded(text);

@@ -1,5 +1,6 @@
 package io.tailblame.sources.templates;
 
+import static io.tailblame.sources.templates.UsualWords.ABSENCE;
 import static io.tailblame.sources.templates.UsualWords.ALL_WELL;
 import static io.tailblame.sources.templates.UsualWords.BAD_STATUS;
 import static io.tailblame.sources.templates.UsualWords.COUNT;
@@ -16,6 +17,7 @@ import static io.tailblame.sources.templates.UsualWords.plain;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -35,15 +37,19 @@ public final class ReplySigns {
   public static final int MAX_TEXT_CHARS = 4096;
 
   private static final int MAX_FIELDS = 128;
+  private static final int MAX_PATH_NAMES = 16;
 
   /** A field that is made of others, and how many fields of each kind came before it. */
   private record Parent(
-      String name, String path, int place, int filledBefore, int reassuringBefore) {}
+      String name, List<String> path, int place, int filledBefore, int reassuringBefore) {}
 
   private final Deque<Parent> parents = new ArrayDeque<>();
 
   /** By a hash of the path to each. */
   private final Map<Integer, Field> fields = new HashMap<>();
+
+  /** Names for errors in a field for absent keys, where they may be keys. */
+  private final List<String> errorsOrKeys = new ArrayList<>();
 
   private int filled;
   private int reassuring;
@@ -108,9 +114,10 @@ public final class ReplySigns {
 
   /** Takes no notice of words that only repeat these parts of keys. */
   void excuseWordsOf(Stream<String> parts) {
-    if (fields.values().stream().anyMatch(Field::hasLetters)) {
+    if (fields.values().stream().anyMatch(Field::mayNameKeys)) {
       Echoes echoes = new Echoes(parts.filter(part -> !ONLY_ALARMING.has(plain(part))));
       fields.replaceAll((place, field) -> field.without(echoes));
+      errorsOrKeys.removeIf(echoes::isPart);
     }
   }
 
@@ -126,9 +133,9 @@ public final class ReplySigns {
 
   private void keep(String name, String text, String word, boolean isStatus, boolean isUsual) {
     if (fields.size() < (isStatus ? 2 * MAX_FIELDS : MAX_FIELDS)) {
-      String path = parents.isEmpty() ? "" : parents.element().path();
       String start = text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS));
-      fields.put(placeOf(name), new Field(path, name, start, word, isStatus, isUsual, false));
+      fields.put(
+          placeOf(name), new Field(path(), name, start, word, isStatus, isUsual, false, false));
     }
   }
 
@@ -145,7 +152,9 @@ public final class ReplySigns {
 
   /** Starts a field that is made of the fields which are noted until {@link #leave}. */
   public void enter(String name) {
-    String path = plain(parents.isEmpty() ? name : parents.element().path() + name);
+    String start = name.substring(0, Math.min(name.length(), MAX_TEXT_CHARS / MAX_PATH_NAMES));
+    List<String> path =
+        Stream.concat(path().stream(), Stream.of(start)).limit(MAX_PATH_NAMES).toList();
     parents.push(new Parent(name, path, placeOf(name), filled, reassuring));
   }
 
@@ -159,6 +168,10 @@ public final class ReplySigns {
     return isFilled || reassuring > left.reassuringBefore();
   }
 
+  private List<String> path() {
+    return parents.isEmpty() ? List.of() : parents.element().path();
+  }
+
   private int placeOf(String name) {
     return 31 * (parents.isEmpty() ? 0 : parents.element().place()) + name.hashCode();
   }
@@ -166,12 +179,19 @@ public final class ReplySigns {
   private void noteFilled(String name) {
     filled++;
     String field = plain(name);
-    hasErrors |= ERRORS.has(field);
+    if (ERRORS.has(field)) {
+      boolean mayBeKey = !parents.isEmpty() && ABSENCE.has(plain(parents.element().name()));
+      if (mayBeKey && errorsOrKeys.size() < MAX_FIELDS) {
+        errorsOrKeys.add(name);
+      } else {
+        hasErrors = true;
+      }
+    }
     hasMore |= MORE.has(field);
   }
 
   boolean hasErrors() {
-    return hasErrors;
+    return hasErrors || !errorsOrKeys.isEmpty();
   }
 
   /** Returns whether the reply says that it has left items out. */
@@ -181,7 +201,7 @@ public final class ReplySigns {
 
   /** Returns whether it has a usual word or code for an error. */
   boolean showsFailure() {
-    return hasErrors || hasBadStatus;
+    return hasErrors() || hasBadStatus;
   }
 
   boolean lacksList() {
@@ -199,7 +219,7 @@ public final class ReplySigns {
 
   /** Returns why a key fails if this reply lacks it, and is not taken for a success. */
   String doubt() {
-    if (hasErrors) {
+    if (hasErrors()) {
       return "the reply reports an error, and has no item for this key";
     }
     return requireNonNullElse(

@@ -41,15 +41,33 @@ enum UsualWords {
           + "|discontinued|unresolved).*"),
   /** Says so even if it names no key. */
   PLAIN_ABSENCE("404|.*(found|no?texist|nosuch|nomatch).*"),
-  /** What is missing or unknown when a service is failing, though its keys exist. */
-  MACHINERY(
-      ".*(shard|partition|replica|cluster|node|host|server|service|upstream|backend|endpoint|route"
-          + "|connect|socket|dns|database|table|column|index|leader|quorum|credential|token|certificate|exception).*"),
+  /** A key that is only such a word cannot be told from the name of a field. */
+  ONLY_ABSENCE("missing|notfound|absent|unknown|invalid|deleted|removed"),
   /** Says that no key exists, and nothing else. */
   NO_ITEMS(
-      "(no(matching)?(items?|results?|records?|rows|entries|matches|data)|nothing)((was|were)?found)?");
+      "(no(matching)?(items?|results?|records?|rows|entries|matches|data)|nothing)((was|were)?found)?"),
+
+  // These are looked for among separate words.
+  /** Parts of a service's data. Their numbers may equal keys, and they are hardly ever items. */
+  SHARDS("shard|partition|replica"),
+  /** What is missing or unknown when a service is failing, though its keys exist. */
+  MACHINERY(
+      SHARDS.pattern
+          + "|cluster|(?<!ob|pre)server|service|upstream|backend|endpoint|database|quorum|credential"
+          + "|\\b((data|name)?node|(local|db|v)?host(name)?|route|(dis|re)?connect(ion|ed|ing)?|socket"
+          + "|dns|table(space)?|column|index|indices|leader|token|certificate|exception)(e?s)?\\b"),
+  /** Where a key was looked for, which is not what is missing. */
+  SEARCHED("\\b(found|exists?|missing) (in|from) (\\w+ ){0,2}?(database|table|index|service)\\b"),
+  /** What goes wrong with machinery. */
+  OUTAGE(
+      "shard|upstream|quorum|\\b(errors?|fail(s|ed|ing|ures?)?|unavailable|degraded|unreachable"
+          + "|time(d )?out|refused|reset|closed|lost|denied|expired|offline|overloaded|busy|down"
+          + "|unhealthy|cannot|unable|could not|not (available|respond\\w*|ready|connected)"
+          + "|(no|no such|unknown) (host|leader|connection|response|route)|invalid (credentials?|token))\\b");
 
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}0-9-]|-(?!\\d)");
+  private static final Pattern BETWEEN_WORDS =
+      Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
   private static final int MAX_CHARS = 100;
 
   private final Pattern pattern;
@@ -61,6 +79,20 @@ enum UsualWords {
   /** Takes a {@link #plain} word. */
   boolean has(String word) {
     return pattern.matcher(word).matches();
+  }
+
+  /** Takes {@link #separate} words. */
+  boolean isAmong(String words) {
+    return pattern.matcher(words).find();
+  }
+
+  String removeFrom(String words) {
+    return pattern.matcher(words).replaceAll("");
+  }
+
+  /** Returns the words of a text or of a name in camel case, in lower case with spaces between. */
+  static String separate(String text) {
+    return BETWEEN_WORDS.matcher(text).replaceAll(" ").toLowerCase(Locale.ROOT);
   }
 
   /** Returns the start of a text in lower case, with only its letters and digits. */
