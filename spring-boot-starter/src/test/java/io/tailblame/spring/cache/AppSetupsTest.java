@@ -388,15 +388,14 @@ class AppSetupsTest {
 
   @Test
   void noEntryOutlivesTheExpiryOfTheAppsOwnManager() {
-    try (Shop shop = start(Expiring.class);
-        Shop plain = start()) {
-      plain.awaitRenewals();
-      UUID before = shop.find(1L);
+    try (Shop shop = start(Expiring.class)) {
+      shop.awaitRenewals();
+      UUID before = shop.find(2L);
 
       letTheBoundPass();
       letTheBoundPass();
 
-      assertThat(shop.find(1L)).isNotEqualTo(before);
+      assertThat(shop.find(2L)).isNotEqualTo(before);
     }
   }
 
