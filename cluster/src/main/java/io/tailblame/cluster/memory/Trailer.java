@@ -24,6 +24,7 @@ import java.util.zip.CRC32C;
 record Trailer(String release, String boot, String server) {
   static final int MAGIC = 0x54424c4d;
   private static final int END_BYTES = 2 * Integer.BYTES;
+  private static final String DAMAGED = "it is damaged, or has another capacity";
 
   /** Change this with the arena's layout or the meaning of a stamp. */
   private static final int FORMAT = 5;
@@ -59,12 +60,16 @@ record Trailer(String release, String boot, String server) {
    */
   byte[] decode(byte[] bytes, String... formerly) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
+    // Another release may end its trailer in another way, so its name is read before the checksum.
+    String writtenBy = new String(field(in), UTF_8);
+    require(
+        release.equals(writtenBy),
+        writtenBy.matches("\\p{Print}+") ? "another release wrote it" : DAMAGED);
     int end = bytes.length - END_BYTES;
     require(
         end >= 0 && in.getInt(end) == checksum(bytes) && in.getInt(end + Integer.BYTES) == MAGIC,
-        "it is damaged, or has another capacity");
+        DAMAGED);
     in.limit(end);
-    require(release.equals(new String(field(in), UTF_8)), "another release wrote it");
     require(boot.equals(new String(field(in), UTF_8)), "it is from another boot or machine");
     String writer = new String(field(in), UTF_8);
     require(
@@ -75,7 +80,7 @@ record Trailer(String release, String boot, String server) {
 
   private static byte[] field(ByteBuffer in) {
     int length = in.remaining() < Integer.BYTES ? -1 : in.getInt();
-    require(length >= 0 && length <= in.remaining(), "it is damaged");
+    require(length >= 0 && length <= in.remaining(), DAMAGED);
     byte[] field = new byte[length];
     in.get(field);
     return field;

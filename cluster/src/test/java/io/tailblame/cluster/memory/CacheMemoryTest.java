@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -494,6 +495,16 @@ class CacheMemoryTest {
       refused += found == 0 ? 1 : 0;
     }
     assertThat(refused).isGreaterThan(seeds.length / 60);
+  }
+
+  @Test
+  void anotherReleasesTrailerIsKnownThoughItEndsDifferently() {
+    byte[] old = new Trailer("0.7.0, format 5", "boot", "a").encode(value(17));
+    Trailer own = new Trailer("0.8.0, format 5", "boot", "a");
+
+    assertThatThrownBy(() -> own.decode(Arrays.copyOf(old, old.length - Seal.BYTES)))
+        .hasMessage("another release wrote it");
+    assertThatThrownBy(() -> own.decode(new byte[old.length])).hasMessageContaining("damaged");
   }
 
   @Test
