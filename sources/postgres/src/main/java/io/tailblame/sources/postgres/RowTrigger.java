@@ -79,8 +79,14 @@ final class RowTrigger {
   private RowTrigger() {}
 
   static String sql(ChangeSchema schema, String table, KeyTemplate key) {
-    String function = "%s_%016x".formatted(schema.name(), Key.of(spell(key, "row")).hash());
-    return SQL.formatted(table, function, body(schema, key), schema.trigger());
+    return SQL.formatted(table, function(schema, key), body(schema, key), schema.trigger());
+  }
+
+  /** The name must be the same in every release, since a restore drops the function by its name. */
+  private static String function(ChangeSchema schema, KeyTemplate key) {
+    String text =
+        String.join(" || ", key.pieces(SqlText::literal, column -> "row." + column + "::text"));
+    return "%s_%016x".formatted(schema.name(), Key.of(text).hash());
   }
 
   /** Refuses a table's trigger unless its function has the right body. */

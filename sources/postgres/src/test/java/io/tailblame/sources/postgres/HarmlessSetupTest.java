@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With our tables or without, the user's writes, migrations, backups and copies end the same. */
 class HarmlessSetupTest extends EachVersion {
@@ -259,6 +261,30 @@ class HarmlessSetupTest extends EachVersion {
       runAs("app", changes.sql());
       assertThatAWriteIsNamed();
     }
+  }
+
+  @Test
+  void aDumpFromBeforeTheUpgradeLoadsOverTheDatabase() throws Exception {
+    runAs("app", oldScript());
+    assertThatADumpLoadsAfter(changes.sql());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the dump drops our schema, but not the function that is newer than the dump",
+      withExceptions = AssertionError.class)
+  void aDumpFromBeforeANewKeyWasWatchedLoadsOverTheDatabase() throws Exception {
+    runAs("app", watchingProducts().sql());
+    assertThatADumpLoadsAfter(changes.sql());
+  }
+
+  private void assertThatADumpLoadsAfter(String setup) throws Exception {
+    // Only psql takes a dump's rows and backslash commands.
+    String dump = db.dump(ScratchPostgres.USER).replaceAll("(?ms)^(COPY .*?^)?\\\\.*?$", "");
+    runAs("app", setup);
+
+    assertThatCode(() -> db.sql(dump)).doesNotThrowAnyException();
+    assertThat(db.sql("SELECT count(*) FROM products")).isEqualTo("0");
   }
 
   @Test

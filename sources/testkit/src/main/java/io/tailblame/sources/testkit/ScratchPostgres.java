@@ -94,9 +94,15 @@ public final class ScratchPostgres extends Child {
     return certificate;
   }
 
-  /** Returns what pg_dump writes for this user. */
+  /** Returns what pg_dump writes for this user. It starts by dropping what it will make. */
   public String dump(String user) {
-    run(command("pg_dump -h 127.0.0.1 -f dump.sql -p " + port() + " -U " + user + " postgres"));
+    run(
+        command(
+            "pg_dump --clean --if-exists -h 127.0.0.1 -f dump.sql -p "
+                + port()
+                + " -U "
+                + user
+                + " postgres"));
     try {
       return Files.readString(directory().resolve("dump.sql"));
     } catch (IOException e) {
