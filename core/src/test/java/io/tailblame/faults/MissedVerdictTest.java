@@ -162,6 +162,36 @@ class MissedVerdictTest {
     assertSoonMended();
   }
 
+  @Test
+  void whatItHandsOutIsGivenUpThoughItCrashesBeforeItHears() {
+    ArenaStore kept = server("away").stop();
+    mendByHandAndPassAVerdict();
+    List<Server> present = List.of(server("finder"), server("other"));
+    present.forEach(server -> server.tellsNoVerdicts = true);
+    start("away", kept);
+    time.pass(3 * SECOND);
+    MENDED.forEach(key -> lookUp(server("other"), key));
+    assertThat(server("other").peek(origin, MENDED.toArray(String[]::new))).contains("v0");
+
+    cell.servers.remove("away").host.kill();
+    present.forEach(server -> server.tellsNoVerdicts = false);
+    cell.join();
+
+    assertSoonMended();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeployUnderLoadAfterAVerdictStartsNoOther(boolean keepingCaches) {
+    passAVerdict();
+    time.pass(1200 * SECOND);
+
+    for (String name : List.of("finder", "away", "other", "finder")) {
+      cell.servers.values().forEach(server -> MENDED.forEach(key -> lookUp(server, name + key)));
+      restart(name, keepingCaches);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDeployAfterAVerdictThatAllHeardStartsNoOther(boolean keepingCaches) {

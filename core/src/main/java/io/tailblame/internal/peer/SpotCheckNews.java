@@ -33,12 +33,14 @@ record SpotCheckNews(
 
   void sendVerdict(PooledBackend backend, long nowNanos) {
     sendPause(backend, nowNanos);
+    SpotChecks checks = backend.freshness.checks();
     if (backend.freshness.feed().trust() != Trust.BELIEVED) {
       backend.donors.clear();
-    } else if (backend.donors.anyIsLost(this::presentProcesses, nowNanos)) {
-      backend.freshness.checks().makeUpForVerdict(nowNanos);
+    } else if (checks.verdict(nowNanos).mark() != 0
+        && backend.donors.anyIsGone(this::presentProcesses)) {
+      checks.makeUpForVerdict(nowNanos);
     }
-    Verdict verdict = backend.freshness.checks().takeWarning(nowNanos);
+    Verdict verdict = checks.takeWarning(nowNanos);
     if (verdict != null) {
       frame
           .begin(MessageKind.SPOT_CHECK)
@@ -96,7 +98,6 @@ record SpotCheckNews(
       long leftNanos = in.getLong();
       long mark = in.getLong();
       backend.freshness.hear(new Verdict(mark, leftNanos), nowNanos);
-      backend.donors.heardOfVerdict(nowNanos);
       if (sender != null && mark >= checks.verdict(nowNanos).mark()) {
         backend.donors.confirm(sender);
       }
