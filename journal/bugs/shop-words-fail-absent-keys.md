@@ -10,6 +10,6 @@ Two twins went with it. The key `error-codes` in a `not_found` map failed its lo
 
 **Rejected.** Letting the name always win. `"missing": ["host-2"]` and `"missing": {"b": "no such host"}` would give a false "not found" again.
 
-**Cost.** A fault in unusual words, inside a list of absent keys, is read as an absence. Data that has both kinds of word, such as "Fold down table", still fails its key.
+**Cost.** Believing such a member [gave wrong answers](failed-node-reads-as-not-found.md), so that rule was narrowed. Data such as "Oak table" still fails its key in a `missing` or `not_found` list.
 
 **Test.** `AbsentKeysTest.keysAndDataInAReportOfAbsenceAreNoError` failed in 11 of 12 cases without the fix, and `aKeyMakesNoFailureLookLikeAnAbsence` in one.

@@ -329,9 +329,26 @@ class AbsentKeysTest {
           17           | 'missing_node_ids':[2]
           host         | 'note':'no such host: shard 2'
           missing-link | 'skipped':{'@':true}
+          11           | 'missing_node_ids':[@]
+          11           | 'missing_nodes':[{'node':'db2','keys':['@']}]
+          11           | 'missing':[{'id':'@','why':'connect ECONNREFUSED'}]
+          11           | 'missing':[{'id':'@','why':'socket hang up'}]
+          11           | 'missing':[{'id':'@','why':'Too many connections'}]
+          11           | 'missing':[{'id':'@','why':'backend: deadline exceeded'}]
+          b            | 'not_found':{'@':'no healthy replica'}
+          b            | 'not_found':{'@':'Table prices does not exist'}
           """)
   void aKeyMakesNoFailureLookLikeAnAbsence(String key, String report) {
     assertThat(fetchReportedAs(key, report)).startsWith("failed: ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a title cannot be told from a reason",
+      withExceptions = AssertionError.class)
+  void aTitleInAListOfMissingKeysIsNoError() {
+    assertThat(fetchReportedAs("17", "'missing':[{'id':@,'title':'Oak table'}]"))
+        .endsWith(NOT_FOUND);
   }
 
   private String fetchReportedAs(String key, String report) {

@@ -5,12 +5,13 @@ import static io.tailblame.sources.templates.UsualWords.ALARMING;
 import static io.tailblame.sources.templates.UsualWords.ALL_WELL;
 import static io.tailblame.sources.templates.UsualWords.EFFORT;
 import static io.tailblame.sources.templates.UsualWords.GOOD_STATUS;
+import static io.tailblame.sources.templates.UsualWords.HARMLESS;
 import static io.tailblame.sources.templates.UsualWords.MACHINERY;
 import static io.tailblame.sources.templates.UsualWords.ONLY_ABSENCE;
 import static io.tailblame.sources.templates.UsualWords.OUTAGE;
 import static io.tailblame.sources.templates.UsualWords.PLAIN_ABSENCE;
-import static io.tailblame.sources.templates.UsualWords.SEARCHED;
 import static io.tailblame.sources.templates.UsualWords.SHARDS;
+import static io.tailblame.sources.templates.UsualWords.WITHDRAWN;
 import static io.tailblame.sources.templates.UsualWords.plain;
 import static io.tailblame.sources.templates.UsualWords.separate;
 import static io.tailblame.sources.templates.UsualWords.wholePlain;
@@ -131,7 +132,9 @@ record Field(
     if (!namesKeys || SHARDS.isAmong(names) || OUTAGE.isAmong(words)) {
       return true;
     }
-    // Beside the keys that it calls absent, a field may have their data, such as "Oak table".
-    return !isNamedForAbsence() && MACHINERY.isAmong(SEARCHED.removeFrom(words));
+    if (WITHDRAWN.has(plain(path.isEmpty() ? name : path.get(0)))) {
+      return false; // It may have its items' data, such as "Oak table".
+    }
+    return MACHINERY.isAmong(HARMLESS.removeFrom(words));
   }
 }

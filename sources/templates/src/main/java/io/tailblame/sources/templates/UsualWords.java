@@ -43,6 +43,8 @@ enum UsualWords {
   PLAIN_ABSENCE("404|.*(found|no?texist|nosuch|nomatch).*"),
   /** A key that is only such a word cannot be told from the name of a field. */
   ONLY_ABSENCE("missing|notfound|absent|unknown|invalid|deleted|removed"),
+  /** Names a field for items that once existed. No outage is reported in such a field. */
+  WITHDRAWN("(discontinued|deleted|removed)(items|products|records)?"),
   /** Says that no key exists, and nothing else. */
   NO_ITEMS(
       "(no(matching)?(items?|results?|records?|rows|entries|matches|data)|nothing)((was|were)?found)?"),
@@ -56,8 +58,9 @@ enum UsualWords {
           + "|cluster|(?<!ob|pre)server|service|upstream|backend|endpoint|database|quorum|credential"
           + "|\\b((data|name)?node|(local|db|v)?host(name)?|route|(dis|re)?connect(ion|ed|ing)?|socket"
           + "|dns|table(space)?|column|index|indices|leader|token|certificate|exception)(e?s)?\\b"),
-  /** Where a key was looked for, which is not what is missing. */
-  SEARCHED("\\b(found|exists?|missing) (in|from) (\\w+ ){0,2}?(database|table|index|service)\\b"),
+  /** Beside a key: where it was looked for, or what kind of key it is. */
+  HARMLESS(
+      "\\b((not|found|exists?|missing) (in|from) (\\w+ ){0,2}?(database|table|index|service)|service ids?)\\b"),
   /** What goes wrong with machinery. */
   OUTAGE(
       "shard|upstream|quorum|\\b(errors?|fail(s|ed|ing|ures?)?|unavailable|degraded|unreachable"
