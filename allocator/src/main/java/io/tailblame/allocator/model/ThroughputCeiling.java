@@ -1,5 +1,7 @@
 package io.tailblame.allocator.model;
 
+import java.util.Locale;
+
 /**
  * What is believed of the most fetches a second that a backend can serve when well.
  *
@@ -26,6 +28,18 @@ public record ThroughputCeiling(double proven, boolean measured, double guess) {
   /** Returns a load as a part of the ceiling, measured or assumed. */
   public double used(double load) {
     return load / (measured ? proven : Math.max(proven, guess));
+  }
+
+  /** Says that in words, for an operator. */
+  public String standing(double load) {
+    if (proven == 0 && load > guess) {
+      return "has too few fetches to show its ceiling";
+    }
+    return String.format(
+        Locale.ROOT,
+        "is at %.0f%% of its %s ceiling",
+        100 * used(load),
+        measured ? "measured" : "assumed");
   }
 
   /**

@@ -264,10 +264,9 @@ final class ShareBounds {
     String standing =
         String.format(
             Locale.ROOT,
-            "%s, and is at %.0f%% of its %s ceiling; a miss costs %s; ",
+            "%s, and %s; a miss costs %s; ",
             state(),
-            100 * used(now),
-            harm.ceiling().measured() ? "measured" : "assumed",
+            harm.ceiling().standing(load(now)),
             inWords(costOverMean));
     if (to <= from && isBeyondHelp()) {
       return standing
@@ -315,7 +314,8 @@ final class ShareBounds {
     double before = fetchRatio(size);
     double load = Math.max(1e-3, model.lookupsPerSecond() * model.speed().slowdown());
     double safe = SAFE_OF_PROVEN * harm.ceiling().proven() / load;
-    double growth = BEARABLE_GROWTH * Math.max(0.1, 1 - used(before)) * seconds * before;
+    double growth =
+        BEARABLE_GROWTH * Math.max(0.1, 1 - harm.ceiling().used(load(before))) * seconds * before;
     double approach = Math.min(1, SAFE_APPROACH * seconds) * (safe - before);
     double fastest = approach > growth ? FASTEST_SAFE_SHRINK : FASTEST_SHRINK;
     double lowest = Math.max(0, size - fastest * seconds);
@@ -335,8 +335,8 @@ final class ShareBounds {
     return low;
   }
 
-  private double used(double fetchRatio) {
-    return harm.ceiling().used(fetchRatio * model.lookupsPerSecond() * model.speed().slowdown());
+  private double load(double fetchRatio) {
+    return fetchRatio * model.lookupsPerSecond() * model.speed().slowdown();
   }
 
   private double fetchRatio(double size) {
