@@ -255,6 +255,19 @@ class MissedVerdictTest {
   }
 
   @Test
+  void aDifferenceThatWasSeenDuringAVerdictStartsNoOtherAsThatEnds() {
+    Server finder = server("finder");
+    finder.read(origin, "seen");
+    reachAVerdict();
+    origin.writeUnannounced("seen");
+    finder.sendFresh(origin, "seen");
+
+    time.pass(32 * SECOND);
+
+    assertBelievedFor(10);
+  }
+
+  @Test
   void aMissedVerdictIsMadeUpForOnce() {
     aServerThatWasCutOffGivesUpItsOldEntries(3);
 

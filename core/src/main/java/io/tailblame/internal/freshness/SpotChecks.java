@@ -305,6 +305,10 @@ public final class SpotChecks {
       }
     }
     judge.tick(nowNanos);
+    if (feed.trust() != Trust.BELIEVED && judge.trust() == Trust.BELIEVED) {
+      suspects.clear(); // The verdict has ended their entries on every server.
+      suspectCount = 0;
+    }
     due = next(picker.take(random.nextLong()));
     return judge.trust();
   }
