@@ -21,6 +21,7 @@ import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Reach;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
@@ -255,11 +256,20 @@ public final class Backend {
     pooled.shareSpotChecks();
   }
 
+  /** Returns whether it has lasting entries that the next process can get only from its peers. */
+  boolean needsPeersToRestart(Store store) {
+    if (!settings.pooled() || settings.feed() != null || !settings.hasLongerBound()) {
+      return false;
+    }
+    Usage held = store.usage().get(name());
+    return held != null && held.entries() > 0;
+  }
+
   /** Leaves its entries in the store for the next process, or at least the drops that it took. */
-  void keep(Store store, boolean keptMost) {
+  void keep(Store store, boolean keptAll) {
     closed = true;
     byte[] drops = pooled.keptDrops();
-    if (!kept.keep(drops, keptMost, scheduler.nanos()) && pooled.hasDropsToTell()) {
+    if (!kept.keep(drops, keptAll, scheduler.nanos()) && pooled.hasDropsToTell()) {
       KeptEntries.keepOnlyDrops(store.open(name()), drops);
     }
   }

@@ -12,7 +12,6 @@ import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.internal.peer.Pool;
-import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.internal.stats.Recorder;
@@ -419,10 +418,9 @@ public final class Engine implements AutoCloseable {
   private synchronized void close(Dispatch dispatch) {
     closed = true;
     leaveCell(dispatch);
-    boolean keptMost =
-        PooledBackend.keepMost(
-            backends.values().stream().map(backend -> backend.pooled).toList(), store.usage());
-    backends.values().forEach(backend -> backend.keep(store, keptMost));
+    boolean keptAll =
+        backends.values().stream().noneMatch(backend -> backend.needsPeersToRestart(store));
+    backends.values().forEach(backend -> backend.keep(store, keptAll));
     backends.keySet().forEach(name -> removeBackend(name, dispatch));
   }
 }

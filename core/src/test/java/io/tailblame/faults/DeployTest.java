@@ -129,21 +129,27 @@ class DeployTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "false, 0", "false, 30"})
-  void aServerThatKeptNearlyAllItsEntriesWaitsForNoFill(boolean otherHasFeed, int otherKeys) {
+  @CsvSource({
+    "true, true, 0, false",
+    "false, true, 0, false",
+    "false, true, 30, true",
+    "false, false, 3000, false"
+  })
+  void aServerWaitsToBeFilledOnlyForEntriesThatPeersCanGiveBack(
+      boolean otherHasFeed, boolean otherIsPooled, int otherKeys, boolean waits) {
     Origin other = cell.addOrigin("prices");
     UnaryOperator<BackendSettings> settings =
         it ->
             otherHasFeed || it.name().equals(origin.name)
                 ? it
-                : it.withFeed(null).withMaxStalenessNanos(3600 * SECOND);
+                : it.withPooled(otherIsPooled).withFeed(null).withMaxStalenessNanos(3600 * SECOND);
     NAMES.forEach(name -> cell.start(name, settings));
     cell.join();
     read("b", keys("k", 12_000));
     keys("p", otherKeys).forEach(key -> cell.servers.get("b").read(other, key));
     time.pass(3 * SECOND);
 
-    assertThat(waitsToBeFilled(cell.start("b", 1, stop("b"), settings))).isFalse();
+    assertThat(waitsToBeFilled(cell.start("b", 1, stop("b"), settings))).isEqualTo(waits);
   }
 
   /** Runs until a server that has just started is ready. */

@@ -67,7 +67,7 @@ public final class KeptEntries {
               KeptNote read = KeptNote.read(note);
               boolean usable = hasFeed && same;
               drops[0] = read.drops();
-              lost[0] = !read.keptMost() || (!usable && read.goodEntries() > 0);
+              lost[0] = !read.keptAll() || (!usable && read.goodEntries() > 0);
               return usable && read.isWorthAReplay();
             });
     return new Opened(partition, drops[0], lost[0]);
@@ -113,10 +113,10 @@ public final class KeptEntries {
   /**
    * Closes the partition, and leaves in it what the next process could prove fresh.
    *
-   * @param keptMost whether the server keeps nearly all its entries
+   * @param keptAll see {@link KeptNote}
    * @return false if nothing could be kept, not even the drops
    */
-  public boolean keep(byte[] savedDrops, boolean keptMost, long nowNanos) {
+  public boolean keep(byte[] savedDrops, boolean keptAll, long nowNanos) {
     Verdict verdict = freshness.checks().verdict(nowNanos);
     return freshness.whileFeedStandsStill(
         feed -> {
@@ -145,7 +145,7 @@ public final class KeptEntries {
                   new KeptNote(
                           position,
                           good.sum(),
-                          keptMost,
+                          keptAll,
                           verdict,
                           savedDrops,
                           recorder.saveSamples())

@@ -8,19 +8,19 @@ import java.nio.ByteBuffer;
  * What a process leaves beside one backend's {@link KeptEntries}. It is written as
  *
  * <pre>
- * hash of format and dataset 8 | epoch 8 | logs 4 | offsets 8 each | good entries 8 | most 1
+ * hash of format and dataset 8 | epoch 8 | logs 4 | offsets 8 each | good entries 8 | all 1
  *   | verdict 16 | length 4 | drops | samples | hash of format 8
  * </pre>
  *
  * <p>The last field lets a process with another dataset read the drops.
  *
- * @param keptMost whether the process kept nearly all of its entries, over all its backends
+ * @param keptAll false if any backend had entries that only peers can give back
  */
 @SuppressWarnings("ArrayRecordComponent") // Notes are never compared.
 record KeptNote(
     Position position,
     long goodEntries,
-    boolean keptMost,
+    boolean keptAll,
     Verdict verdict,
     byte[] drops,
     ByteBuffer samples) {
@@ -47,11 +47,11 @@ record KeptNote(
     ByteBuffer in = ByteBuffer.wrap(note).position(Long.BYTES);
     Position position = Position.of(in.getLong(), in.getInt(), log -> in.getLong());
     long goodEntries = in.getLong();
-    boolean keptMost = in.get() != 0;
+    boolean keptAll = in.get() != 0;
     Verdict verdict = new Verdict(in.getLong(), in.getLong());
     byte[] drops = new byte[in.getInt()];
     in.get(drops);
-    return new KeptNote(position, goodEntries, keptMost, verdict, drops, in);
+    return new KeptNote(position, goodEntries, keptAll, verdict, drops, in);
   }
 
   /** Returns whether it has an entry to renew, or a verdict to go on with. */
@@ -81,7 +81,7 @@ record KeptNote(
       out.putLong(position.offsetIn(log));
     }
     return out.putLong(goodEntries)
-        .put((byte) (keptMost ? 1 : 0))
+        .put((byte) (keptAll ? 1 : 0))
         .putLong(verdict.mark())
         .putLong(verdict.leftNanos())
         .putInt(drops.length)

@@ -12,12 +12,9 @@ import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
-import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Reach;
 import io.tailblame.time.Scheduler;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -270,25 +267,6 @@ public final class PooledBackend implements KeyHomes {
     return hasFeed
         ? entry.renewed()
         : entry.unchallenged() && entry.satisfies(nowNanos - freshness.leaseNanos(), nowNanos);
-  }
-
-  /**
-   * Returns whether a restart would keep nine in ten of the entries that are worth moving. Those of
-   * a backend with no feed can only come back from peers.
-   */
-  public static boolean keepMost(List<PooledBackend> backends, Map<String, Usage> usage) {
-    long kept = 0;
-    long lost = 0;
-    for (PooledBackend backend : backends) {
-      Usage held = usage.get(backend.name);
-      long entries = held == null || !backend.isWorthMoving() ? 0 : held.entries();
-      if (backend.hasFeed) {
-        kept += entries;
-      } else {
-        lost += entries;
-      }
-    }
-    return 9 * lost <= kept;
   }
 
   /** Returns whether it can vouch for entries, or never will. */
