@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -162,15 +163,20 @@ public final class KafkaPlugin implements FeedPlugin {
     if (feed.get("restores_announced").or("false").flag()) {
       events.restoresAnnounced();
     } else if (named.isEmpty() && sqlSource != null) {
-      // Any other spelling may not be the catalog's.
+      String url = sqlSource.get("url").text();
       Stream<String> table =
-          sqlSource
-              .find("table")
-              .map(Setting::text)
-              .filter(name -> name.matches("[a-z0-9_]+"))
-              .stream();
+          sqlSource.find("table").flatMap(name -> catalogName(url, name.text())).stream();
       addDatabase(events, sqlSource, table.toArray(String[]::new));
     }
+  }
+
+  /** Returns the name of a source's table for a survey, unless the catalog's may differ. */
+  static Optional<String> catalogName(String url, String table) {
+    String plain =
+        url.startsWith("jdbc:postgresql:")
+            ? "[a-z0-9_]+"
+            : "((\\w+|`[\\w-]+`)\\.)?(\\w+|`[\\w-]+`)";
+    return table.matches(plain) ? Optional.of(table.replace("`", "")) : Optional.empty();
   }
 
   private static void addDatabase(KafkaFeed events, Setting login, String... tables) {

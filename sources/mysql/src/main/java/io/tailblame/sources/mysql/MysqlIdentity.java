@@ -1,5 +1,6 @@
 package io.tailblame.sources.mysql;
 
+import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
@@ -30,8 +31,8 @@ public final class MysqlIdentity implements DatabaseIdentity.Reader {
       FROM information_schema.tables
       """;
 
-  private static final String IN_ANY_SCHEMA =
-      "WHERE table_schema NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')";
+  private static final String SCHEMAS =
+      "SELECT schema_name FROM information_schema.schemata WHERE schema_name NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')";
 
   /** MariaDB lists every schema's files unless one schema is named. */
   private static final String IN_ONE_SCHEMA =
@@ -83,7 +84,7 @@ public final class MysqlIdentity implements DatabaseIdentity.Reader {
     Map<String, List<String>> bySchema = new HashMap<>();
     for (String name : asked) {
       if (name.equals(Survey.ALL_TABLES)) {
-        tables.put(name, Jdbc.rows(connection, TABLES + IN_ANY_SCHEMA));
+        tables.put(name, allTables(connection));
       } else {
         int dot = name.indexOf('.');
         String schema = dot < 0 ? "" : name.substring(0, dot);
@@ -100,6 +101,14 @@ public final class MysqlIdentity implements DatabaseIdentity.Reader {
       }
     }
     return tables;
+  }
+
+  /** Names the schemas, or MySQL would test the user's rights on each table of the server. */
+  private static List<List<String>> allTables(Connection connection) throws SQLException {
+    Object[] schemas = Jdbc.rows(connection, SCHEMAS).stream().map(row -> row.get(0)).toArray();
+    String inThose =
+        "WHERE table_schema IN (" + String.join(",", nCopies(schemas.length, "?")) + ")";
+    return schemas.length == 0 ? List.of() : Jdbc.rows(connection, TABLES + inThose, schemas);
   }
 
   private static String tableOf(String name) {
