@@ -36,7 +36,12 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
   private static final String GRANT =
       """
       -- A replica shows its filters only to a user with this right.
-      SET @tailblame_step = CONCAT('GRANT ', %s, ' ON *.* TO ', %s);
+      SET @tailblame_mariadb = VERSION() LIKE '%%MariaDB%%';
+      SET @tailblame_step = CONCAT('GRANT ', IF(@tailblame_mariadb, '%s', '%s'), ' TO ', %s);
+      SET @tailblame_step = IF(EXISTS (SELECT 1 FROM information_schema.USER_PRIVILEGES
+          WHERE IS_GRANTABLE = 'YES' AND PRIVILEGE_TYPE = IF(@tailblame_mariadb, 'SLAVE MONITOR', 'SELECT')),
+        @tailblame_step,
+        CONCAT('SELECT ''No replica is read until an administrator has run: ', REPLACE(@tailblame_step, '''', ''''''), ''' AS tailblame'));
       PREPARE tailblame_step FROM @tailblame_step;
       EXECUTE tailblame_step;
       """;
@@ -96,7 +101,10 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
   static String script(@Nullable String user) {
     return SCRIPT
         + MysqlText.grants(user, List.of("SELECT, INSERT, UPDATE, DELETE ON " + TABLE))
-        + GRANT.formatted(Replication.RIGHT, MysqlText.asString(MysqlText.account(user)));
+        + GRANT.formatted(
+            Replication.MARIADB_RIGHT,
+            Replication.MYSQL_RIGHT,
+            MysqlText.asString(MysqlText.account(user)));
   }
 
   /**

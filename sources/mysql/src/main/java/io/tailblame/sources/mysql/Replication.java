@@ -6,94 +6,108 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a server what it replicates from others. */
 final class Replication {
   static final String FILTERS = "it filters what it replicates; rebuild it as a whole copy";
 
-  /** An expression for the name of the right to see a replica's status. */
-  static final String RIGHT =
-      "IF(VERSION() LIKE '%MariaDB%', 'SLAVE MONITOR', 'REPLICATION CLIENT')";
+  /**
+   * REPLICATION CLIENT shows the filters too. But it also shows a primary that follows its own
+   * standby as a replica, which is then refused, so the set-up does not grant it.
+   */
+  static final String MYSQL_RIGHT = "SELECT ON performance_schema.replication_applier_filters";
 
-  private static final String HIDDEN =
-      "it does not show whether it is a whole copy; grant the user REPLICATION CLIENT, or on MariaDB SLAVE MONITOR. MySQL must be 8.0.22 or later";
+  static final String MARIADB_RIGHT = "SLAVE MONITOR ON *.*";
+
+  private static final String MYSQL_FILTERS =
+      "SELECT FILTER_NAME, FILTER_RULE FROM performance_schema.replication_applier_filters";
 
   /** Hosted replicas leave out some of the server's own tables. */
   private static final Pattern SERVERS_OWN =
       Pattern.compile(
           "((mysql|sys|information_schema|performance_schema|innodb_memcache)(\\.[^,]*)?(,|$))*");
 
-  /**
-   * Any user may wait for a position in the upstream's log. That gives null unless the applier is
-   * running, on a log of that name. So this tries the server's own log's name, and the usual ones.
-   */
-  private static final String APPLIES =
-      """
-      SELECT COALESCE(MASTER_POS_WAIT(CONCAT(SUBSTRING_INDEX(@@log_bin_basename, '/', -1), '.0'), 0, 0.01),
-        MASTER_POS_WAIT('binlog.0', 0, 0.01), MASTER_POS_WAIT('mysql-bin.0', 0, 0.01))
-      """;
+  /** Something that a channel shows, by its name in small letters. */
+  private record Fact(String name, String value) {
+    Fact {
+      name = name.toLowerCase(Locale.ROOT);
+    }
 
-  private Replication() {}
+    boolean isRunningThread() {
+      return name.matches(".*_(io|sql)_running") && value.equals("Yes");
+    }
 
-  /** Returns whether the server is seen to receive or apply another's writes. */
-  static boolean isRunning(Connection connection) throws SQLException {
-    try {
-      return shows(
-          connection,
-          (column, value) -> column.matches(".*_(IO|SQL)_Running") && value.equals("Yes"));
-    } catch (Refusal hidden) {
-      // MariaDB counts its appliers for any user, which MysqlPrimary reads.
-      return !MysqlPrimary.isMariaDb(connection) && isSeenToApply(connection);
+    boolean isFilter() {
+      return name.matches("replicate_(wild_)?ignore_(db|table)")
+          ? !SERVERS_OWN.matcher(value.replace("\\", "")).matches()
+          : name.matches("replicate_.*(db|table|domain_ids)") && !value.isEmpty();
     }
   }
 
-  private static boolean isSeenToApply(Connection connection) throws SQLException {
-    try {
-      return !Jdbc.ask(connection, APPLIES).isEmpty();
-    } catch (SQLException e) {
-      if (MysqlLogin.isFromServer(e)) {
-        return false; // It has named channels, which a promoted replica may have too.
-      }
-      throw e;
-    }
+  private Replication() {}
+
+  /** Returns whether the user can see the server receive or apply another's writes. */
+  static boolean isRunning(Connection connection) throws SQLException {
+    List<Fact> status = status(connection);
+    return status != null && status.stream().anyMatch(Fact::isRunningThread);
   }
 
   /** Throws unless a replica shows that it applies all of its primary's writes as they are. */
   static void requireNoFilter(Connection connection) throws SQLException, Refusal {
-    if (shows(connection, Replication::isFilter)) {
+    boolean mariaDb = MysqlPrimary.isMariaDb(connection);
+    List<Fact> facts = mariaDb ? null : filtersOfMysql(connection);
+    if (facts == null) {
+      facts = status(connection);
+    }
+    if (facts == null) {
+      throw new Refusal(
+          "it does not show whether it is a whole copy; grant the user "
+              + (mariaDb
+                  ? MARIADB_RIGHT
+                  : MYSQL_RIGHT + ", or REPLICATION CLIENT if performance_schema is off"));
+    }
+    if (facts.stream().anyMatch(Fact::isFilter)) {
       throw new Refusal(FILTERS);
     }
   }
 
-  private static boolean isFilter(String column, String value) {
-    return column.matches("Replicate_(Wild_)?Ignore_(DB|Table)")
-        ? !SERVERS_OWN.matcher(value.replace("\\", "")).matches()
-        : column.matches("Replicate_.*(DB|Table|Domain_Ids)") && !value.isEmpty();
+  /** Returns null if the user may not ask, or if the server keeps that table empty. */
+  private static @Nullable List<Fact> filtersOfMysql(Connection connection) throws SQLException {
+    String seen =
+        """
+        SELECT 1 FROM information_schema.COLUMNS WHERE @@performance_schema AND TABLE_SCHEMA = 'performance_schema'
+          AND TABLE_NAME = 'replication_applier_filters' AND PRIVILEGES LIKE '%select%'
+        """;
+    return Jdbc.rows(connection, seen).isEmpty()
+        ? null
+        : Jdbc.rows(connection, MYSQL_FILTERS).stream()
+            .map(row -> new Fact(row.get(0), row.get(1)))
+            .toList();
   }
 
-  /** Tests each column of each channel's status, or refuses if the user may not see them. */
-  private static boolean shows(Connection connection, BiPredicate<String, String> test)
-      throws SQLException, Refusal {
+  /** Returns each column of each channel's status, or null if the user may not ask. */
+  private static @Nullable List<Fact> status(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      ResultSet status =
+      ResultSet channels =
           statement.executeQuery(
               MysqlPrimary.isMariaDb(connection)
                   ? "SHOW ALL REPLICAS STATUS"
                   : "SHOW REPLICA STATUS");
-      for (List<String> channel : Jdbc.rows(status)) {
+      List<Fact> facts = new ArrayList<>();
+      for (List<String> channel : Jdbc.rows(channels)) {
         for (int i = 0; i < channel.size(); i++) {
-          if (test.test(status.getMetaData().getColumnLabel(i + 1), channel.get(i))) {
-            return true;
-          }
+          facts.add(new Fact(channels.getMetaData().getColumnLabel(i + 1), channel.get(i)));
         }
       }
-      return false;
+      return facts;
     } catch (SQLException e) {
       if ("42000".equals(e.getSQLState())) {
-        throw new Refusal(HIDDEN);
+        return null;
       }
       throw e;
     }

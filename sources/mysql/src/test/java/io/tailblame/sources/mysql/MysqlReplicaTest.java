@@ -11,10 +11,13 @@ import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.sql.Heartbeat;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
@@ -79,9 +83,17 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     replica.sql(set + (mysql ? "ON" : "''"));
   }
 
-  @Test
-  void aFilterOfMysqlsIsRefusedUnlessItLeavesOutOnlyTheServersOwnTables() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFilterOfMysqlsIsRefusedUnlessItLeavesOutOnlyTheServersOwnTables(boolean seesStatus) {
     assumeTrue(flavour == Flavour.MYSQL);
+    if (seesStatus) {
+      awaitReplica();
+      replica.sql(
+          "SET sql_log_bin = 0; GRANT REPLICATION CLIENT ON *.* TO follower; REVOKE "
+              + Replication.MYSQL_RIGHT
+              + " FROM follower");
+    }
     for (String filter :
         List.of(
             "DO_DB = (other)",
@@ -111,12 +123,44 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
 
   @Test
   void aReplicaThatHidesItsFiltersIsRefusedWithTheCure() {
-    String right = flavour == Flavour.MYSQL ? "REPLICATION CLIENT" : "SLAVE MONITOR";
-    String unlogged = "SET sql_log_bin = 0; %s " + right + " ON *.* %s follower";
+    String right =
+        flavour == Flavour.MYSQL
+            ? "SELECT ON performance_schema.replication_applier_filters"
+            : "SLAVE MONITOR ON *.*";
+    String unlogged = "SET sql_log_bin = 0; %s " + right + " %s follower";
 
     assertThat(
             refusalBetween(unlogged.formatted("REVOKE", "FROM"), unlogged.formatted("GRANT", "TO")))
         .hasMessageContaining(right);
+  }
+
+  /** Its table of filters is then always empty. */
+  @Test
+  void aReplicaWithNoPerformanceSchemaNeedsReplicationClient() throws Exception {
+    assumeTrue(flavour == Flavour.MYSQL);
+    try (ScratchMysql lean = new ScratchMysql(flavour, "--performance-schema=OFF")) {
+      lean.sql(
+          "CREATE USER follower; SET GLOBAL read_only = 1;" + MysqlHeartbeat.script("follower"));
+      MysqlLogin login = new MysqlLogin(lean.url(), "follower", null);
+      assertThatThrownBy(() -> MysqlHeartbeat.connectToReplica(login))
+          .hasMessageContaining("REPLICATION CLIENT");
+
+      lean.sql("GRANT REPLICATION CLIENT ON *.* TO follower");
+      MysqlHeartbeat.connectToReplica(login).close();
+    }
+  }
+
+  @Test
+  void anOwnerWhoMayNotGrantThatRightIsToldSoAndItsScriptGoesOn() throws Exception {
+    db.sql(
+        "DROP USER IF EXISTS owner; CREATE USER owner; GRANT ALL ON shop.* TO owner WITH GRANT OPTION");
+    try (Connection owner =
+        DriverManager.getConnection(db.url() + "?allowMultiQueries=true", "owner", "")) {
+      Jdbc.execute(owner, backendAt(db.url()).replicaSql());
+
+      assertThat(Jdbc.ask(owner, "EXECUTE tailblame_step"))
+          .containsPattern("administrator.*GRANT .* TO `follower`");
+    }
   }
 
   @Test
@@ -138,42 +182,34 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   }
 
   @Test
-  void aWritableReplicaIsNoPrimaryThoughTheUserLacksReplicationClient() throws Exception {
-    MysqlPrimary mistaken = writableReplicaWithoutReplicationClient();
+  @ExpectedToFail(
+      value = "MySQL hides replication from that user",
+      withExceptions = AssertionError.class)
+  void aWritableReplicaIsNoPrimaryThoughTheUserLacksReplicationClient() {
+    assumeTrue(flavour == Flavour.MYSQL);
+    awaitReplica();
+    replica.sql("SET GLOBAL read_only = 0");
+    MysqlPrimary mistaken = new MysqlPrimary(new MysqlLogin(replica.url(), "follower", null));
 
     assertThatThrownBy(() -> mistaken.connect().connection.close())
         .hasMessageContaining("use the primary");
-
-    replica.sql("STOP REPLICA");
-    mistaken.connect().connection.close();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "MySQL hides its channels' names from that user",
-      withExceptions = AssertionError.class)
-  void aWritableReplicaWithANamedChannelIsNoPrimaryThoughTheUserLacksReplicationClient() {
-    MysqlPrimary mistaken = writableReplicaWithoutReplicationClient();
-    replica.sql(
-        """
-        STOP REPLICA;
-        CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %s, SOURCE_USER = 'root',
-          SOURCE_AUTO_POSITION = 1 FOR CHANNEL 'named';
-        START REPLICA FOR CHANNEL 'named'
-        """
-            .formatted(db.port()));
-    Throwable refusal = catchThrowable(() -> mistaken.connect().connection.close());
-    replica.sql("STOP REPLICA; RESET REPLICA ALL FOR CHANNEL 'named'");
-
-    assertThat(refusal).hasMessageContaining("use the primary");
-  }
-
-  private MysqlPrimary writableReplicaWithoutReplicationClient() {
+  void aPrimaryThatFollowsItsReadOnlyStandbyIsReadWithThePrintedRights() {
     assumeTrue(flavour == Flavour.MYSQL);
     awaitReplica();
-    replica.sql(
-        "SET GLOBAL read_only = 0; SET sql_log_bin = 0; REVOKE REPLICATION CLIENT ON *.* FROM follower");
-    return new MysqlPrimary(new MysqlLogin(replica.url(), "follower", null));
+    db.sql(
+        """
+        CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %s, SOURCE_USER = 'root', SOURCE_AUTO_POSITION = 1;
+        START REPLICA
+        """
+            .formatted(replica.port()));
+    try (OpenSource active = backendAt(db.url()).openSource()) {
+      assertThat(Outcomes.of("1").from(active)).containsExactly("old");
+    } finally {
+      db.sql("STOP REPLICA; RESET REPLICA ALL");
+    }
   }
 
   private Throwable refusalUnder(String filter) {

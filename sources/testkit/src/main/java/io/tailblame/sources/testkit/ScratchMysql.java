@@ -48,7 +48,7 @@ public final class ScratchMysql extends Child {
 
   public final Flavour flavour;
 
-  public ScratchMysql(Flavour flavour) {
+  public ScratchMysql(Flavour flavour, String... options) {
     this.flavour = flavour;
     String server = flavour.server().toString();
     boolean mysql = flavour == Flavour.MYSQL;
@@ -60,14 +60,16 @@ public final class ScratchMysql extends Child {
                 "mariadb-install-db",
                 log
                     + " --auth-root-authentication-method=normal --skip-test-db --skip-name-resolve"));
-    start(
+    List<String> serve =
         command(
             server,
             "%s --port=%s --server-id=%2$s --bind-address=127.0.0.1 --socket=socket --log-bin=binlog --sync-binlog=0 --max-allowed-packet=64M%s"
                 .formatted(
                     log,
                     port(),
-                    mysql ? " --mysqlx=0 --gtid-mode=ON --enforce-gtid-consistency" : "")));
+                    mysql ? " --mysqlx=0 --gtid-mode=ON --enforce-gtid-consistency" : ""));
+    serve.addAll(List.of(options));
+    start(serve);
     runScript("", "CREATE DATABASE shop CHARACTER SET utf8mb4");
   }
 
