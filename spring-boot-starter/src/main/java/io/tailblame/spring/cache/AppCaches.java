@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
+import org.springframework.cache.support.AbstractValueAdaptingCache;
 import org.springframework.cache.support.NoOpCache;
 
 /**
@@ -110,7 +111,8 @@ final class AppCaches implements AutoCloseable {
     }
     Object store = SpringsCaches.nativeOf(apps);
     CachePart inside = store == null ? null : imitations.behind(store);
-    if (inside != null) {
+    // A subclass of a plain cache is no decorator: it uses the native cache itself.
+    if (inside != null && !(apps instanceof AbstractValueAdaptingCache)) {
       inside
           .whole()
           .neverRenew(

@@ -37,10 +37,10 @@ final class BootsJCaches implements CacheManager {
   private final Map<String, Optional<Cache>> through = new ConcurrentHashMap<>();
 
   /** Whether the app has the manager, and so may make a cache at any time. */
-  private final boolean isBean;
+  private final boolean isShared;
 
-  private BootsJCaches(JCacheCacheManager all, boolean isBean) {
-    this.isBean = isBean;
+  private BootsJCaches(JCacheCacheManager all, boolean isShared) {
+    this.isShared = isShared;
     this.all = all;
   }
 
@@ -57,7 +57,7 @@ final class BootsJCaches implements CacheManager {
     JCacheCacheManager all = new JCacheCacheManager(jcaches);
     boots.customize(all, "CacheManagerCustomizer");
     all.afterPropertiesSet();
-    return new BootsJCaches(all, isBean);
+    return new BootsJCaches(all, isBean || boots.has(CUSTOMIZER));
   }
 
   private static javax.cache.@Nullable CacheManager make(
@@ -111,7 +111,7 @@ final class BootsJCaches implements CacheManager {
 
   @Override
   public @Nullable Cache getCache(String name) {
-    if (isBean
+    if (isShared
         && !through.containsKey(name)
         && (requireNonNull(all.getCacheManager()).isClosed() || all.getCache(name) == null)) {
       return null;

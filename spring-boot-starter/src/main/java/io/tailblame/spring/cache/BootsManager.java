@@ -86,11 +86,31 @@ final class BootsManager implements AutoCloseable {
 
   /** Returns such a manager for an app that has none of its own. */
   CacheManager customized() {
+    refuseGrid(
+        "hazelcast",
+        "com.hazelcast.spring.cache.HazelcastCacheManager",
+        "com.hazelcast.core.HazelcastInstance");
+    refuseGrid(
+        "infinispan", "org.infinispan.spring.embedded.provider.SpringEmbeddedCacheManager", null);
     CacheManager local = local();
     return jcaches
         .obtain()
         .<CacheManager>map(it -> new CompositeCacheManager(it, local))
         .orElse(local);
+  }
+
+  /** Stops an app for which Spring Boot would have made this manager, given such a bean. */
+  private void refuseGrid(String kind, String manager, @Nullable String bean) {
+    if (type.equalsIgnoreCase(kind)
+        || (type.isEmpty()
+            && ClassUtils.isPresent(manager, CLASSES)
+            && (bean == null
+                || (ClassUtils.isPresent(bean, CLASSES)
+                    && beans.getBeanNamesForType(classOf(bean)).length > 0)))) {
+      throw new IllegalStateException(
+          "tailblame cannot tell whether the caches of %s read or write through. If any does, declare a %s bean. If none does, set spring.cache.type=caffeine"
+              .formatted(kind, ClassUtils.getShortName(manager)));
+    }
   }
 
   private Optional<CacheManager> makeJCaches() {

@@ -36,7 +36,7 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
     if (hit == null && replaced != null && answersThisCall(replaced)) {
       whole.explain(
           "has no bound on what your own code gets from it",
-          "its CacheLoader or data grid keeps those values. Pass a loader to Cache.get");
+          "its CacheLoader or data grid keeps those values. With Caffeine, pass the loader to Cache.get");
       return replaced.get(key);
     }
     return hit;
@@ -60,6 +60,9 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
 
   @Override
   public <T> @Nullable T get(Object key, Callable<T> loader) {
+    if (replaced != null && CallScope.ofAnnotation() == null && WriteThrough.isDataGrid(replaced)) {
+      return replaced.get(key, loader);
+    }
     return whole.get(whole.numberOf(store), key, loader);
   }
 
@@ -84,6 +87,8 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
       }
       if (!followsMiss || answersThisCall(replaced)) {
         replaced.put(key, value);
+      } else if (CallScope.ofAnnotation() == null && WriteThrough.isRuledOut(replaced)) {
+        replaced.evict(key);
       }
     } else if (!followsMiss) {
       evict(key);
@@ -117,6 +122,25 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
       replaced.clear();
     }
     unload(Cache::clear);
+  }
+
+  /** Unlike {@link #evict}, this is not put off by a decorator that waits for the commit. */
+  @Override
+  public boolean evictIfPresent(Object key) {
+    immediate().evict(key);
+    return false;
+  }
+
+  @Override
+  public boolean invalidate() {
+    immediate().clear();
+    return false;
+  }
+
+  private CachePart immediate() {
+    return replaced == null
+        ? this
+        : new CachePart(whole, store, SpringsCaches.undecorated(replaced));
   }
 
   /** Evicts a loader's values now, and again once no thread can load the rows as they were. */

@@ -26,7 +26,10 @@ final class Namesakes implements AutoCloseable {
       SELECT 1 FROM pg_class found JOIN pg_class other USING (relname)
       WHERE found.oid = to_regclass(?) AND other.oid <> found.oid
         AND other.relkind IN ('r', 'p') AND other.relpersistence <> 't'
-        AND has_table_privilege(other.oid, 'SELECT')
+        AND EXISTS (
+          SELECT FROM unnest(ARRAY(
+            SELECT oid FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER'))) AS usable
+          WHERE has_table_privilege(usable, other.oid, 'SELECT'))
       LIMIT 1
       """;
 

@@ -17,6 +17,8 @@ final class WriteThrough {
   private static final @Nullable Class<?> SETTINGS =
       optional("javax.cache.configuration.Configuration");
   private static final @Nullable Class<?> EHCACHE = optional("org.ehcache.Cache");
+  private static final @Nullable Class<?> REDIS =
+      optional("org.springframework.data.redis.cache.RedisCacheWriter");
   private static final List<String> GRIDS =
       List.of(
           "com.hazelcast.",
@@ -31,6 +33,12 @@ final class WriteThrough {
   static boolean isDataGrid(Cache cache) {
     Object store = SpringsCaches.nativeOf(cache);
     return store != null && GRIDS.stream().anyMatch(store.getClass().getName()::startsWith);
+  }
+
+  /** Returns whether it is Spring's cache for Redis, from which an eviction deletes no row. */
+  static boolean isRuledOut(Cache cache) {
+    Object store = SpringsCaches.nativeOf(cache);
+    return REDIS != null && REDIS.isInstance(store);
   }
 
   /** Returns whether its store is a JCache that loads its misses or saves its puts. */

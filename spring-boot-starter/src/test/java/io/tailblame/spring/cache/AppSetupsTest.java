@@ -380,6 +380,27 @@ class AppSetupsTest {
     }
   }
 
+  @Test
+  void aNamesakeCountsOnceTheLoginMayTakeARoleThatReadsIt() {
+    postgres.sql(
+        """
+        CREATE ROLE switcher NOINHERIT SUPERUSER LOGIN PASSWORD 'word';
+        CREATE ROLE tenant;
+        CREATE SCHEMA "Shop" CREATE TABLE sales (id bigint) GRANT SELECT ON sales TO tenant
+        """);
+    try (Shop shop =
+        Shop.start(
+            postgres.url(), "switcher", "spring.datasource.password=word", WATCH + "sales=id")) {
+      Namesakes namesakes = shop.context().getBean(AppChangeTables.class).namesakes();
+      postgres.sql("ALTER ROLE switcher NOSUPERUSER");
+      eventually().until(() -> namesakes.ambiguousNameOf("sales") == null);
+
+      postgres.sql("GRANT tenant TO switcher");
+
+      eventually().until(() -> namesakes.ambiguousNameOf("sales") != null);
+    }
+  }
+
   static class Expiring extends CaffeineCacheManager {
     Expiring() {
       setCacheSpecification("expireAfterWrite=4s");

@@ -4,13 +4,16 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.UUID;
+import org.aopalliance.intercept.MethodInvocation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.Cacheable;
+import org.springframework.cache.caffeine.CaffeineCache;
 import org.springframework.cache.caffeine.CaffeineCacheManager;
 import org.springframework.cache.transaction.TransactionAwareCacheManagerProxy;
 
@@ -61,6 +64,20 @@ class BootsManagerTest {
       shop.cache().evict(1L);
 
       assertThat(shop.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  static class Subclassing extends AppManagersTest.AdviceOnNames {
+    @Override
+    Object getCache(MethodInvocation call) throws Throwable {
+      return new CaffeineCache("sales", ((CaffeineCache) call.proceed()).getNativeCache()) {};
+    }
+  }
+
+  @Test
+  void aWrapperThatUsesTheNativeCacheKeepsNothing() {
+    try (Shop shop = Shop.withNoDatabase(Subclassing.class)) {
+      assertThat(List.of(shop.find(1L), shop.find(1L))).doesNotHaveDuplicates();
     }
   }
 

@@ -1,16 +1,20 @@
 package io.tailblame.spring.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.benmanes.caffeine.jcache.spi.CaffeineCachingProvider;
 import com.hazelcast.fake.GridMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import javax.cache.configuration.MutableConfiguration;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.ehcache.jsr107.EhcacheCachingProvider;
 import org.ehcache.spi.loaderwriter.CacheLoaderWriter;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,10 +23,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.boot.cache.autoconfigure.JCacheManagerCustomizer;
 import org.springframework.cache.Cache;
 import org.springframework.cache.concurrent.ConcurrentMapCache;
 import org.springframework.cache.jcache.JCacheCache;
+import org.springframework.cache.transaction.TransactionAwareCacheDecorator;
 import org.springframework.context.annotation.Bean;
+import org.springframework.data.redis.cache.RedisCacheManager;
+import org.springframework.data.redis.cache.RedisCacheWriter;
 
 /** Caches whose puts save the app's rows, and whose evictions delete them. */
 @Timeout(120)
@@ -97,6 +105,96 @@ class WriteThroughTest {
       assertThat(shop.sales().find(2L, () -> "loaded")).isEqualTo("loaded");
       assertThat(shop.context().getBean(Grid.class).rows)
           .isEqualTo(Map.of(1L, "older", 2L, "old", 3L, "new"));
+    }
+  }
+
+  @Test
+  void aGridsRowOutranksTheLoaderThatTheAppPasses() {
+    try (Shop shop = Shop.withNoDatabase(Grid.class)) {
+      assertThat(shop.cache().get(1L, () -> "default")).isEqualTo("old");
+    }
+  }
+
+  @Test
+  void aGridThatSpringBootWouldHaveManagedStopsTheApp() {
+    assertThatThrownBy(() -> Shop.withNoDatabase("spring.cache.type=hazelcast").close())
+        .hasMessageContaining("declare a HazelcastCacheManager bean");
+  }
+
+  static class Deferring extends OwnClass {
+    @Bean
+    @Override
+    Cache salesCache() {
+      return new TransactionAwareCacheDecorator(super.salesCache());
+    }
+  }
+
+  @Test
+  void anImmediateEvictionDoesNotWaitForTheCommit() {
+    try (Shop shop = Shop.withNoDatabase(Deferring.class, LoadsTest.Manager.class)) {
+      shop.transactions()
+          .executeWithoutResult(
+              status -> {
+                shop.cache().evictIfPresent(1L);
+                assertThat(ROWS).containsOnlyKeys(2L);
+                shop.cache().invalidate();
+                ROWS.put(1L, "later");
+              });
+
+      assertThat(ROWS).isEqualTo(Map.of(1L, "later"));
+    }
+  }
+
+  static class Redis {
+    final List<String> calls = new ArrayList<>();
+
+    @Bean
+    RedisCacheManager redis() {
+      return RedisCacheManager.builder(
+              ProxyFactory.getProxy(
+                  RedisCacheWriter.class,
+                  (MethodInterceptor)
+                      call -> {
+                        calls.add(call.getMethod().getName());
+                        return null;
+                      }))
+          .build();
+    }
+  }
+
+  @Test
+  void aPutThatFollowsAGetEvictsFromRedis() {
+    try (Shop shop = Shop.withNoDatabase(Redis.class)) {
+      assertThat(shop.cache().get(1L)).isNull();
+      shop.cache().put(1L, "new");
+
+      assertThat(shop.context().getBean(Redis.class).calls).containsExactly("evict");
+    }
+  }
+
+  static class Keeping implements JCacheManagerCustomizer {
+    final List<javax.cache.CacheManager> kept = new ArrayList<>();
+
+    @Override
+    public void customize(javax.cache.CacheManager jcaches) {
+      kept.add(jcaches);
+    }
+  }
+
+  @Test
+  void aCustomizerMayMakeAJCacheAfterTheStart() {
+    try (Shop shop = Shop.withNoDatabase(Keeping.class)) {
+      shop.context()
+          .getBean(Keeping.class)
+          .kept
+          .get(0)
+          .createCache(
+              "sales",
+              new MutableConfiguration<>()
+                  .setReadThrough(true)
+                  .setCacheLoaderFactory(AppLoadersTest.ReadThrough::new));
+
+      assertThat(shop.cache().get("EUR", String.class)).isEqualTo("rate");
     }
   }
 
