@@ -420,6 +420,50 @@ class DropDeliveryTest {
     assertEndedInTimeAt("a2");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A cell of format 3 is told only through the gateways that this server dials",
+      withExceptions = AssertionError.class)
+  void aVisitorOfFormatThreeIsToldBeforeItIsDialled() {
+    start("a1");
+    fleet.start("b1", UnaryOperator.identity()).knowsOnlyFormatThree = true;
+    server("b1").placeAmong(List.of("a1", "b1"));
+    server("a1").pool.linkedWith("b1");
+    fill();
+
+    writeAndDrop();
+
+    assertEndedInTimeAt("b1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its links close before it keeps what its older peers had heard",
+      withExceptions = AssertionError.class)
+  void aRestartAmidDropsCostsAServerOfFormatThreeNoEntries() {
+    startWithOlder("a2");
+    fleet.start("a3", UnaryOperator.identity());
+    fleet.join();
+    IntStream.range(0, 20_000).forEach(key -> server("a1").drop(origin, "unrelated" + key));
+    time.pass(8 * SECOND);
+    for (int step = 0; step < 400; step++) {
+      String key = "steady" + step;
+      time.after(step * 50L * MS, () -> server("a1").drop(origin, key));
+    }
+    fill();
+    time.pass(120 * MS);
+
+    server("a3").engine.leaveCell();
+    server("a3").pool.setMembers(List.of());
+    ArenaStore kept = server("a3").stop();
+    time.pass(3 * SECOND);
+    fleet.start("a3", 1, kept, UnaryOperator.identity());
+    fleet.join();
+    time.pass(3 * SECOND);
+
+    assertThat(server("a2").peek(origin, KEYS)).hasSameSizeAs(KEYS);
+  }
+
   private void startWithOlder(String older) {
     names = List.of("a1", older);
     fleet.start(older, UnaryOperator.identity()).knowsOnlyFormatThree = true;
