@@ -10,4 +10,6 @@
 
 **Cost.** It stores nothing.
 
+**Still open.** That cures only annotated methods. The app's own calls go from its wrapper straight to [the native cache](native-cache-goes-stale.md), so 117 of 2,478 reads were still stale in a run that mixed both.
+
 **Test.** `BootsManagerTest.aWrapperThatUsesTheNativeCacheKeepsNothing`.
