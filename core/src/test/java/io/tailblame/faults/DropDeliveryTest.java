@@ -437,9 +437,6 @@ class DropDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its links close before it keeps what its older peers had heard",
-      withExceptions = AssertionError.class)
   void aRestartAmidDropsCostsAServerOfFormatThreeNoEntries() {
     startWithOlder("a2");
     fleet.start("a3", UnaryOperator.identity());

@@ -169,6 +169,9 @@ public final class Pool implements Pooling {
           "a cell has at most " + MAX_MEMBERS + " servers; split the fleet into more cells");
     }
     synchronized (lock) {
+      if (closed) {
+        return; // What its peers had heard is yet to be kept.
+      }
       members.set(peers, scheduler.nanos());
       SpotCheckNews.remindSoon(allBackends);
     }
