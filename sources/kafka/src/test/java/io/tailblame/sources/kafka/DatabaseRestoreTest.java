@@ -126,8 +126,18 @@ class DatabaseRestoreTest {
         KafkaFeed.ofService(kafka.cluster())
             .topicWithValues(topic, "$key", "$header.version")
             .database(database.url(), "cache", null, "prices")
+            .longestSend(Duration.ofSeconds(15))
             .openFeed()) {
       FeedReader reader = FeedReader.caughtUp(feed);
+      eventually()
+          .pollInterval(Duration.ofMillis(500))
+          .until(
+              () -> {
+                kafka.send(topic, "other", "carried", "version", "1");
+                Position before = reader.position();
+                reader.catchUp();
+                return !feed.changesSince(before).join().values().isEmpty();
+              });
       database.sql("DROP TABLE prices; CREATE TABLE prices AS SELECT 'restored' AS price");
       eventually().until(() -> reader.catchUp().contains(FeedReader.EVERYTHING));
       Position afterTheRestore = FeedReader.caughtUp(feed).position();
