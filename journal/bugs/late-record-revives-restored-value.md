@@ -16,6 +16,6 @@ Both send the same record at the same time, and the database has the same identi
 **Rejected.** The timestamp alone, which costs nothing. It misses a service that sends a record again after a failure, as that record has a new timestamp.
 
 **Cost.** For 3 minutes after a relay starts, or its database restarts, changed keys are fetched as if there were no `value_versions`.
-The audit's `event-values` must wait as long before it counts fetches. Its relays restart too often for any value to be carried during its faults, so only the HTTP trials now test that.
+The audit's `event-values` must wait as long before it counts fetches. Its relays restart too often for any value to be carried during its faults, which an independent, model-run review found to be less strict. So the trial then repeats the faults that leave values carried. Only `DatabaseRestoreTest` restores the database while they are.
 
 **Test.** `DatabaseRestoreTest.aLateRecordBringsBackNoValueThatARestoreUndid` and `LateRecordsTest`, whose `anUndoneWriteWhoseRecordIsFirstSentMinutesLaterCarriesNoValue` is expected to fail.

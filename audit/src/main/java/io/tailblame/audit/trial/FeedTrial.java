@@ -181,6 +181,18 @@ public final class FeedTrial {
     }
   }
 
+  /** Spares the relays and the database, whose restarts would stop Kafka's values again. */
+  private void strikeWhileValuesAreCarried() throws Exception {
+    load.startWatchful(seeds.split(), true);
+    List<Task> faults = pieces.stream().skip(1).map(Piece::faults).flatMap(List::stream).toList();
+    Thread main = Threads.start(() -> inTurn(faults));
+    var servers = new ProcessFaults(fleet, new Striker(stage.history, seeds.split()));
+    while (main.isAlive()) {
+      servers.server(fleet.servers);
+      Threads.sleep(PageJudge.RECOVERY_MS);
+    }
+  }
+
   /** One relay is always well, so the longer bound excuses only a server that cannot hear it. */
   private void strikeAllButTheFeed() throws Exception {
     var servers = new ProcessFaults(fleet, new Striker(stage.history, seeds.split()));
@@ -237,16 +249,24 @@ public final class FeedTrial {
     }
   }
 
-  private void settle() throws Exception {
+  private void readBack() throws Exception {
     Threads.sleep(PageJudge.RECOVERY_MS);
     load.stop();
     Threads.sleep(kind.backend.boundMs());
     List<Key> written = stage.history.writes.stream().map(Write::key).distinct().toList();
     stage.read(Read.FINAL, written, fleet.servers);
+  }
+
+  private void settle() throws Exception {
+    readBack();
     stage.verdict.check(
         Promise.FEEDS_RETURN, entriesLast(FEED_RETURN_MS), () -> "not by " + History.now());
     if (kind.has(Trait.CARRIED)) {
       checkCarried();
+    }
+    if (kind == TrialKind.EVENT_VALUES) {
+      strikeWhileValuesAreCarried();
+      readBack();
     }
     pieces.forEach(Piece::judge);
     fleet.checkNoFeedAccused();
