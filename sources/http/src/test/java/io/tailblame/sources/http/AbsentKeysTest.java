@@ -336,6 +336,9 @@ class AbsentKeysTest {
           11           | 'missing':[{'id':'@','why':'Too many connections'}]
           11           | 'missing':[{'id':'@','why':'backend: deadline exceeded'}]
           b            | 'not_found':{'@':'no healthy replica'}
+          11           | 'missing':{'@':'no instances found in service discovery'}
+          11           | 'missing':{'@':'db2 is not in service'}
+          11           | 'missing':{'@':'No instance for serviceId prices'}
           b            | 'not_found':{'@':'Table prices does not exist'}
           """)
   void aKeyMakesNoFailureLookLikeAnAbsence(String key, String report) {

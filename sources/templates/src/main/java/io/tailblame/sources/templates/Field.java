@@ -5,11 +5,12 @@ import static io.tailblame.sources.templates.UsualWords.ALARMING;
 import static io.tailblame.sources.templates.UsualWords.ALL_WELL;
 import static io.tailblame.sources.templates.UsualWords.EFFORT;
 import static io.tailblame.sources.templates.UsualWords.GOOD_STATUS;
-import static io.tailblame.sources.templates.UsualWords.HARMLESS;
+import static io.tailblame.sources.templates.UsualWords.KIND_OF_KEY;
 import static io.tailblame.sources.templates.UsualWords.MACHINERY;
 import static io.tailblame.sources.templates.UsualWords.ONLY_ABSENCE;
 import static io.tailblame.sources.templates.UsualWords.OUTAGE;
 import static io.tailblame.sources.templates.UsualWords.PLAIN_ABSENCE;
+import static io.tailblame.sources.templates.UsualWords.SEARCHED;
 import static io.tailblame.sources.templates.UsualWords.SHARDS;
 import static io.tailblame.sources.templates.UsualWords.WITHDRAWN;
 import static io.tailblame.sources.templates.UsualWords.plain;
@@ -135,6 +136,7 @@ record Field(
     if (WITHDRAWN.has(plain(path.isEmpty() ? name : path.get(0)))) {
       return false; // It may have its items' data, such as "Oak table".
     }
-    return MACHINERY.isAmong(HARMLESS.removeFrom(words));
+    return MACHINERY.isAmong(
+        SEARCHED.removeFrom(KIND_OF_KEY.removeFrom(names) + " " + separate(text)));
   }
 }

@@ -58,9 +58,10 @@ enum UsualWords {
           + "|cluster|(?<!ob|pre)server|service|upstream|backend|endpoint|database|quorum|credential"
           + "|\\b((data|name)?node|(local|db|v)?host(name)?|route|(dis|re)?connect(ion|ed|ing)?|socket"
           + "|dns|table(space)?|column|index|indices|leader|token|certificate|exception)(e?s)?\\b"),
-  /** Beside a key: where it was looked for, or what kind of key it is. */
-  HARMLESS(
-      "\\b((not|found|exists?|missing) (in|from) (\\w+ ){0,2}?(database|table|index|service)|service ids?)\\b"),
+  /** Where a key was looked for, which is not what is missing. */
+  SEARCHED("\\b(not|found|exists?|missing) (in|from) (\\w+ ){0,2}?(database|table|index)\\b"),
+  /** In a name, says what kind of key a field lists. */
+  KIND_OF_KEY("\\bservice ids\\b"),
   /** What goes wrong with machinery. */
   OUTAGE(
       "shard|upstream|quorum|\\b(errors?|fail(s|ed|ing|ures?)?|unavailable|degraded|unreachable"
