@@ -13,6 +13,6 @@
 
 **Cost.** A MariaDB user needs `SLAVE MONITOR` for its replicas to be read, which the printed SQL grants. A replica that rewrites any name is not read, even if that is harmless.
 
-**Limits.** MySQL's filters are not checked with each fetch, which would add a statement to every one. A value that is fetched in a new filter's first second can be wrong.
+**Limits.** MySQL's filters are not checked with each fetch, which would add a statement to every one. A value that is fetched in a new filter's first second can be wrong. Before 10.11, MariaDB does not show its rewrites. That has no test, since no older server was at hand.
 
-**Tests.** In `MysqlReplicaTest`: `aFilterOfMysqlsIsRefusedUnlessItLeavesOutOnlyTheServersOwnTables`, `aFilterOfMariaDbsIsRefused` and `aReplicaThatIsInUseIsLeftOnceItGetsAFilter`.
+**Tests.** In `MysqlReplicaTest`: `aFilterOfMysqlsIsRefusedUnlessItLeavesOutOnlyTheServersOwnTables`, `aFilterOfMariaDbsIsRefused` and `aReplicaThatIsInUseIsLeftOnceItGetsAFilter`. `anOpenConnectionShowsNoHeartbeatThatFollowsAFilteredWrite` is expected to fail. It runs a fetch's query for the heartbeat itself, so that it does not race the next check.

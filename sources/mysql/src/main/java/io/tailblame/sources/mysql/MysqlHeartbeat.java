@@ -33,13 +33,18 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
       """
           .formatted(TABLE);
 
+  /**
+   * A user who may read {@code mysql} sees every user's rights. A role's rights are not listed
+   * under its user, so one who has a role still tries the grant.
+   */
   private static final String GRANT =
       """
       -- A replica shows its filters only to a user with this right.
       SET @tailblame_mariadb = VERSION() LIKE '%%MariaDB%%';
       SET @tailblame_step = CONCAT('GRANT ', IF(@tailblame_mariadb, '%s', '%s'), ' TO ', %s);
       SET @tailblame_step = IF(EXISTS (SELECT 1 FROM information_schema.USER_PRIVILEGES
-          WHERE IS_GRANTABLE = 'YES' AND PRIVILEGE_TYPE = IF(@tailblame_mariadb, 'SLAVE MONITOR', 'SELECT')),
+          WHERE IS_GRANTABLE = 'YES' AND PRIVILEGE_TYPE = IF(@tailblame_mariadb, 'SLAVE MONITOR', 'SELECT')
+            AND (REPLACE(GRANTEE, '''', '') = CURRENT_USER() OR CURRENT_ROLE() <> 'NONE')),
         @tailblame_step,
         CONCAT('SELECT ''No replica is read until an administrator has run: ', REPLACE(@tailblame_step, '''', ''''''), ''' AS tailblame'));
       PREPARE tailblame_step FROM @tailblame_step;

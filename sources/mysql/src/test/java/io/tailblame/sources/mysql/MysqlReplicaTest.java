@@ -30,6 +30,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
+  private static final String IGNORE_TABLES =
+      "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (%s); START REPLICA";
+  private static final String READING_OWNER =
+      "GRANT ALL ON shop.* TO %1$s WITH GRANT OPTION; GRANT SELECT ON *.* TO %1$s";
+
   private ScratchMysql replica;
   private OpenSource source;
   private OpenFeed feed;
@@ -164,12 +169,51 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   }
 
   @Test
+  void theScriptGoesOnForAnOwnerWhoMayReadEverySchema() {
+    assertThat(failureOfScriptFor(READING_OWNER, false)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the script takes other users' rights for the role's",
+      withExceptions = AssertionError.class)
+  void theScriptGoesOnForSuchAnOwnerWhoHasARole() {
+    assertThat(failureOfScriptFor(READING_OWNER, true)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdministratorsScriptGrantsTheRightToSeeFilters(boolean byRole) {
+    String right = flavour == Flavour.MYSQL ? Replication.MYSQL_RIGHT : Replication.MARIADB_RIGHT;
+    db.sql("REVOKE " + right + " FROM follower");
+
+    assertThat(failureOfScriptFor("GRANT ALL ON *.* TO %s WITH GRANT OPTION", byRole)).isNull();
+    assertThat(db.sql("SHOW GRANTS FOR follower").replace("`", "")).contains(right);
+  }
+
+  /** Runs the SQL for replicas as a new user, who has some grants itself or by its role. */
+  private Throwable failureOfScriptFor(String grants, boolean byRole) {
+    db.sql("DROP USER IF EXISTS runner; DROP ROLE IF EXISTS staff; CREATE USER runner");
+    if (byRole) {
+      db.sql(
+          "CREATE ROLE staff; GRANT staff TO runner; SET DEFAULT ROLE staff %s runner"
+              .formatted(flavour == Flavour.MYSQL ? "TO" : "FOR"));
+    }
+    db.sql(grants.formatted(byRole ? "staff" : "runner"));
+    return catchThrowable(
+        () -> {
+          try (Connection runner =
+              DriverManager.getConnection(db.url() + "?allowMultiQueries=true", "runner", "")) {
+            Jdbc.execute(runner, backendAt(db.url()).replicaSql());
+          }
+        });
+  }
+
+  @Test
   void aReplicaThatIsInUseIsLeftOnceItGetsAFilter() {
     assumeTrue(flavour == Flavour.MYSQL);
-    String filter =
-        "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (%s); START REPLICA";
     awaitReplica();
-    replica.sql(filter.formatted("shop.p"));
+    replica.sql(IGNORE_TABLES.formatted("shop.p"));
     try {
       db.sql("UPDATE p SET v = 'new'");
       letTheBoundPass();
@@ -177,7 +221,32 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
       assertThat(Outcomes.of("1").allowing(Duration.ofHours(1)).from(source))
           .containsExactly("new");
     } finally {
-      replica.sql(filter.formatted(""));
+      replica.sql(IGNORE_TABLES.formatted(""));
+    }
+  }
+
+  /** It asks as a fetch does between two checks of the filters. */
+  @Test
+  @ExpectedToFail(
+      value = "filters are checked once a second, not with each fetch",
+      withExceptions = AssertionError.class)
+  void anOpenConnectionShowsNoHeartbeatThatFollowsAFilteredWrite() throws Exception {
+    assumeTrue(flavour == Flavour.MYSQL);
+    awaitReplica();
+    Heartbeat heartbeat = Heartbeat.of(replica, "filtered");
+    try (Connection open =
+        MysqlHeartbeat.connectToReplica(new MysqlLogin(replica.url(), "follower", null))) {
+      replica.sql(IGNORE_TABLES.formatted("shop.p"));
+      db.sql(
+          "UPDATE p SET v = 'new'; INSERT INTO %s VALUES (%s, 20, NOW())"
+              .formatted(MysqlHeartbeat.TABLE, heartbeat.id()));
+      String atThatBeat =
+          "SELECT DISTINCT v FROM p, %s WHERE nanos = 20".formatted(MysqlHeartbeat.TABLE);
+      eventually().until(() -> replica.sql(atThatBeat), "old"::equals);
+
+      assertThat(Jdbc.rows(open, MysqlHeartbeat.query(heartbeat))).isEmpty();
+    } finally {
+      replica.sql(IGNORE_TABLES.formatted(""));
     }
   }
 
@@ -201,12 +270,21 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     awaitReplica();
     db.sql(
         """
+        -- The standby's own early transactions would stop the primary's applier.
+        SET GLOBAL gtid_purged = CONCAT('+', GTID_SUBTRACT('%s', @@gtid_executed));
         CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %s, SOURCE_USER = 'root', SOURCE_AUTO_POSITION = 1;
         START REPLICA
         """
-            .formatted(replica.port()));
-    try (OpenSource active = backendAt(db.url()).openSource()) {
-      assertThat(Outcomes.of("1").from(active)).containsExactly("old");
+            .formatted(replica.sql("SELECT @@gtid_executed"), replica.port()));
+    try {
+      String sent = replica.sql("DROP TABLE IF EXISTS absent; SELECT @@gtid_executed");
+      assertThat(db.sql("SELECT WAIT_FOR_EXECUTED_GTID_SET('%s', 30)".formatted(sent)))
+          .isEqualTo("0");
+      try (OpenSource active = backendAt(db.url()).openSource()) {
+        assertThat(Outcomes.of("1").from(active)).containsExactly("old");
+      }
+      assertThat(db.sql("SELECT SERVICE_STATE FROM performance_schema.replication_applier_status"))
+          .isEqualTo("ON");
     } finally {
       db.sql("STOP REPLICA; RESET REPLICA ALL");
     }
