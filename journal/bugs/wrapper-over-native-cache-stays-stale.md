@@ -6,9 +6,9 @@
 
 **Cause.** It shared a native cache with tailblame's, and so was taken for a decorator. But it kept values in that native cache.
 
-**Fix.** A subclass of a plain cache counts as an unknown class.
+**Fix.** A subclass of a plain cache counts as an unknown class. That covers only annotations: [the app's own calls still have no bound](wrapper-over-native-cache-stale-by-hand.md).
 
-**Cost.** It stores nothing.
+**Cost.** Annotated methods store nothing in it.
 
 **Still open.** That cures only annotated methods. The app's own calls go from its wrapper straight to [the native cache](native-cache-goes-stale.md), so 117 of 2,478 reads were still stale in a run that mixed both.
 

@@ -25,6 +25,7 @@ import org.springframework.beans.factory.config.DependencyDescriptor;
 import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.util.LambdaSafe;
+import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
 import org.springframework.cache.support.CompositeCacheManager;
@@ -106,11 +107,18 @@ final class BootsManager implements AutoCloseable {
             && ClassUtils.isPresent(manager, CLASSES)
             && (bean == null
                 || (ClassUtils.isPresent(bean, CLASSES)
-                    && beans.getBeanNamesForType(classOf(bean)).length > 0)))) {
+                    && beans.getBeanNamesForType(classOf(bean)).length > 0))
+            && !prefersAnotherToGrids())) {
       throw new IllegalStateException(
           "tailblame cannot tell whether the caches of %s read or write through. If any does, declare a %s bean. If none does, set spring.cache.type=caffeine"
               .formatted(kind, ClassUtils.getShortName(manager)));
     }
+  }
+
+  /** Spring Boot tries the app's cache beans first, and then JCache. */
+  private boolean prefersAnotherToGrids() {
+    return beans.getBeanNamesForType(Cache.class, true, false).length > 0
+        || jcaches.obtain().isPresent();
   }
 
   private Optional<CacheManager> makeJCaches() {

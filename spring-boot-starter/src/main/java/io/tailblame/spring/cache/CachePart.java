@@ -99,11 +99,13 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
 
   @Override
   public @Nullable ValueWrapper putIfAbsent(Object key, @Nullable Object value) {
-    if (replaced == null || !WriteThrough.isDataGrid(replaced)) {
+    if (replaced == null
+        || !(WriteThrough.isDataGrid(replaced) || WriteThrough.isRuledOut(replaced))) {
       return Cache.super.putIfAbsent(key, value);
     }
     whole.announce(CacheKey.of(key).change());
-    return replaced.putIfAbsent(key, value);
+    ValueWrapper present = replaced.putIfAbsent(key, value);
+    return WriteThrough.isDataGrid(replaced) ? present : null; // Redis's value has no bound.
   }
 
   @Override
@@ -124,23 +126,25 @@ record CachePart(TailblameCache whole, Object store, @Nullable Cache replaced) i
     unload(Cache::clear);
   }
 
-  /** Unlike {@link #evict}, this is not put off by a decorator that waits for the commit. */
+  /** Unlike {@link #evict}, this is put off neither by a decorator nor by Redis's writer. */
   @Override
   public boolean evictIfPresent(Object key) {
-    immediate().evict(key);
+    whole.announce(CacheKey.of(key).change());
+    if (replaced != null) {
+      replaced.evictIfPresent(key);
+    }
+    unload(loading -> loading.evict(key));
     return false;
   }
 
   @Override
   public boolean invalidate() {
-    immediate().clear();
+    whole.announce(CacheKey.EVERY_KEY);
+    if (replaced != null) {
+      replaced.invalidate();
+    }
+    unload(Cache::clear);
     return false;
-  }
-
-  private CachePart immediate() {
-    return replaced == null
-        ? this
-        : new CachePart(whole, store, SpringsCaches.undecorated(replaced));
   }
 
   /** Evicts a loader's values now, and again once no thread can load the rows as they were. */

@@ -21,15 +21,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Namesakes implements AutoCloseable {
   private static final long PAUSE_MILLIS = 500;
+
+  /** It starts from each table's grants, since a login may be able to take thousands of roles. */
   private static final String QUERY =
       """
       SELECT 1 FROM pg_class found JOIN pg_class other USING (relname)
       WHERE found.oid = to_regclass(?) AND other.oid <> found.oid
         AND other.relkind IN ('r', 'p') AND other.relpersistence <> 't'
-        AND EXISTS (
-          SELECT FROM unnest(ARRAY(
-            SELECT oid FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER'))) AS usable
-          WHERE has_table_privilege(usable, other.oid, 'SELECT'))
+        AND (has_table_privilege(session_user, other.oid, 'SELECT')
+          OR EXISTS (
+            SELECT FROM aclexplode(coalesce(other.relacl, acldefault('r', other.relowner)))
+            WHERE privilege_type = 'SELECT' AND pg_has_role(session_user, grantee, 'MEMBER'))
+          OR EXISTS (
+            SELECT FROM pg_roles WHERE (rolsuper OR rolname = 'pg_read_all_data')
+              AND pg_has_role(session_user, oid, 'MEMBER')))
       LIMIT 1
       """;
 

@@ -22,6 +22,7 @@ final class WriteThrough {
   private static final List<String> GRIDS =
       List.of(
           "com.hazelcast.",
+          "com.oracle.coherence.",
           "com.tangosol.",
           "org.apache.geode.",
           "org.apache.ignite.",

@@ -81,6 +81,18 @@ class BootsManagerTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the app's own calls go from its wrapper straight to the native cache",
+      withExceptions = AssertionError.class)
+  void whatTheAppLoadsThroughSuchAWrapperLastsUnderTwoSeconds() {
+    try (Shop shop =
+        Shop.withNoDatabase(
+            Subclassing.class, "tailblame.cacheable.caches.sales.max-staleness=2s")) {
+      assertThat(Shop.lasts(() -> shop.cache().get(1L, UUID::randomUUID))).isFalse();
+    }
+  }
+
   static class SkippingOurs extends Wrapping {
     @Override
     public Object postProcessAfterInitialization(Object bean, String name) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.benmanes.caffeine.jcache.spi.CaffeineCachingProvider;
+import com.hazelcast.core.HazelcastInstance;
 import com.hazelcast.fake.GridMap;
+import com.oracle.coherence.fake.ClientMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +33,7 @@ import org.springframework.cache.transaction.TransactionAwareCacheDecorator;
 import org.springframework.context.annotation.Bean;
 import org.springframework.data.redis.cache.RedisCacheManager;
 import org.springframework.data.redis.cache.RedisCacheWriter;
+import org.springframework.data.redis.serializer.RedisSerializer;
 
 /** Caches whose puts save the app's rows, and whose evictions delete them. */
 @Timeout(120)
@@ -121,6 +124,25 @@ class WriteThroughTest {
         .hasMessageContaining("declare a HazelcastCacheManager bean");
   }
 
+  @Test
+  void aHazelcastInstanceStopsTheAppOnlyIfSpringBootPrefersNothingElse() {
+    String noJCache = "spring.cache.jcache.provider=";
+    assertThatThrownBy(() -> Shop.withNoDatabase(HazelcastInstance.class, noJCache).close())
+        .hasMessageContaining("declare a HazelcastCacheManager bean");
+
+    Shop.withNoDatabase(HazelcastInstance.class, JCaches.class, noJCache).close();
+    Shop.withNoDatabase(HazelcastInstance.class).close();
+    try (Shop shop = Shop.withNoDatabase(HazelcastInstance.class, OwnClass.class, noJCache)) {
+      assertPutsAreSaved(shop);
+    }
+  }
+
+  @Test
+  void coherencesGrpcClientIsAGrid() {
+    assertThat(WriteThrough.isDataGrid(new ConcurrentMapCache("sales", new ClientMap(), true)))
+        .isTrue();
+  }
+
   static class Deferring extends OwnClass {
     @Bean
     @Override
@@ -156,7 +178,11 @@ class WriteThroughTest {
                   (MethodInterceptor)
                       call -> {
                         calls.add(call.getMethod().getName());
-                        return null;
+                        return switch (call.getMethod().getName()) {
+                          case "evictIfPresent", "invalidate" -> true;
+                          case "putIfAbsent" -> RedisSerializer.java().serialize("stale");
+                          default -> null;
+                        };
                       }))
           .build();
     }
@@ -169,6 +195,26 @@ class WriteThroughTest {
       shop.cache().put(1L, "new");
 
       assertThat(shop.context().getBean(Redis.class).calls).containsExactly("evict");
+    }
+  }
+
+  @Test
+  void putIfAbsentNeitherDeletesNorReturnsWhatRedisHas() {
+    try (Shop shop = Shop.withNoDatabase(Redis.class)) {
+      assertThat(shop.cache().putIfAbsent(1L, "new")).isNull();
+
+      assertThat(shop.context().getBean(Redis.class).calls).containsExactly("putIfAbsent");
+    }
+  }
+
+  @Test
+  void redisGetsAnImmediateEvictionAsOne() {
+    try (Shop shop = Shop.withNoDatabase(Redis.class)) {
+      shop.cache().evictIfPresent(1L);
+      shop.cache().invalidate();
+
+      assertThat(shop.context().getBean(Redis.class).calls)
+          .containsExactly("evictIfPresent", "invalidate");
     }
   }
 
