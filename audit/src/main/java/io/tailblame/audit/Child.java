@@ -61,7 +61,14 @@ public final class Child {
   }
 
   public boolean hasLogged(String words) throws IOException {
-    return Files.readString(directory.resolve("log")).contains(words);
+    return timesLogged(words) > 0;
+  }
+
+  public long timesLogged(String words) throws IOException {
+    return Files.readString(directory.resolve("log"))
+        .lines()
+        .filter(line -> line.contains(words))
+        .count();
   }
 
   public static List<String> words(String command) {

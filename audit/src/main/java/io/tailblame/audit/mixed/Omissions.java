@@ -14,7 +14,9 @@ import io.tailblame.audit.Threads;
 import io.tailblame.audit.Threads.Task;
 import io.tailblame.audit.Verdict;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -43,16 +45,22 @@ final class Omissions {
       }
     }
     Threads.sleep(PageJudge.RECOVERY_MS);
+    // A service that lost its log in an earlier part may have been disbelieved for a while too.
+    Map<Child, Long> earlier = new HashMap<>();
+    for (Child server : servers) {
+      earlier.put(server, verdicts(server));
+    }
     Task omit =
         () -> {
           fleet.service(BACKEND).omits = key -> true;
           Key.range(BACKEND, 1, BACKEND.keys).forEach(load::write);
           double giveUp = History.now() + PATIENCE_MS;
           for (Child server : servers) {
-            while (!distrusts(server) && History.now() < giveUp) {
+            long before = earlier.getOrDefault(server, 0L);
+            while (verdicts(server) == before && History.now() < giveUp) {
               Threads.sleep(100);
             }
-            verdict.check(Promise.FEED_CAUGHT, distrusts(server), () -> server.name);
+            verdict.check(Promise.FEED_CAUGHT, verdicts(server) > before, () -> server.name);
           }
         };
     double from = History.now();
@@ -61,7 +69,7 @@ final class Omissions {
     Threads.sleep(WATCH_MS);
   }
 
-  private static boolean distrusts(Child server) throws IOException {
-    return server.hasLogged(BACKEND.label + " is no longer believed");
+  private static long verdicts(Child server) throws IOException {
+    return server.timesLogged(BACKEND.label + " is no longer believed");
   }
 }
