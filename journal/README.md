@@ -84,6 +84,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [warm-up](warm-up.md) | Can a server finish compiling before it is ready? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [the allocator's fixes](allocator-fixes-measured.md) | What did mending the allocator's measurements cost? |
+| | [the checks of 0.8.0](checks-of-0.8.0.md) | What did the fault runs show after the fixes, and what did the fixes cost? |
 | | [baselines](baselines.md) | Are the rivals as strong as they should be? |
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
 | | [bench load](bench-load.md) | How is load made cheap, and spread over machines? |

@@ -6,6 +6,7 @@
 | --- | --- |
 | [abandoned-page-counts-as-served](abandoned-page-counts-as-served.md) | A page whose client had closed its socket counted as served |
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
+| [active-primary-of-pair-is-refused](active-primary-of-pair-is-refused.md) | A MySQL primary with an idle applier failed every lookup |
 | [actuator-cannot-clear-cache](actuator-cannot-clear-cache.md) | The actuator could not clear a cache by name |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
 | [added-header-cannot-be-undone](added-header-cannot-be-undone.md) | A header that an edit had added could not be taken back |
@@ -26,6 +27,7 @@
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [audit-commit-clears-cache](audit-commit-clears-cache.md) | An audit row's commit cleared a whole cache |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
+| [backup-from-before-upgrade-fails-to-restore](backup-from-before-upgrade-fails-to-restore.md) | A dump from before the upgrade failed to restore, after it had dropped the app's tables |
 | [backup-role-in-two-groups-fails](backup-role-in-two-groups-fails.md) | A backup role that read the tables through two groups lost its dumps |
 | [bad-certificate-gets-host-blocked](bad-certificate-gets-host-blocked.md) | A bad certificate got the app's machine blocked by MySQL |
 | [bad-gateway-fails-good-keys](bad-gateway-fails-good-keys.md) | One shard's 502s made the healthy shards' lookups time out |
@@ -50,6 +52,7 @@
 | [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) | Handlers of failure that blocked took a thread each |
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
 | [boots-caffeine-spec-is-dropped](boots-caffeine-spec-is-dropped.md) | A loader's values lost the app's expiry and size limit |
+| [boots-hazelcast-loses-puts](boots-hazelcast-loses-puts.md) | Puts were lost if Spring Boot would have made a grid's manager |
 | [boots-jcache-loses-written-puts](boots-jcache-loses-written-puts.md) | Puts to a write-through JCache of Spring Boot's manager were lost |
 | [boots-manager-name-is-gone](boots-manager-name-is-gone.md) | Apps that name, advise or wrap Spring Boot's manager fail |
 | [boots-redis-prefix-merges-tenants](boots-redis-prefix-merges-tenants.md) | Tenants that Spring Boot's Redis settings kept apart shared their values |
@@ -99,6 +102,7 @@
 | [closed-link-fails-next-miss](closed-link-fails-next-miss.md) | The first miss after Redis closes a busy connection fails |
 | [cluster-forgets-old-password](cluster-forgets-old-password.md) | Once one Redis node took a new password, no other was offered the old one |
 | [cluster-switch-leaves-stale-copies](cluster-switch-leaves-stale-copies.md) | One Redis Cluster's feed renewed another's values |
+| [coherence-grpc-client-is-no-grid](coherence-grpc-client-is-no-grid.md) | Coherence's gRPC client was not known as a grid |
 | [cold-fill-says-space-is-no-help](cold-fill-says-space-is-no-help.md) | Just after a cold fill, `status` said that more space would not help |
 | [compaction-leaves-older-carried-value](compaction-leaves-older-carried-value.md) | Compaction left a server with an older carried value |
 | [compilation-count-follows-the-clock](compilation-count-follows-the-clock.md) | A test of the warm-up counted what a feed's timers got compiled |
@@ -139,6 +143,7 @@
 | [decimal-ids-give-not-found](decimal-ids-give-not-found.md) | Neighbouring DECIMAL ids were "not found" |
 | [decoder-failure-unwrapped](decoder-failure-unwrapped.md) | A decoder's exception got past catch (LookupException) |
 | [deep-overload-gets-no-budget](deep-overload-gets-no-budget.md) | A queue longer than a fetch's lifetime got no budget |
+| [default-tables-scan-other-schemas](default-tables-scan-other-schemas.md) | A Kafka feed on one MySQL table surveyed every schema of the server |
 | [delayed-drop-outlives-bound](delayed-drop-outlives-bound.md) | A drop's time on the wire was added to its 2 s |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
 | [deploy-empties-long-bound-backend](deploy-empties-long-bound-backend.md) | A deploy empties a backend that has a longer bound and no feed |
@@ -174,13 +179,15 @@
 | [early-key-lookup-loses-inner-commit](early-key-lookup-loses-inner-commit.md) | A key that was worked out early lost a confirmed inner write |
 | [early-key-lookup-rolls-write-back](early-key-lookup-rolls-write-back.md) | A key that was worked out at a suspension rolled the write back |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
+| [edited-backend-passes-fetch-cap](edited-backend-passes-fetch-cap.md) | A backend that an edit opens anew gets twice `max_fetches` |
 | [editions-lose-zeros](editions-lose-zeros.md) | gRPC's JSON lost zeros in files that use Protobuf's editions |
+| [ehcache-template-writer-deletes-rows](ehcache-template-writer-deletes-rows.md) | The writer of an Ehcache template was not recognised |
 | [embedded-dns-cached-30-s](embedded-dns-cached-30-s.md) | An embedded cache followed a DNS name 30 s late |
 | [embedded-feed-stays-with-old-kafka](embedded-feed-stays-with-old-kafka.md) | An embedded feed stayed with the old Kafka cluster after its name had moved |
 | [empty-batch-fails-without-witness](empty-batch-fails-without-witness.md) | Every lookup failed in a region that had no items |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
-| [ended-verdict-revives-values](ended-verdict-revives-values.md) | A server that never reached its feed serves old values again after a verdict |
+| [ended-verdict-revives-values](ended-verdict-revives-values.md) | A server that never reached its feed served old values again after a verdict |
 | [ending-threads-stall-new-ones](ending-threads-stall-new-ones.md) | After a burst of blocked callbacks, no thread could start for over a second |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [entity-keys-share-one-entry](entity-keys-share-one-entry.md) | Keys with one hash code shared one entry |
@@ -193,9 +200,10 @@
 | [exact-tmpfs-leaves-no-room-for-policy](exact-tmpfs-leaves-no-room-for-policy.md) | On a tmpfs of the cache's own size, no policy was saved |
 | [exchanged-table-stays-not-found](exchanged-table-stays-not-found.md) | A Kafka feed missed a table that was exchanged with a partition and back |
 | [expired-self-signed-certificate-is-taken](expired-self-signed-certificate-is-taken.md) | An expired self-signed certificate was taken |
-| [expiring-values-undo-verdict](expiring-values-undo-verdict.md) | Values with a time to live pass the guard against a caught feed |
+| [expiring-values-undo-verdict](expiring-values-undo-verdict.md) | Values with a time to live passed the guard against a caught feed |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
+| [failed-node-reads-as-not-found](failed-node-reads-as-not-found.md) | A failed node's keys were "not found", in a list of absent keys |
 | [failed-second-start-hides-drops](failed-second-start-hides-drops.md) | A second start by mistake cut the running server off from drops |
 | [failed-shard-read-as-absence](failed-shard-read-as-absence.md) | "No such host" was read as "no such key" |
 | [failing-backend-gets-unlimited-retries](failing-backend-gets-unlimited-retries.md) | A backend that began to fail got every miss twice |
@@ -241,6 +249,7 @@
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
 | [get-then-put-never-hits](get-then-put-never-hits.md) | The app's own get and put never hit in a lasting cache |
 | [grant-within-one-fetch](grant-within-one-fetch.md) | A grant that came and went within one fetch left its value cached |
+| [grid-get-with-loader-overwrites-rows](grid-get-with-loader-overwrites-rows.md) | A get with a loader ignored the grid, so the next put overwrote its row |
 | [group-changes-exhaust-heap](group-changes-exhaust-heap.md) | One group change in each of many backends filled the heap |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
@@ -252,6 +261,7 @@
 | [grpc-error-status-gives-not-found](grpc-error-status-gives-not-found.md) | An error inside a gRPC reply gave "not found" |
 | [grpc-json-fails-on-any](grpc-json-fails-on-any.md) | An `Any` of a type that was not imported failed its lookup |
 | [grpc-json-ignores-max-staleness](grpc-json-ignores-max-staleness.md) | JSON from reflected descriptors lasted under 2 s, whatever the feed or bound |
+| [grpc-not-found-list-fails-tablets](grpc-not-found-list-fails-tablets.md) | A gRPC `not_found` list failed two absent keys with "table" in them |
 | [grpc-zero-status-gives-not-found](grpc-zero-status-gives-not-found.md) | A status whose zero means failure gave "not found", and absent keys failed |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-after-quiet-cuts-reply](half-close-after-quiet-cuts-reply.md) | A half-close after a quiet spell cut a large reply short |
@@ -264,6 +274,7 @@
 | [handover-evicts-pinned-backend](handover-evicts-pinned-backend.md) | A handover evicted another backend far below its pin |
 | [handover-skips-keys-in-use](handover-skips-keys-in-use.md) | A handover left behind the keys that were being read |
 | [hasty-restart-revives-dropped-values](hasty-restart-revives-dropped-values.md) | A restart that overlapped the old process revived dropped values |
+| [hazelcast-beside-jcache-stops-app](hazelcast-beside-jcache-stops-app.md) | A JCache app that had a HazelcastInstance did not start |
 | [healed-split-minority-leader-wins](healed-split-minority-leader-wins.md) | After a split healed, the leader of one server unseated the leader of four |
 | [healed-split-takes-losers-policy](healed-split-takes-losers-policy.md) | After a split healed, the loser's policy came into force |
 | [healed-zone-owned-nothing](healed-zone-owned-nothing.md) | A zone that had only been cut off owned no keys for a minute |
@@ -299,6 +310,7 @@
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
 | [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
+| [immediate-eviction-deletes-later-write](immediate-eviction-deletes-later-write.md) | An immediate eviction was put off, and deleted a later write |
 | [incomplete-watch-is-trusted](incomplete-watch-is-trusted.md) | A watch that omits a table is trusted |
 | [inherited-collector-stops-start](inherited-collector-stops-start.md) | A collector named in the environment stopped every start |
 | [init-connect-holds-table-lock](init-connect-holds-table-lock.md) | With autocommit off in init_connect, a fetch kept its table's lock |
@@ -308,6 +320,7 @@
 | [invalidate-lost-in-clean-stop](invalidate-lost-in-clean-stop.md) | An `invalidate` during a clean stop reached no other server |
 | [java25-get-runs-other-tasks](java25-get-runs-other-tasks.md) | On Java 25 a blocking lookup still ran the app's other tasks |
 | [java25-stage-join-refused](java25-stage-join-refused.md) | Joining a plain stage of a lookup was refused in a large fan-out |
+| [jcache-bean-evictions-are-lost](jcache-bean-evictions-are-lost.md) | Evictions through a JCache manager reached no annotated cache |
 | [jdbc-escape-bad-row-fails-all](jdbc-escape-bad-row-fails-all.md) | With a JDBC escape in the query, one bad row failed its batch |
 | [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
 | [joined-view-worked-out-per-key](joined-view-worked-out-per-key.md) | A grouped view that was joined on another column was worked out for each key |
@@ -370,7 +383,10 @@
 | [last-insert-id-becomes-zero](last-insert-id-becomes-zero.md) | On a watched table, LAST_INSERT_ID(expr) gives the driver 0 |
 | [last-unsent-write-is-missed](last-unsent-write-is-missed.md) | A writer that could not insert its evictions left stale values when it crashed |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
+| [late-group-drop-is-handed-back](late-group-drop-is-handed-back.md) | A peer that heard a group's drop late handed its values back |
 | [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
+| [late-jcache-loses-puts](late-jcache-loses-puts.md) | A write-through JCache that was made after the start lost its puts |
+| [late-jcache-of-boots-manager-loses-puts](late-jcache-of-boots-manager-loses-puts.md) | A late JCache in Spring Boot's manager lost its puts |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
 | [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
@@ -380,6 +396,7 @@
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
 | [loader-adds-age-to-cached-value](loader-adds-age-to-cached-value.md) | A loader that called a cached method passed the bound |
+| [loader-bean-slows-bulk-evictions](loader-bean-slows-bulk-evictions.md) | With a CacheLoader, a transaction's evictions took quadratic time |
 | [loader-cache-of-named-manager-stays-stale](loader-cache-of-named-manager-stays-stale.md) | A loading cache whose manager is named has no bound |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [loader-reads-annotated-cache](loader-reads-annotated-cache.md) | A loader could read an annotated cache, and served stale values |
@@ -435,6 +452,7 @@
 | [mysql-setup-aborts-transactions](mysql-setup-aborts-transactions.md) | MySQL's set-up aborts transactions that read a watched table and then write it |
 | [named-manager-takes-evictions](named-manager-takes-evictions.md) | An eviction that named the app's old manager was lost |
 | [named-value-returns-from-peer](named-value-returns-from-peer.md) | Peers handed out values that the feed had replaced long before |
+| [namesake-search-loads-database](namesake-search-loads-database.md) | The search for namesakes took a core of the database |
 | [naming-fleet-drops-kept-cache](naming-fleet-drops-kept-cache.md) | Naming a fleet emptied its kept caches |
 | [naming-fleet-forgets-policy](naming-fleet-forgets-policy.md) | With no `--state`, naming a fleet forgets its servers' policies |
 | [naming-splits-running-fleet](naming-splits-running-fleet.md) | A fleet that takes a name is split until every process has it |
@@ -452,7 +470,7 @@
 | [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |
 | [new-server-never-tells-returning-zone](new-server-never-tells-returning-zone.md) | A returning zone never heard a newer server's drops |
 | [new-server-reports-false-feed-reset](new-server-reports-false-feed-reset.md) | A new server reported a reset for drops from before it started |
-| [new-tenants-schema-stays-stale](new-tenants-schema-stays-stale.md) | A schema that is made while the app runs is not noticed |
+| [new-tenants-schema-stays-stale](new-tenants-schema-stays-stale.md) | A schema that is made while the app runs was not noticed |
 | [new-type-and-variable-block-edit](new-type-and-variable-block-edit.md) | An edit was refused if a backend got a new type and a new variable |
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
 | [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
@@ -477,6 +495,7 @@
 | [older-kept-cache-undoes-drops](older-kept-cache-undoes-drops.md) | A server that returned to an older kept cache undid the drops that it had heard elsewhere |
 | [one-401-discards-good-token](one-401-discards-good-token.md) | One 401 failed every lookup while the token server was down |
 | [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
+| [one-omission-two-verdicts](one-omission-two-verdicts.md) | One omitted write gave two verdicts in a row |
 | [one-pause-keeps-gate-strict](one-pause-keeps-gate-strict.md) | After one pause, a server refused much of every later burst |
 | [one-spell-buys-no-headroom](one-spell-buys-no-headroom.md) | A backend that has been slow only once may get no lasting headroom |
 | [one-success-frees-all-retries](one-success-frees-all-retries.md) | One success freed every queued retry |
@@ -487,9 +506,11 @@
 | [other-backends-drops-void-newcomers-pool](other-backends-drops-void-newcomers-pool.md) | One backend's drops made a new server refuse another backend's pool |
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
+| [other-schemas-dump-is-missed](other-schemas-dump-is-missed.md) | A Kafka feed missed a dump that was loaded in another MySQL schema than its URL's |
 | [other-schemas-table-restore-is-missed](other-schemas-table-restore-is-missed.md) | A Kafka feed missed the restore of a table in another schema than its URL's |
 | [other-schemas-tables-load-database](other-schemas-tables-load-database.md) | Other schemas' tables made a Kafka feed load its database |
 | [other-tables-partitions-stop-feed](other-tables-partitions-stop-feed.md) | Other tables' partitions stopped MySQL's feed |
+| [others-tracking-stops-redis-feed](others-tracking-stops-redis-feed.md) | Another app's client-side caching stopped a Redis feed |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
 | [outage-spends-next-faults-retries](outage-spends-next-faults-retries.md) | An outage left no retries for the next fault |
 | [outage-warning-is-learned-as-success](outage-warning-is-learned-as-success.md) | An outage's warning was learned as a success |
@@ -506,6 +527,7 @@
 | [owner-backup-fails](owner-backup-fails.md) | The owner's pg_dump failed after a superuser ran the set-up |
 | [owner-cannot-add-partitions](owner-cannot-add-partitions.md) | A table's owner could add no partition after a superuser ran the set-up |
 | [owner-code-runs-as-superuser](owner-code-runs-as-superuser.md) | A table's owner could run code as the superuser who made its trigger |
+| [owners-sql-stops-at-replica-grant](owners-sql-stops-at-replica-grant.md) | With replicas, the printed SQL stopped halfway for a database's owner |
 | [padded-char-id-is-never-evicted](padded-char-id-is-never-evicted.md) | A padded id of a char column was never evicted |
 | [padded-key-is-never-named](padded-key-is-never-named.md) | Under PAD_CHAR_TO_FULL_LENGTH, triggers named padded keys |
 | [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
@@ -541,6 +563,8 @@
 | [provisional-slow-reply](provisional-slow-reply.md) | A provisional value that was slow to arrive was renewed for good |
 | [proxy-close-repeats-fetch](proxy-close-repeats-fetch.md) | A request was sent again after a proxy had passed it on and closed |
 | [put-after-loaders-get-is-lost](put-after-loaders-get-is-lost.md) | A put after a get left a loader's old value |
+| [put-deletes-map-stores-rows](put-deletes-map-stores-rows.md) | A put deleted its row from a write-through cache |
+| [put-if-absent-deletes-redis-entry](put-if-absent-deletes-redis-entry.md) | putIfAbsent deleted the entry that Redis had |
 | [put-off-keys-keep-requests](put-off-keys-keep-requests.md) | Keys that `Retry-After` held back kept their whole requests alive |
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quick-connector-hides-its-restarts](quick-connector-hides-its-restarts.md) | A connector that started quickly hid its later restarts |
@@ -552,6 +576,7 @@
 | [ranking-under-with-per-key](ranking-under-with-per-key.md) | A ranking under WITH or ORDER BY is worked out for each key |
 | [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
 | [readded-backend-voids-next-restart](readded-backend-voids-next-restart.md) | A backend that had been removed and added again lost its entries at the next restart |
+| [reading-owners-sql-stops-at-grant](reading-owners-sql-stops-at-grant.md) | The SQL for replicas still stopped for an owner who may read every schema |
 | [ready-before-feedless-keys-return](ready-before-feedless-keys-return.md) | A restarted server was ready before it had its feedless backend's keys |
 | [ready-fails-skips-response](ready-fails-skips-response.md) | While callbacks were blocked, a page's own future failed |
 | [ready-future-shared](ready-future-shared.md) | A time limit on one page.ready() ended every later one |
@@ -565,6 +590,8 @@
 | [redis-error-shows-password](redis-error-shows-password.md) | A Redis with no `HELLO` showed its password to clients |
 | [redis-expiry-own-loader](redis-expiry-own-loader.md) | A loader on a Redis feed served expired keys |
 | [redis-hot-keys-backlog-drops-all](redis-hot-keys-backlog-drops-all.md) | A very large Redis backlog of the same keys drops every entry |
+| [redis-invalidate-deletes-later-put](redis-invalidate-deletes-later-put.md) | invalidate() on Redis deleted a later put |
+| [redis-keeps-value-after-get-and-put](redis-keeps-value-after-get-and-put.md) | A put after a get left the old value in the app's Redis cache |
 | [redis-oversize-fails-others](redis-oversize-fails-others.md) | A Redis value over 16 MB did not fail alone |
 | [redis-oversize-fetched-again](redis-oversize-fetched-again.md) | Several oversize Redis values in a batch were read over and over |
 | [redis-second-resetstat-hides-swapdb](redis-second-resetstat-hides-swapdb.md) | A second CONFIG RESETSTAT hid a SWAPDB |
@@ -600,9 +627,10 @@
 | [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
 | [replaced-view-key-fails-until-restart](replaced-view-key-fails-until-restart.md) | After a view is replaced by one whose key joins numbers, lookups fail until a restart |
-| [replacement-ignores-missed-verdict](replacement-ignores-missed-verdict.md) | A new server keeps and spreads values from a peer that missed a verdict |
+| [replacement-ignores-missed-verdict](replacement-ignores-missed-verdict.md) | A new server kept and spread values from a peer that missed a verdict |
 | [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
 | [replayed-rows-fire-no-trigger](replayed-rows-fire-no-trigger.md) | Rows that were replayed from a binary log stayed stale |
+| [replica-undoes-missed-drops](replica-undoes-missed-drops.md) | A lagging replica gave dropped values to a server that had missed the drops |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
 | [report-view-empties-backend](report-view-empties-backend.md) | Refreshing a materialized view that a report joined to a watched table dropped every entry |
@@ -610,8 +638,10 @@
 | [reset-clients-leak-connection-slots](reset-clients-leak-connection-slots.md) | Clients that reset kept their connection slots |
 | [reset-manager-loses-evictions](reset-manager-loses-evictions.md) | After resetCaches, evictions that named the old manager were lost |
 | [resolver-tenants-share-cache](resolver-tenants-share-cache.md) | One tenant got another's cached values |
+| [restart-empties-older-peer](restart-empties-older-peer.md) | A clean restart empties a backend on a peer of 0.7.0 |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
+| [restart-refetches-feedless-backend](restart-refetches-feedless-backend.md) | A restarted server fetched a small feedless backend's keys again |
 | [restart-resets-debezium-feed](restart-resets-debezium-feed.md) | A connector's restart reset a Debezium feed |
 | [restart-spreads-losers-policy](restart-spreads-losers-policy.md) | One disk gave the losing side's policy to a restarted cell |
 | [restart-takes-policy-back](restart-takes-policy-back.md) | A restart took a server's policy back |
@@ -620,7 +650,7 @@
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
 | [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gives up its entries |
 | [restarted-server-misses-rollback](restarted-server-misses-rollback.md) | A server that was away for a deploy and its rollback kept stale entries |
-| [restarted-server-takes-dropped-values](restarted-server-takes-dropped-values.md) | A server that has just restarted takes dropped values from a peer that wakes |
+| [restarted-server-takes-dropped-values](restarted-server-takes-dropped-values.md) | A drop that waited in a paused server's socket passed for a new one |
 | [restarted-sidecar-serves-dropped-values](restarted-sidecar-serves-dropped-values.md) | A restarted sidecar served dropped values until it met a peer |
 | [restarted-zone-tells-no-other-zone](restarted-zone-tells-no-other-zone.md) | A zone that restarted with no controller told no other zone of its drops |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
@@ -633,9 +663,11 @@
 | [reused-etag-hides-write](reused-etag-hides-write.md) | With `etags: true`, a reused tag hides a write |
 | [reused-node-leads-to-other-cluster](reused-node-leads-to-other-cluster.md) | A spare Redis node that joined another cluster took every lookup there |
 | [reused-token-fails-lookups-at-expiry](reused-token-fails-lookups-at-expiry.md) | Lookups failed at each expiry of a token that its server gives again |
+| [rewriting-replica-is-read](rewriting-replica-is-read.md) | A replica that rewrote another database's changes into the source's was read |
 | [robinhood-loses-removed-share](robinhood-loses-removed-share.md) | Under `robinhood`, a removed backend's share was lost |
 | [role-finds-another-table](role-finds-another-table.md) | A change table's feed asked for SQL that had already been run |
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
+| [rollback-leaves-head-unlogged](rollback-leaves-head-unlogged.md) | After a rollback to 0.7.0, a crash of PostgreSQL stopped the feed for good |
 | [rollback-resets-debezium-feed](rollback-resets-debezium-feed.md) | A write that was rolled back reset a Debezium feed |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
 | [rotated-password-blocks-writes](rotated-password-blocks-writes.md) | After a password rotation, evicting writes hung and failed |
@@ -657,8 +689,9 @@
 | [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
 | [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
 | [separate-feed-misses-failover](separate-feed-misses-failover.md) | A Kafka feed renewed values from an old primary |
+| [server-started-in-deploy-accuses-feed](server-started-in-deploy-accuses-feed.md) | A server that started during a deploy accused a sound feed |
 | [servlet-async-page-closed](servlet-async-page-closed.md) | The starter closed the page of a request that called startAsync() |
-| [session-keeps-uncommitted-entity](session-keeps-uncommitted-entity.md) | An entity that a request read uncommitted is cached later, and renewed |
+| [session-keeps-uncommitted-entity](session-keeps-uncommitted-entity.md) | An entity that a request read uncommitted was cached later, and renewed |
 | [setup-blocks-writes-during-backup](setup-blocks-writes-during-backup.md) | Running the set-up during a backup blocked writes until the backup ended |
 | [setup-commits-failed-migration](setup-commits-failed-migration.md) | The printed SQL committed a migration that then failed |
 | [setup-deadlocks-with-writers](setup-deadlocks-with-writers.md) | The set-up deadlocked with writers of two watched tables |
@@ -667,6 +700,7 @@
 | [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
 | [shedding-test-races-a-callback-thread](shedding-test-races-a-callback-thread.md) | A test of deadlines raced the thread that completes a lookup |
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
+| [shop-words-fail-absent-keys](shop-words-fail-absent-keys.md) | "Tablet" in a list of absent keys failed their lookups |
 | [short-batch-gives-not-found](short-batch-gives-not-found.md) | A batch that was cut short gave "not found" for keys that exist |
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
 | [shutdown-write-is-lost](shutdown-write-is-lost.md) | Writes failed while a Spring app stopped |
@@ -721,11 +755,13 @@
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
 | [standby-replaces-leaders-learning](standby-replaces-leaders-learning.md) | A standby that heard one server could replace what the leader had learned |
 | [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
+| [starting-server-takes-dropped-value](starting-server-takes-dropped-value.md) | A server that starts as 0.7.0 hears another zone's drops late |
 | [startup-write-loses-generated-key](startup-write-loses-generated-key.md) | A write at start-up evicts nothing under the app's own KeyGenerator |
 | [startup-write-never-evicts](startup-write-never-evicts.md) | A write during start-up evicted nothing |
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
+| [status-gives-billions-of-percent](status-gives-billions-of-percent.md) | `status` put a healthy backend at billions of percent of its ceiling |
 | [status-hides-nobackend](status-hides-nobackend.md) | `status` did not say which server lacked a backend |
 | [status-hides-why-a-feed-is-refused](status-hides-why-a-feed-is-refused.md) | `status` did not say why a feed was refused |
 | [status-keeps-dead-budget](status-keeps-dead-budget.md) | A lapsed fetch budget was shown for good |
@@ -749,6 +785,7 @@
 | [subscribers-change-table-grows](subscribers-change-table-grows.md) | A subscriber's copy of the change table grew for ever |
 | [suspend-hides-failover](suspend-hides-failover.md) | A suspend hid a failover |
 | [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
+| [suspended-server-ignores-drops](suspended-server-ignores-drops.md) | A server that had been suspended ignored the drops and verdicts that it missed |
 | [suspended-write-not-evicted](suspended-write-not-evicted.md) | A write in a NOT_SUPPORTED scope was evicted only when its method ended |
 | [switchover-seal-breaks-replication](switchover-seal-breaks-replication.md) | After a switchover, the feed wrote to the demoted primary |
 | [sync-callers-queue-singly](sync-callers-queue-singly.md) | Callers with sync = true loaded one after another |
@@ -777,6 +814,7 @@
 | [undecoded-table-renewed](undecoded-table-renewed.md) | A table whose writes are not decoded passed the proof |
 | [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
 | [undialled-peer-hears-no-drops](undialled-peer-hears-no-drops.md) | A server that its peers could not dial heard none of their drops |
+| [undiscovered-service-reads-as-not-found](undiscovered-service-reads-as-not-found.md) | A failure of service discovery read as "not found" |
 | [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
 | [undone-policy-stays-cached](undone-policy-stays-cached.md) | Values read under a policy that was made and dropped unseen stayed cached |
@@ -784,11 +822,14 @@
 | [unknown-words-give-not-found](unknown-words-give-not-found.md) | A shard's failure in unknown words gave "not found" |
 | [unlogged-write-stops-replicas](unlogged-write-stops-replicas.md) | A write with sql_log_bin off stopped every replica |
 | [unmet-peer-gets-no-deputies](unmet-peer-gets-no-deputies.md) | A server that started while cut off from a peer left its drops with no deputy |
+| [unpooled-backend-slows-restart](unpooled-backend-slows-restart.md) | An unpooled backend made a clean restart wait for nothing |
 | [unpooled-drops-empty-peers](unpooled-drops-empty-peers.md) | An unpooled backend's drops emptied it on other servers |
 | [unpooled-gateway-swallows-drops](unpooled-gateway-swallows-drops.md) | A gateway that was briefly unpooled swallowed drops |
 | [unread-change-table-grows](unread-change-table-grows.md) | A PostgreSQL change table grew for as long as no reader ran |
 | [unread-setting-fails-pooled-fetches](unread-setting-fails-pooled-fetches.md) | A setting that the query could not read failed every pooled lookup |
 | [unread-table-lock-fails-pooled-fetches](unread-table-lock-fails-pooled-fetches.md) | A lock on a table that the query never read failed every pooled lookup |
+| [unrelated-caffeine-bean-stops-app](unrelated-caffeine-bean-stops-app.md) | An unrelated Caffeine bean stopped the app |
+| [unseen-namesake-stays-stale](unseen-namesake-stays-stale.md) | A table that the app read after SET ROLE was not seen as a namesake |
 | [unseen-spring-transactions](unseen-spring-transactions.md) | Three kinds of Spring transaction missed their repeat |
 | [unsent-eviction-stays-stale](unsent-eviction-stays-stale.md) | An eviction that cannot be inserted leaves other instances stale |
 | [unusable-certificate-passes-check](unusable-certificate-passes-check.md) | A relay was ready with a certificate that nobody accepted |
@@ -796,12 +837,15 @@
 | [unwatched-table-keeps-trigger](unwatched-table-keeps-trigger.md) | A table that left watch kept its trigger, which later failed its writes |
 | [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
 | [up-overwrites-fleet-file](up-overwrites-fleet-file.md) | `up --directory` overwrote the operator's own fleet file |
+| [upgrade-calls-kept-cache-damaged](upgrade-calls-kept-cache-damaged.md) | An upgraded server calls its kept cache damaged |
 | [upgrade-loses-drops](upgrade-loses-drops.md) | Drops did not cross an upgrade that changed a dataset |
 | [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
+| [upgrade-stops-replica-reads](upgrade-stops-replica-reads.md) | The upgrade's steps left out the right that MySQL replicas now need |
 | [upgraded-server-sticks-to-old-relay](upgraded-server-sticks-to-old-relay.md) | An upgraded server stayed with a relay that could renew nothing for it |
 | [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
 | [url-variable-hides-typo](url-variable-hides-typo.md) | A new variable in a URL hid a mistake in the same source |
 | [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
+| [verified-mysql-dials-old-address](verified-mysql-dials-old-address.md) | With verify-full, an embedded cache dialled a MySQL name's old address |
 | [view-of-joined-numbers-fails-lookups](view-of-joined-numbers-fails-lookups.md) | A MySQL view whose key joins numbers failed every lookup |
 | [view-replaced-during-backup-stays-stale](view-replaced-during-backup-stays-stale.md) | A view that was replaced during a backup stayed stale |
 | [view-user-stops-kafka-feed](view-user-stops-kafka-feed.md) | A MySQL user that could read only a view stopped its Kafka feed |
@@ -816,12 +860,16 @@
 | [wildcard-is-prefetched](wildcard-is-prefetched.md) | A group's wildcard was prefetched as a key |
 | [witness-overrules-error](witness-overrules-error.md) | A witness on a healthy shard overruled a reply's error |
 | [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
+| [woken-peer-revives-dropped-group](woken-peer-revives-dropped-group.md) | A peer that woke revived a dropped group |
 | [woken-peer-undoes-verdict](woken-peer-undoes-verdict.md) | A server that had caught a feed took old values from a peer that woke |
-| [woken-zone-undoes-verdict](woken-zone-undoes-verdict.md) | A returning zone hands old values to a server that has caught the feed |
+| [woken-zone-undoes-verdict](woken-zone-undoes-verdict.md) | A returning zone handed old values to a server that had caught the feed |
 | [word-in-a-key-fails-absent-keys](word-in-a-key-fails-absent-keys.md) | A word in a key failed a batch's absent keys |
 | [word-in-a-write-drops-entries](word-in-a-write-drops-entries.md) | A word in any write's text emptied a MySQL backend |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
+| [wrapper-of-boots-manager-is-dropped](wrapper-of-boots-manager-is-dropped.md) | A wrapper that picks Spring Boot's manager is dropped, and tenants share values |
+| [wrapper-over-native-cache-stale-by-hand](wrapper-over-native-cache-stale-by-hand.md) | The app's own calls through a CaffeineCache subclass have no bound |
+| [wrapper-over-native-cache-stays-stale](wrapper-over-native-cache-stays-stale.md) | A wrapper that subclassed CaffeineCache had no bound |
 | [write-to-a-copy-stops-feed](write-to-a-copy-stops-feed.md) | A write to a copy of a MariaDB database stopped the original's feed |
 | [writer-without-insert-leaves-stale-values](writer-without-insert-leaves-stale-values.md) | A writer that could not insert its evictions left others stale |
 | [written-slow-key-fails-for-12s](written-slow-key-fails-for-12s.md) | After one write, a slow key's lookups failed for 12 s |

@@ -8,4 +8,6 @@
 
 **Cost.** A feed can wait a round longer for the look that must follow another feed's probe.
 
+**Still open.** On quiet cores, twenty backends on two relays wrote 19 probes a second, and Kafka sent 5.9 MB/s. The finder's script allows 5. A cure needs the feeds to share a consumer too, which was not tried, and has no test.
+
 **Test.** `DebeziumTest.twoFeedsOfOneProcessShareTheirProbes`.
