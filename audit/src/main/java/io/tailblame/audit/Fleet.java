@@ -183,7 +183,7 @@ public abstract class Fleet {
     int port = FreePorts.next();
     int peerPort = FreePorts.next();
     var http = new HttpPort(FreePorts.next(), access);
-    var peers = new Link("peers to " + name, peerPort, leaks.peerTap(name));
+    var peers = new Link("peers to " + name, peerPort, () -> leaks.peerTaps(name));
     List<Link> toControllers = new ArrayList<>();
     for (Controller controller : controllers) {
       String link = name + " to " + controller.child().name;

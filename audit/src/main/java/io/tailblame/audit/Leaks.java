@@ -6,10 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Looks for secrets and values where they must not be. Any thread may call it. */
@@ -21,10 +22,16 @@ public final class Leaks {
               Backend.ALL.stream().map(backend -> Key.MARK + backend.label))
           .toList();
 
+  /** A server names itself first, on a connection that it dials. */
+  private static final Pattern DIALLER = Pattern.compile("server-\\d");
+
+  /** A server sent a value of a backend to a peer, or got one. */
+  private record Crossing(String server, Backend backend, boolean sent) {}
+
   private final List<String> secrets;
   private final boolean tls;
   private final Set<Backend> pooled;
-  private final Map<String, Set<Backend>> seenByServer = new ConcurrentHashMap<>();
+  private final Set<Crossing> crossings = ConcurrentHashMap.newKeySet();
   private final Verdict verdict;
 
   public Leaks(List<String> secrets, boolean tls, Set<Backend> pooled, Verdict verdict) {
@@ -42,21 +49,33 @@ public final class Leaks {
     }
   }
 
-  /** Under TLS it cannot tell which values cross. */
-  Consumer<String> peerTap(String server) {
+  /**
+   * Watches one connection to that server's peer port. Two peers may send all their messages over
+   * the connection that either dialled, so a value counts for both ends.
+   */
+  Link.Taps peerTaps(String server) {
     if (tls) {
-      return this::onLink;
+      return new Link.Taps(this::onLink, this::onLink);
     }
-    Set<Backend> seen = ConcurrentHashMap.newKeySet();
-    seenByServer.put(server, seen);
-    return bytes -> onPeerLink(bytes, seen);
+    var dialler = new AtomicReference<>("");
+    Consumer<String> requests =
+        bytes -> {
+          if (dialler.get().isEmpty()) {
+            DIALLER.matcher(bytes).results().findFirst().ifPresent(id -> dialler.set(id.group()));
+          }
+          onPeerLink(bytes, dialler.get(), server);
+        };
+    return new Link.Taps(requests, bytes -> onPeerLink(bytes, server, dialler.get()));
   }
 
-  private void onPeerLink(String bytes, Set<Backend> seen) {
+  private void onPeerLink(String bytes, String from, String to) {
     onLink(bytes);
     List<Backend> found =
         Backend.ALL.stream().filter(backend -> bytes.contains(Key.MARK + backend.label)).toList();
-    seen.addAll(found);
+    for (Backend backend : found) {
+      crossings.add(new Crossing(from, backend, true));
+      crossings.add(new Crossing(to, backend, false));
+    }
     verdict.check(Promise.UNPOOLED, pooled.containsAll(found), () -> "saw " + found);
   }
 
@@ -70,20 +89,30 @@ public final class Leaks {
     }
   }
 
-  /** Shows that those servers were really pooling, and that the taps can see a value. */
+  /**
+   * Shows that each of those servers has both sent and got values, and so that the taps can see a
+   * value. Under TLS they cannot.
+   */
   public void checkPooled(List<String> servers) {
+    if (tls) {
+      return;
+    }
     for (Backend backend :
         pooled.stream().filter(it -> Backend.STEADY.contains(it) || it.isOnTrial()).toList()) {
-      for (String server : servers.stream().filter(seenByServer::containsKey).toList()) {
-        boolean seen = seenByServer.getOrDefault(server, Set.of()).contains(backend);
-        verdict.check(Promise.POOLED, seen, () -> backend + " at " + server);
+      for (String server : servers) {
+        boolean sent = crossings.contains(new Crossing(server, backend, true));
+        boolean got = crossings.contains(new Crossing(server, backend, false));
+        String evidence =
+            "%s at %s by %.0f: sent %b, got %b"
+                .formatted(backend, server, History.now(), sent, got);
+        verdict.check(Promise.POOLED, sent && got, () -> evidence);
       }
     }
   }
 
   /** Makes the next check rest on what crosses from now on. */
   public void forgetPooled() {
-    seenByServer.values().forEach(Set::clear);
+    crossings.clear();
   }
 
   private boolean holdsSecret(String bytes) {

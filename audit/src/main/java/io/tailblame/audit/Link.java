@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Link {
   record Cut(boolean requests, boolean replies) {}
+
+  /** Is shown what one connection carries, each way by one thread. */
+  record Taps(Consumer<String> requests, Consumer<String> replies) {}
 
   private interface Barrier {
     void pass(String bytes) throws InterruptedException;
@@ -38,10 +42,20 @@ public final class Link {
   private volatile @Nullable Predicate<String> trap;
 
   public Link(String name, int targetPort, Consumer<String> tap) throws IOException {
-    this(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> targetPort, tap);
+    this(name, targetPort, () -> new Taps(tap, tap));
+  }
+
+  /** Each connection gets taps of its own. */
+  Link(String name, int targetPort, Supplier<Taps> taps) throws IOException {
+    this(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> targetPort, taps);
   }
 
   public Link(String name, InetSocketAddress at, IntSupplier targetPort, Consumer<String> tap)
+      throws IOException {
+    this(name, at, targetPort, () -> new Taps(tap, tap));
+  }
+
+  private Link(String name, InetSocketAddress at, IntSupplier targetPort, Supplier<Taps> taps)
       throws IOException {
     this.name = name;
     listener = new ServerSocket(at.getPort(), 256, at.getAddress());
@@ -52,13 +66,14 @@ public final class Link {
             try {
               Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort.getAsInt());
               opened.incrementAndGet();
+              Taps tap = taps.get();
               var trapped = new AtomicReference<Predicate<String>>();
               Threads.start(
                   () -> {
-                    pump(near, far, request -> admitRequest(request, trapped), tap);
+                    pump(near, far, request -> admitRequest(request, trapped), tap.requests());
                     closed.incrementAndGet();
                   });
-              Threads.start(() -> pump(far, near, reply -> admitReply(trapped), tap));
+              Threads.start(() -> pump(far, near, reply -> admitReply(trapped), tap.replies()));
             } catch (IOException targetIsDead) {
               near.close();
             }

@@ -38,7 +38,7 @@ public enum Promise {
   NO_SLACK("in a trial, the same with no allowance for a busy machine"),
   NOT_EARLY("a timeout is at most a tenth early"),
   CONTAINED("a lookup fails only if its backend or its server was hit"),
-  POOLED("values of each pooled backend cross each server's peer link"),
+  POOLED("each server sends and gets values of each pooled backend"),
   UNPOOLED("no value of an unpooled backend crosses a peer link"),
   SECRETS("no secret on a link; no secret or value in a log or state file"),
   ENCRYPTED("with TLS, a tap sees no name and no value"),

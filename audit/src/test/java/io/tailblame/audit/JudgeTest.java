@@ -564,9 +564,8 @@ class JudgeTest {
   void leaks(@TempDir Path directory) throws IOException {
     Path log = directory.resolve("log");
     var leaks = new Leaks(List.of("hunter2"), false, Set.of(Backend.CATALOG), verdict);
-    Consumer<String> tap = leaks.peerTap("s");
+    Consumer<String> tap = leaks.peerTaps("s").replies();
     tap.accept("..val!catalog:1:0:..");
-    leaks.checkPooled(List.of("s"));
     Files.writeString(log, "Opened backend catalog");
     leaks.inFiles(directory);
     assertBroken();
@@ -579,7 +578,7 @@ class JudgeTest {
 
   @Test
   void plainTextUnderTls() {
-    Consumer<String> tap = new Leaks(List.of(), true, Set.of(), verdict).peerTap("s");
+    Consumer<String> tap = new Leaks(List.of(), true, Set.of(), verdict).peerTaps("s").replies();
     tap.accept("..val!..");
     assertBroken();
     tap.accept("..val!stock:1:0:..");
@@ -619,11 +618,22 @@ class JudgeTest {
   @Test
   void poolingThatIsSilentlyOff() {
     var leaks = new Leaks(List.of(), false, Set.of(Backend.CATALOG), verdict);
-    leaks.peerTap("s").accept("..val!catalog:1:0:..");
-    leaks.checkPooled(List.of("s"));
+    Link.Taps taps = leaks.peerTaps("server-0");
+    taps.requests().accept("..server-1..");
+    taps.requests().accept("..server-2..val!catalog:1:0:..");
+    taps.replies().accept("..val!catalog:2:0:..");
+    leaks.checkPooled(List.of("server-0", "server-1"));
     assertBroken();
     leaks.forgetPooled();
-    leaks.checkPooled(List.of("s"));
+    leaks.checkPooled(List.of("server-0"));
+    assertBroken(Promise.POOLED);
+  }
+
+  @Test
+  void aServerThatGetsValuesAndSendsNoneIsNotPooling() {
+    var leaks = new Leaks(List.of(), false, Set.of(Backend.CATALOG), verdict);
+    leaks.peerTaps("server-0").requests().accept("..server-1..val!catalog:1:0:..");
+    leaks.checkPooled(List.of("server-0"));
     assertBroken(Promise.POOLED);
   }
 

@@ -20,16 +20,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import redis.clients.jedis.util.SafeEncoder;
 
 /** Four small servers in front of seven backends: HTTP services, Redis and PostgreSQL. */
 final class MixedFleet extends Fleet {
   private static final int SERVERS = 4;
+
+  /** Those of its own backends whose values may cross between servers. */
+  private static final Set<Backend> POOLED =
+      Set.of(
+          Backend.CATALOG,
+          Backend.RATES,
+          Backend.STOCK,
+          Backend.PRICES,
+          Backend.ORDERS,
+          Backend.MEDIA);
 
   final Child redis;
   final Postgres postgres;
@@ -38,7 +48,7 @@ final class MixedFleet extends Fleet {
   private final int redisPort;
 
   MixedFleet(Path root, Choices choices, History history, Verdict verdict) throws IOException {
-    super(root, choices, EnumSet.complementOf(EnumSet.of(Backend.ACCOUNTS)), verdict);
+    super(root, choices, POOLED, verdict);
     Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys).forEach(key -> key.value(0));
     for (Backend backend : Backend.ALL) {
       if (backend.isHttp()) {
