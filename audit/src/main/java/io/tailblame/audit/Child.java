@@ -50,7 +50,6 @@ public final class Child {
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(directory.resolve("log").toFile()));
-    builder.environment().put("TAILBLAME_MGET_ERRORS", "in-place"); // Each key is judged alone.
     builder.environment().putAll(environment);
   }
 

@@ -33,7 +33,7 @@ import redis.clients.jedis.exceptions.JedisDataException;
  * One Jedis connection, which is dialled again after it breaks, or once the audit has replaced the
  * process that it led to. Any other broken connection is the server's doing. For one thread.
  */
-public final class Client implements AutoCloseable {
+public final class Client implements PageReader, AutoCloseable {
   /** Longer than any pause, so that a write is never both given up and applied later. */
   private static final int TIMEOUT_MS = 20_000;
 
@@ -49,6 +49,8 @@ public final class Client implements AutoCloseable {
   private @Nullable Connection connection;
   private int dials;
   private int startsAtDial;
+  private int dialsAtAsking;
+  private boolean inPlace = true;
 
   /** {@code starts} counts the processes that have had that port. */
   public Client(String name, int port, Supplier<Access> access, IntSupplier starts) {
@@ -83,56 +85,60 @@ public final class Client implements AutoCloseable {
         .isPresent();
   }
 
+  /** Makes it take the default, where one error is the whole reply. Call it before any read. */
+  public Client withWholeErrors() {
+    inPlace = false;
+    return this;
+  }
+
+  @Override
+  public Page read(Read read, Kind kind, List<Key> keys) {
+    return send(read, kind, List.of(keys)).get(0);
+  }
+
   /** Sends all the pages, and only then reads their replies. */
   public List<Page> read(Read read, List<List<Key>> pages) {
+    return send(read, Kind.UNNAMED, pages);
+  }
+
+  private List<Page> send(Read read, Kind kind, List<List<Key>> pages) {
     List<Page> replies = new ArrayList<>();
     double sent = History.now();
     try {
-      Connection open = open();
+      Connection open = openForPages();
       sent = History.now();
       for (List<Key> keys : pages) {
-        String command = read == Read.SKIPPING ? "TB.FRESH" : keys.size() == 1 ? "GET" : "MGET";
-        open.sendCommand(
-            () -> command.getBytes(UTF_8), keys.stream().map(Key::toString).toArray(String[]::new));
+        List<String> words = new ArrayList<>(keys.stream().map(Key::toString).toList());
+        if (kind != Kind.UNNAMED) {
+          words.add(0, "@" + kind.label);
+        }
+        String command = read == Read.SKIPPING ? "TB.FRESH" : words.size() == 1 ? "GET" : "MGET";
+        open.sendCommand(() -> command.getBytes(UTF_8), words.toArray(String[]::new));
       }
       for (List<Key> keys : pages) {
         Object reply = open.getMany(1).get(0);
-        replies.add(page(read, sent, keys, reply));
+        replies.add(
+            new Page(name, read, kind, sent, () -> RespReplies.read(kind, keys, reply, inPlace)));
       }
     } catch (JedisConnectionException | JedisDataException e) {
       close();
       int version = e instanceof JedisDataException ? Answer.REFUSED : Answer.LOST;
-      List<Answer> none = List.of(new Answer(pages.get(0).get(0), version));
-      replies.add(new Page(name, read, sent, History.now(), none, e.toString()));
+      List<Key> first = pages.get(0).subList(0, 1);
+      replies.add(
+          new Page(name, read, kind, sent, () -> Reply.ofAll(first, version, e.toString())));
     }
     return replies;
   }
 
-  private Page page(Read read, double sent, List<Key> keys, Object reply) {
-    double arrived = History.now();
-    List<Answer> answers = new ArrayList<>(keys.size());
-    String error = "";
-    for (int i = 0; i < keys.size(); i++) {
-      Key key = keys.get(i);
-      Object element =
-          reply instanceof List<?> all && all.size() == keys.size() ? all.get(i) : reply;
-      int version = element == null ? Answer.NIL : Answer.WRONG;
-      if (element instanceof byte[] value) {
-        version = key.versionOf(value);
-      } else if (element instanceof JedisDataException e) {
-        version = failure(String.valueOf(e.getMessage()));
-        error = error.isEmpty() ? key + " " + e.getMessage() : error;
-      }
-      answers.add(new Answer(key, version));
+  /** Errors in place let each key be judged alone. */
+  private Connection openForPages() {
+    Connection open = open();
+    if (inPlace && dialsAtAsking != dials) {
+      dialsAtAsking = dials;
+      open.sendCommand(() -> "TB.ERRORS".getBytes(UTF_8), "IN-PLACE");
+      open.getMany(1); // Release 0.8.0 refuses the command, and has errors in place anyway.
     }
-    return new Page(name, read, sent, arrived, answers, error);
-  }
-
-  private static int failure(String message) {
-    if (message.startsWith("TIMEOUT ")) {
-      return Answer.TIMEOUT;
-    }
-    return message.startsWith("OVERLOADED ") ? Answer.OVERLOADED : Answer.ERROR;
+    return open;
   }
 
   public Optional<Info> info() {

@@ -61,7 +61,7 @@ public abstract class Fleet {
   public final Access oldAccess;
   public final Access newAccess;
 
-  private final Choices choices;
+  protected final Choices choices;
   private final Path root;
   private final Verdict verdict;
 
@@ -83,6 +83,11 @@ public abstract class Fleet {
 
   /** The lines of the fleet file that follow {@code backends:}. */
   protected abstract String backends() throws IOException;
+
+  /** Whether the fleet file lists the {@link Kind}s. */
+  public boolean hasKinds() {
+    return false;
+  }
 
   protected abstract long capacityMb(int server);
 
@@ -290,7 +295,8 @@ public abstract class Fleet {
             .replace("@deadline", (int) PageJudge.DEADLINE_MS + "ms")
             .replace("@controllers", addresses(toControllers))
             .replace("@relays", addresses(toRelays))
-        + backends();
+        + backends()
+        + (hasKinds() ? Kind.setting() : "");
   }
 
   protected static String template(String name) throws IOException {

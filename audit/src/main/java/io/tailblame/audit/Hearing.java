@@ -49,6 +49,7 @@ public final class Hearing {
     }
 
     PageJudge.judge(history, verdict);
+    KindJudge.judge(history, verdict);
     ServerJudge.judge(history, verdict);
     HerdJudge.judge(history, verdict);
     summarise();

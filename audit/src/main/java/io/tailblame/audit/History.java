@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 
 /**
  * What happened, in milliseconds on this process's one clock. Any thread may add to it. It is
@@ -28,6 +29,7 @@ public final class History {
   public final Collection<Attachment> attachments = new ConcurrentLinkedQueue<>();
   public final Collection<Traffic> traffic = new ConcurrentLinkedQueue<>();
   public final Collection<Herd> herds = new ConcurrentLinkedQueue<>();
+  public final Collection<Shortage> shortages = new ConcurrentLinkedQueue<>();
   public final Collection<Pileup> pileups = new ConcurrentLinkedQueue<>();
   public final Collection<Fence> fences = new ConcurrentLinkedQueue<>();
   final Collection<Footprint> footprints = new ConcurrentLinkedQueue<>();
@@ -58,15 +60,43 @@ public final class History {
 
   /** One GET, MGET or TB.FRESH. {@code error} is the first that it gave, or empty. */
   public record Page(
-      String server, Read read, double sent, double arrived, List<Answer> answers, String error) {
+      String server,
+      Read read,
+      Kind kind,
+      double sent,
+      double arrived,
+      List<Answer> answers,
+      String error) {
     public Page {
       answers = new Packed(answers);
     }
 
+    /** It has just arrived. */
+    Page(String server, Read read, Kind kind, double sent, Supplier<Reply> reply) {
+      this(server, read, kind, sent, now(), reply.get());
+    }
+
+    private Page(String server, Read read, Kind kind, double sent, double arrived, Reply reply) {
+      this(server, read, kind, sent, arrived, reply.answers(), reply.error());
+    }
+
+    double tookMs() {
+      return arrived - sent;
+    }
+
+    /** Whether the server said anything of its keys. */
+    boolean isAnswered() {
+      int first = answers.get(0).version();
+      return first != Answer.LOST && first != Answer.REFUSED && first != Answer.GARBLED;
+    }
+
     public String brief() {
-      return "%s %s %.1f..%.1f %s".formatted(server, read, sent, arrived, error);
+      return "%s %s %s %.1f..%.1f %s".formatted(server, read, kind, sent, arrived, error);
     }
   }
+
+  /** Pages that differed only in their kinds, and were more than could be served. */
+  public record Shortage(String what, Collection<Page> pages) {}
 
   /** Millions of answers as objects would take the collector so long that the load stalled. */
   private static final class Packed extends AbstractList<Answer> {
@@ -111,8 +141,21 @@ public final class History {
     /** The server answered the client's greeting with an error. */
     static final int REFUSED = -7;
 
+    /** The reply was not of the form that the manual gives. */
+    static final int GARBLED = -8;
+
+    /** The reply said that the page does without this key. */
+    public static final int LEFT_OUT = -9;
+
+    static int failure(String error) {
+      if (error.startsWith("TIMEOUT")) {
+        return TIMEOUT;
+      }
+      return error.startsWith("OVERLOADED") ? OVERLOADED : ERROR;
+    }
+
     public boolean failed() {
-      return version <= TIMEOUT;
+      return version <= TIMEOUT && version != LEFT_OUT;
     }
   }
 
@@ -228,7 +271,10 @@ public final class History {
     REFRESH_OFF,
     /** From its start, it may again. */
     REFRESH_ON,
-    /** The target server runs the release that is being upgraded from. It excuses nothing. */
+    /**
+     * The target server runs the release that is being upgraded from. It excuses only errors in
+     * place, which were that release's default.
+     */
     OLD_RELEASE,
     NONE
   }

@@ -7,9 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -57,15 +58,20 @@ public final class Leaks {
     if (tls) {
       return new Link.Taps(this::onLink, this::onLink);
     }
-    var dialler = new AtomicReference<>("");
+    var dialler = new CompletableFuture<String>();
     Consumer<String> requests =
         bytes -> {
-          if (dialler.get().isEmpty()) {
-            DIALLER.matcher(bytes).results().findFirst().ifPresent(id -> dialler.set(id.group()));
+          if (!dialler.isDone()) {
+            DIALLER
+                .matcher(bytes)
+                .results()
+                .findFirst()
+                .map(MatchResult::group)
+                .ifPresent(dialler::complete);
           }
-          onPeerLink(bytes, dialler.get(), server);
+          onPeerLink(bytes, dialler.getNow(""), server);
         };
-    return new Link.Taps(requests, bytes -> onPeerLink(bytes, server, dialler.get()));
+    return new Link.Taps(requests, bytes -> onPeerLink(bytes, server, dialler.getNow("")));
   }
 
   private void onPeerLink(String bytes, String from, String to) {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.tailblame.audit.History.Answer;
 import io.tailblame.audit.History.Effect;
-import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
@@ -22,20 +21,14 @@ public final class PageJudge {
   static final double DEADLINE_MS = 500;
   public static final double STALE_MS = 2000;
 
-  /** A miss fails a tenth early, so that the error can arrive in time. */
-  private static final double EARLIEST_TIMEOUT_MS = 0.9 * DEADLINE_MS;
-
-  /** A fetch or a reply that a surge queued is gone within a deadline. */
-  private static final double DRAIN_MS = DEADLINE_MS;
-
-  private static final Set<Effect> DOWN =
-      Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.BACKEND_DOWN);
+  /** A miss fails a tenth of its deadline early, so that the error can arrive in time. */
+  private static final double EARLIEST_TIMEOUT = 0.9;
 
   private static final Set<Effect> DEAF =
       Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.FEED_CUT);
 
   /** A server counts from when it reads the request, and shares its cores with this process. */
-  private static final double SLACK_MS = 100;
+  static final double SLACK_MS = 100;
 
   /**
    * A fetch that a fault swallowed holds its key for its 2 s lifetime; then links are redialled.
@@ -43,16 +36,14 @@ public final class PageJudge {
   public static final double RECOVERY_MS = 3500;
 
   private final Verdict verdict;
-  private final List<Fault> faults;
-  private final Map<String, List<Fault>> faultsByTarget;
+  private final FaultIndex faults;
   private final Collection<Fetch> fetches;
   private final Set<Key> omitted;
   private final Map<Key, List<Write>> writes;
 
   private PageJudge(History history, Verdict verdict) {
     this.verdict = verdict;
-    this.faults = List.copyOf(history.faults);
-    this.faultsByTarget = faults.stream().collect(groupingBy(Fault::target));
+    this.faults = new FaultIndex(history);
     this.fetches = history.fetches;
     this.omitted = history.omitted;
     this.writes =
@@ -68,46 +59,52 @@ public final class PageJudge {
   /** Judges only the pages that were sent to a server of the release being upgraded from. */
   static void judgeOldRelease(History history, Verdict verdict) {
     var judge = new PageJudge(history, verdict);
-    history.pages.stream()
-        .filter(p -> judge.hit(p.server(), Set.of(Effect.OLD_RELEASE), p.sent(), p.sent()))
-        .forEach(judge::judge);
+    history.pages.stream().filter(judge::wentToOldRelease).forEach(judge::judge);
+  }
+
+  private boolean wentToOldRelease(Page page) {
+    return faults.hit(page.server(), Set.of(Effect.OLD_RELEASE), page.sent(), page.arrived());
   }
 
   private void judge(Page page) {
     if (page.answers().get(0).version() == Answer.REFUSED) {
-      verdict.check(Promise.ADMITTED, false, () -> describe(page));
+      verdict.check(Promise.ADMITTED, false, () -> faults.describe(page));
       return;
     }
+    boolean garbled = page.answers().get(0).version() == Answer.GARBLED;
+    if (!wentToOldRelease(page)) {
+      verdict.check(Promise.WELL_FORMED, !garbled, () -> faults.describe(page));
+    }
     boolean lost = page.answers().get(0).version() == Answer.LOST;
-    double tookMs = page.arrived() - page.sent();
-    if (!hit(page.server(), DOWN, page.sent(), page.arrived())) {
+    double tookMs = page.tookMs();
+    double deadlineMs = page.kind().deadlineMs;
+    if (!faults.serverDown(page)) {
       verdict.check(
-          Promise.DEADLINE, tookMs <= DEADLINE_MS + SLACK_MS && !lost, () -> describe(page));
+          Promise.DEADLINE, tookMs <= deadlineMs + SLACK_MS && !lost, () -> faults.describe(page));
       if (page.answers().get(0).key().backend().isOnTrial()) {
-        verdict.check(Promise.NO_SLACK, tookMs <= DEADLINE_MS, () -> describe(page));
+        verdict.check(Promise.NO_SLACK, tookMs <= deadlineMs, () -> faults.describe(page));
       }
     }
-    double since = page.sent() - RECOVERY_MS;
-    boolean serverHit =
-        hit(page.server(), DOWN, since, page.arrived())
-            || hit(page.server(), Set.of(Effect.ISOLATED), since, page.arrived());
-    boolean surged =
-        hit(page.server(), Set.of(Effect.SURGE), page.sent() - DRAIN_MS, page.arrived());
+    if (garbled) {
+      return;
+    }
+    boolean serverHit = faults.serverHit(page);
+    boolean surged = faults.surged(page);
     for (Answer answer : page.answers()) {
       boolean failed = answer.failed();
       boolean timedOut = answer.version() == Answer.TIMEOUT;
       Supplier<String> evidence = () -> describe(answer, page);
       if (timedOut) {
-        verdict.check(Promise.NOT_EARLY, tookMs >= EARLIEST_TIMEOUT_MS, evidence);
+        verdict.check(Promise.NOT_EARLY, tookMs >= EARLIEST_TIMEOUT * deadlineMs, evidence);
       }
       if (page.read() == Read.FINAL && failed) {
         verdict.check(Promise.NO_DATA_LOST, false, evidence);
       }
-      if (!serverHit && !hit(answer.key().backend().host(), DOWN, since, page.arrived())) {
+      if (!serverHit && !faults.backendHit(answer.key().backend(), page)) {
         boolean excess = surged && (timedOut || answer.version() == Answer.OVERLOADED);
         verdict.check(Promise.CONTAINED, !failed || excess, evidence);
       }
-      if (!failed) {
+      if (!failed && answer.version() != Answer.LEFT_OUT) {
         judge(answer, page, evidence);
       }
     }
@@ -125,17 +122,18 @@ public final class PageJudge {
     if (!right) {
       return;
     }
-    double readAt = page.arrived() - page.sent() <= DEADLINE_MS ? page.arrived() : page.sent();
+    double readAt = page.tookMs() <= page.kind().deadlineMs ? page.arrived() : page.sent();
     boolean named =
-        hit(key.backend().host(), Set.of(Effect.FEED_WELL), readAt, readAt)
-            && !hit(page.server(), DEAF, page.sent() - RECOVERY_MS, readAt);
+        faults.hit(key.backend().host(), Set.of(Effect.FEED_WELL), readAt, readAt)
+            && !faults.hit(page.server(), DEAF, page.sent() - RECOVERY_MS, readAt);
     boolean untold =
         omitted.contains(key)
-            && hit(page.server(), Set.of(Effect.UNTOLD), readAt - STALE_MS, readAt);
+            && faults.hit(page.server(), Set.of(Effect.UNTOLD), readAt - STALE_MS, readAt);
     int oldest =
         count(key, Write::acknowledged, readAt - (named ? STALE_MS : key.backend().boundMs()));
     if (!untold
-        && !hit(key.backend().host(), Set.of(Effect.FEED_OMITS), readAt - STALE_MS, readAt)) {
+        && !faults.hit(
+            key.backend().host(), Set.of(Effect.FEED_OMITS), readAt - STALE_MS, readAt)) {
       verdict.check(Promise.FRESH, couldBe(answer, oldest, newest), evidence);
     }
 
@@ -177,16 +175,6 @@ public final class PageJudge {
     return low;
   }
 
-  /** Whether that server or backend had such a fault at some time in the span. */
-  private boolean hit(String target, Set<Effect> effects, double from, double to) {
-    for (Fault fault : faultsByTarget.getOrDefault(target, List.of())) {
-      if (fault.overlaps(from, to) && effects.contains(fault.effect())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private String describe(Answer answer, Page page) {
     double dueBy = page.sent() - answer.key().backend().boundMs();
     List<String> near =
@@ -206,12 +194,6 @@ public final class PageJudge {
                 fetch -> "%s %.0f..%.0f".formatted(fetch.process(), fetch.arrived(), fetch.ended()))
             .toList();
     return "%s gave %d, written %s, fetched %s; %s"
-        .formatted(answer.key(), answer.version(), near, fetched, describe(page));
-  }
-
-  private String describe(Page page) {
-    List<Fault> near =
-        faults.stream().filter(f -> f.overlaps(page.sent() - RECOVERY_MS, page.arrived())).toList();
-    return page.brief() + "; faults " + near;
+        .formatted(answer.key(), answer.version(), near, fetched, faults.describe(page));
   }
 }

@@ -85,13 +85,14 @@ public final class Upgrade {
     Double since = oldSince.remove(server);
     if (since == null) {
       oldSince.put(server, History.now());
-    } else {
-      history.faults.add(
-          new Fault(name, "on the old release", Effect.OLD_RELEASE, since, History.now()));
     }
     Task restart =
         () -> {
           replace(server.child(), to, Effect.SERVER_DOWN, 0);
+          if (since != null) {
+            history.faults.add(
+                new Fault(name, "on the old release", Effect.OLD_RELEASE, since, History.now()));
+          }
           Threads.sleep(UNHEARD_MS);
         };
     striker.whileCut(name, "controllers", server.controllers(), "both", Effect.UNHEARD, restart);

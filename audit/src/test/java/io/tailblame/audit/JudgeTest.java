@@ -647,7 +647,8 @@ class JudgeTest {
   }
 
   private void read(Read read, double sent, double arrived, Key key, int version) {
-    history.pages.add(new Page("s", read, sent, arrived, List.of(new Answer(key, version)), ""));
+    history.pages.add(
+        new Page("s", read, Kind.UNNAMED, sent, arrived, List.of(new Answer(key, version)), ""));
   }
 
   private void fault(String target, Effect effect, double from, double to) {

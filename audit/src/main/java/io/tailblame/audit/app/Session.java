@@ -2,9 +2,11 @@ package io.tailblame.audit.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Page;
+import io.tailblame.Part;
 import io.tailblame.Tailblame;
 import io.tailblame.engine.LookupException;
 import io.tailblame.internal.stats.Counter;
@@ -32,6 +34,8 @@ final class Session implements Runnable {
   private interface Reply {
     void write() throws IOException;
   }
+
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Tailblame cache;
   private final Socket socket;
@@ -86,20 +90,19 @@ final class Session implements Runnable {
     };
   }
 
-  private Reply page(List<String> keys, String command) {
-    Page page = cache.openPage();
-    boolean fresh = command.equals("TB.FRESH");
-    List<CompletableFuture<Optional<byte[]>>> lookups =
-        keys.stream()
-            .map(
-                key ->
-                    fresh
-                        ? page.getFresh(backend(key), rank(key))
-                        : page.get(backend(key), rank(key)))
-            .toList();
+  /** A fresh read has no parts in the Java API, so a page that names a kind is never one. */
+  private Reply page(List<String> words, String command) {
+    boolean named = words.get(0).startsWith("@");
+    Page page = named ? cache.openPage(words.get(0).substring(1)) : cache.openPage();
+    List<String> keys = words.subList(named ? 1 : 0, words.size());
+    List<CompletableFuture<Part<byte[]>>> lookups =
+        keys.stream().map(key -> lookUp(page, key, command.equals("TB.FRESH"), named)).toList();
     return () -> {
       try (page) {
-        line("*" + lookups.size());
+        line("*" + words.size());
+        if (named) {
+          listLeftOut(keys, lookups);
+        }
         for (var lookup : lookups) {
           answer(lookup);
         }
@@ -107,9 +110,33 @@ final class Session implements Runnable {
     };
   }
 
-  private void answer(CompletableFuture<Optional<byte[]>> lookup) throws IOException {
+  private CompletableFuture<Part<byte[]>> lookUp(
+      Page page, String key, boolean fresh, boolean asPart) {
+    if (asPart) {
+      return page.getPart(backend(key), rank(key));
+    }
+    return (fresh ? page.getFresh(backend(key), rank(key)) : page.get(backend(key), rank(key)))
+        .thenApply(value -> new Part<>(value, false));
+  }
+
+  private void listLeftOut(List<String> keys, List<CompletableFuture<Part<byte[]>>> lookups)
+      throws IOException {
+    Map<Integer, String> leftOut = new HashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      if (lookups.get(i).thenApply(Part::isLeftOut).exceptionally(failure -> false).join()) {
+        leftOut.put(i + 1, keys.get(i));
+      }
+    }
+    if (leftOut.isEmpty()) {
+      line("$-1");
+    } else {
+      bulk(JSON.writeValueAsBytes(leftOut));
+    }
+  }
+
+  private void answer(CompletableFuture<Part<byte[]>> lookup) throws IOException {
     try {
-      Optional<byte[]> value = lookup.join();
+      Optional<byte[]> value = lookup.join().value();
       if (value.isPresent()) {
         bulk(value.get());
       } else {

@@ -10,6 +10,8 @@ import io.tailblame.audit.History;
 import io.tailblame.audit.History.Budget;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.Key;
+import io.tailblame.audit.Kind;
+import io.tailblame.audit.PageReader;
 import io.tailblame.audit.Threads;
 import io.tailblame.audit.Writer;
 import java.util.ArrayList;
@@ -27,10 +29,13 @@ final class Load extends Callers {
 
   private final List<Writer> writers;
 
+  private final long seed;
+  private int starts;
   private volatile double longestRestMs;
 
-  Load(MixedFleet fleet, History history) {
+  Load(MixedFleet fleet, History history, long seed) {
     super(fleet, history);
+    this.seed = seed;
     writers =
         Backend.STEADY.stream()
             .map(backend -> new Writer(backend, fleet.fill(backend), history))
@@ -62,6 +67,14 @@ final class Load extends Callers {
       for (int i = 0; i < readersPerServer; i++) {
         SplittableRandom random = seeds.split();
         tasks.add(() -> read(fleet.client(server), random));
+      }
+    }
+    // Its own seeds, so that the other readers and the faults keep theirs.
+    var extra = new SplittableRandom(seed + ++starts);
+    for (Server server : fleet.servers) {
+      for (PageReader reader : readersOfEachSort(server)) {
+        SplittableRandom random = extra.split();
+        tasks.add(() -> readKinds(reader, !server.embedded(), random));
       }
     }
     fleet.controllers.forEach(controller -> tasks.add(() -> watch(controller)));
@@ -101,6 +114,21 @@ final class Load extends Callers {
       if (inRounds) {
         client.call("TB.END");
       }
+      Threads.sleep(random.nextDouble(longestRestMs));
+    }
+  }
+
+  List<PageReader> readersOfEachSort(Server server) {
+    return server.embedded()
+        ? List.of(fleet.client(server))
+        : List.of(fleet.client(server), fleet.client(server).withWholeErrors());
+  }
+
+  private void readKinds(PageReader reader, boolean mayReadFresh, SplittableRandom random) {
+    List<Kind> kinds = fleet.hasKinds() ? List.of(Kind.values()) : List.of(Kind.UNNAMED);
+    while (running()) {
+      Read read = mayReadFresh && random.nextInt(20) == 0 ? Read.SKIPPING : Read.PLAIN;
+      history.pages.add(reader.read(read, kinds.get(random.nextInt(kinds.size())), page(random)));
       Threads.sleep(random.nextDouble(longestRestMs));
     }
   }

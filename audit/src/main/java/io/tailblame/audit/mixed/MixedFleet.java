@@ -92,6 +92,12 @@ final class MixedFleet extends Fleet {
     return backends;
   }
 
+  /** The release that an upgrade starts on has no kinds. */
+  @Override
+  public boolean hasKinds() {
+    return !choices.upgrading();
+  }
+
   @Override
   protected long capacityMb(int server) {
     return 8 + 2L * (server % SERVERS);

@@ -21,6 +21,7 @@ public final class MixedRun {
     HUBS,
     EPISODES,
     RESTORES,
+    KINDS,
     OMISSIONS
   }
 
@@ -39,7 +40,7 @@ public final class MixedRun {
     var seeds = new SplittableRandom(options.seed);
     var fleet = new MixedFleet(hearing.root, options.choices(), history, verdict);
     fleet.start(options.firstRelease());
-    var load = new Load(fleet, history);
+    var load = new Load(fleet, history, options.seed);
     if (parts.contains(Part.FAULTS) || options.upgradeFrom != null) {
       load.start(seeds.split(), options.readers);
       if (options.upgradeFrom == null) {
@@ -63,6 +64,9 @@ public final class MixedRun {
     }
     if (parts.contains(Part.RESTORES)) {
       Restores.run(fleet, load, history, verdict);
+    }
+    if (parts.contains(Part.KINDS) && fleet.hasKinds()) {
+      Kinds.run(fleet, load, history, verdict, new SplittableRandom(options.seed));
     }
     fleet.checkNoFeedAccused();
     if (parts.contains(Part.OMISSIONS)) {

@@ -6,17 +6,22 @@ import io.tailblame.audit.Client;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History;
 import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
+import io.tailblame.audit.History.Shortage;
 import io.tailblame.audit.HttpService;
 import io.tailblame.audit.HttpService.Manner;
 import io.tailblame.audit.Key;
+import io.tailblame.audit.Kind;
 import io.tailblame.audit.PageJudge;
 import io.tailblame.audit.Striker;
 import io.tailblame.audit.Threads;
 import io.tailblame.audit.Threads.Task;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -45,9 +50,17 @@ final class Overload {
   static void run(MixedFleet fleet, History history, SplittableRandom random) throws Exception {
     var overload = new Overload(fleet, history, random);
     makeRoom();
-    overload.surge(overload.striker.pick(fleet.sidecars()));
+    overload.surge(overload.striker.pick(fleet.sidecars()), List.of(Kind.UNNAMED));
     makeRoom();
     overload.largeValues(overload.striker.pick(fleet.sidecars()));
+  }
+
+  /** The same surge, with a third of its clients for each priority. */
+  static void ofKinds(MixedFleet fleet, History history, SplittableRandom random) throws Exception {
+    var overload = new Overload(fleet, history, random);
+    makeRoom();
+    Collection<Page> pages = overload.surge(overload.striker.pick(fleet.sidecars()), Kind.RANKED);
+    history.shortages.add(new Shortage("a surge", pages));
   }
 
   /** Lets the last fault's excuse run out, and empties this process's heap for a burst. */
@@ -61,7 +74,8 @@ final class Overload {
    * held to one core and the misses go to Redis, so that the server runs out of time well before
    * this process does.
    */
-  private void surge(Server server) throws Exception {
+  private Collection<Page> surge(Server server, List<Kind> kinds) throws Exception {
+    Collection<Page> pages = new ConcurrentLinkedQueue<>();
     var pageKeys = new AtomicInteger(FIRST_KEYS);
     var surging = new AtomicBoolean(true);
     List<Task> clients = new ArrayList<>();
@@ -73,6 +87,7 @@ final class Overload {
         });
     for (int i = 0; i < SURGE_CLIENTS; i++) {
       SplittableRandom random = striker.random.split();
+      Kind kind = kinds.get(i % kinds.size());
       clients.add(
           () -> {
             Threads.sleep(random.nextDouble(1000));
@@ -80,7 +95,7 @@ final class Overload {
               while (surging.get()) {
                 var ranks = random.ints(pageKeys.get(), 1, Backend.STOCK.keys + 1);
                 List<Key> keys = ranks.mapToObj(rank -> new Key(Backend.STOCK, rank)).toList();
-                history.pages.addAll(client.read(Read.PLAIN, List.of(keys)));
+                pages.add(client.read(Read.PLAIN, kind, keys));
                 Threads.sleep(random.nextDouble(2 * SURGE_REST_MS));
               }
             }
@@ -95,6 +110,8 @@ final class Overload {
           child.confine(cores);
         };
     striker.during(child.name, "surge", Effect.SURGE, surge);
+    history.pages.addAll(pages);
+    return pages;
   }
 
   private void growUntilShed(Server server, AtomicInteger pageKeys) {
