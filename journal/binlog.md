@@ -47,7 +47,7 @@ An offset is the file's number and the byte in it. An epoch is a hash of the ser
 
 ## Changes that are not in the log
 
-[Replication](bugs/unlogged-replication-is-missed.md) and [dumps](bugs/unlogged-dump-is-missed.md) can change tables with no event. The epoch therefore also has the traces that those leave on the server. Rows that are written with logging off leave no trace that proves anything, and remain the user's to declare.
+[Replication](bugs/unlogged-replication-is-missed.md) and [dumps](bugs/unlogged-dump-is-missed.md) can change tables with no event. The epoch therefore also has the traces that those leave on the server. The feed waits out the load of a `mysqldump` dump. Other rows that are written with logging off leave no trace that proves anything, and remain the user's to declare.
 
 ## SQL in the log
 

@@ -12,6 +12,23 @@
 | Counts of `LOCK TABLES` or `ALTER TABLE` | Not built. Each backup, or each change to another table, would drop the entries. |
 | A table's `UPDATE_TIME` moves with no event | Not built. It counts in seconds, so any logged write would hide an unlogged one. |
 
-**Left.** Rows that are loaded over 2 s after the last trace, in a table that is not locked meanwhile, are still missed. The manual now says that `mysqldump` turns logging off, and to drop the entries after every load.
+That left the rows that arrive over 2 s after the last trace, and the manual asked for a drop after every load. But a plain `mysqldump | mysql` is an ordinary restore, so the feed had to see the load itself.
 
-**Tests.** `BinlogUnloggedTest.aViewThatADumpReplacesResetsTheFeed`, `aFunctionThatADumpMakesResetsTheFeed` and `aDumpOfRowsAloneResetsTheFeedByItsGtids`.
+**Second fix.** Such a dump opens by saving `sql_log_bin` in `@MYSQLDUMP_TEMP_LOG_BIN`, and turning it off. The Performance Schema shows both steps. These times are from MySQL 8.4, with 500 connections and 9,000 digests.
+
+| question | time | result |
+| --- | --- | --- |
+| How often has `SET @@SESSION.SQL_LOG_BIN= 0` run, in this database or none? | 0.4 ms | **Chosen**, each round, as part of the epoch. It also tells of a load that ran while no reader did. Digests heed capitals, so other tools' statements do not count. |
+| The same, in any database | 25 ms | The server prints every digest to answer. |
+| Does a session have the dump's variable, and logging off? | 1.1 ms | **Chosen**, before each epoch, which waits until none has. |
+| Has any session logging off? | 32 ms | It would cover every loader. But monitoring agents keep logging off for good, and would stop the feed. |
+| Do a table's counts of written rows pass those in the log? | | Not built. Rollbacks and open transactions count too. |
+
+The count is of the second line, which is recorded once logging is off. Counting the first would leave a moment in which the count had risen and no loader showed.
+
+**Cost.** Three more grants on MySQL, one more query a round, and no lasting hits during a load.
+
+**Assumed.** The count is missed if the table of digests is full, or if the loader's session was in another database. The older traces then start the wait, so only a dump of rows alone, with its GTIDs taken out or loaded while no reader runs, goes unseen.
+With the Performance Schema off, the server keeps nothing that tells of a load's end. A write that the user keeps out of the log by other means stays the user's to declare.
+
+**Tests.** `BinlogDumpTest`, five of whose cases failed without the second fix; `BinlogUnloggedTest.aViewThatADumpReplacesResetsTheFeed`, `aFunctionThatADumpMakesResetsTheFeed` and `aDumpOfRowsAloneResetsTheFeedByItsGtids`.

@@ -32,7 +32,7 @@ final class BinlogReader implements Follower.Session {
   private static final long MOST_BYTES_BEHIND = 512 << 20;
 
   private static final String NEW_EPOCH =
-      "the feed is new, MySQL restarted, failed over or replicated, or a watched table, a view or a function was altered or restored";
+      "the feed is new, MySQL restarted, failed over or replicated, a dump was loaded, or a watched table, a view or a function was altered";
 
   private static final String LOST_PLACE =
       "the binary log was purged, or has grown by over 512 MB, since the feed last read it";
@@ -41,7 +41,7 @@ final class BinlogReader implements Follower.Session {
       "the binary log is not the one that was read, as after a machine's snapshot";
 
   private static final String UNLOGGED =
-      "the server has transactions that the binary log lacks, as when a dump is loaded; once the load has ended, drop the backend's entries";
+      "the server has transactions that the binary log lacks, as when a dump is loaded";
 
   private final MysqlPrimary primary;
   private final SortedMap<String, WatchedKey> watched;
@@ -111,6 +111,8 @@ final class BinlogReader implements Follower.Session {
     final MysqlPrimary.Reached server = connect();
     private final Connection connection = server.connection;
     private final String stamp = BinlogStamp.read(connection, watched.keySet());
+    private final DumpLoads loads = new DumpLoads(connection);
+    private final String loadsBegun;
     private final CommitMark mark = CommitMark.of(connection);
     private final BinlogCatalog catalog;
     private final BinlogDecoder decoder;
@@ -119,10 +121,12 @@ final class BinlogReader implements Follower.Session {
 
     Reading() throws SQLException, IOException, Refusal, InterruptedException {
       catalog = BinlogCatalog.read(connection, watched);
+      loadsBegun = loads.count();
+      loads.requireNone();
       long now = mark.start();
       requireSameCatalog(); // No later round would see DDL from before that place.
       decoder = new BinlogDecoder(catalog);
-      epoch = Key.of(server.run + stamp + catalog.text() + history.breaks()).hash();
+      epoch = Key.of(server.run + stamp + loadsBegun + catalog.text() + history.breaks()).hash();
       stream = open(now);
     }
 
@@ -193,6 +197,9 @@ final class BinlogReader implements Follower.Session {
       long end = mark.read();
       if (!BinlogStamp.read(connection, watched.keySet()).equals(stamp)) {
         throw new Refusal(BinlogStamp.CHANGED);
+      }
+      if (!loads.count().equals(loadsBegun)) {
+        throw new Refusal("a dump has begun to load with logging off");
       }
       readUpTo(end);
       primary.watch.checkRound(server.run, beganNanos, server::hearsKnock);

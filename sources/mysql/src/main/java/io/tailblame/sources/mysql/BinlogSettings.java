@@ -59,6 +59,11 @@ final class BinlogSettings {
       }
       problems.add("the user lacks REPLICATION CLIENT" + AS_ADMINISTRATOR);
     }
+    if (!new DumpLoads(connection).hasRights()) {
+      problems.add(
+          "the user cannot read the tables of performance_schema that show a dump being loaded"
+              + AS_ADMINISTRATOR);
+    }
     return problems;
   }
 

@@ -1,5 +1,7 @@
 package io.tailblame.sources.mysql;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
@@ -77,7 +79,13 @@ public final class MysqlBinlog {
   public String sql() {
     List<String> rights = new ArrayList<>(List.of("REPLICATION SLAVE, REPLICATION CLIENT ON *.*"));
     watched.keySet().forEach(table -> rights.add("SELECT ON " + MysqlText.quoted(table)));
-    return PREAMBLE + MysqlText.grants(user, rights);
+    String onlyMysql = "/*!80000 GRANT %s TO %s */;\n";
+    return PREAMBLE
+        + MysqlText.grants(user, rights)
+        + "-- These show the feed when MySQL loads a dump with logging off.\n"
+        + DumpLoads.RIGHTS.stream()
+            .map(right -> onlyMysql.formatted(right, MysqlText.account(user)))
+            .collect(joining());
   }
 
   /** Returns the script that removes a change table which watched the same tables. */

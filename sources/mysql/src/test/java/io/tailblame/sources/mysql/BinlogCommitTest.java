@@ -65,13 +65,6 @@ class BinlogCommitTest extends OnBinlog {
     written.join();
   }
 
-  /** Returns null if the feed gives no position. */
-  private static Position latest(OpenFeed feed) {
-    return feed.changesSince(null)
-        .handle((start, failure) -> failure == null ? start.to() : null)
-        .join();
-  }
-
   /** A server that has all that the feed gave during the wait must still be told of the write. */
   private void assertKeyOneIsNamedAfterTheWait(String write, Runnable first) {
     OpenFeed feed = open(binlog());

@@ -3,6 +3,7 @@ package io.tailblame.sources.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
 import java.time.Duration;
@@ -58,6 +59,13 @@ abstract class OnBinlog extends EachFlavour {
   Set<String> named(FeedReader reader, String script) {
     db.sql(script);
     return reader.catchUp();
+  }
+
+  /** Returns null if the feed gives no position. */
+  static Position latest(OpenFeed feed) {
+    return feed.changesSince(null)
+        .handle((start, failure) -> failure == null ? start.to() : null)
+        .join();
   }
 
   void assumeOn(String where) {
