@@ -42,7 +42,9 @@ Peers needed no new mark. A value with a limited span was already sent with no f
 | 5 min | 1 | 7 | 12 |
 
 Nearly all of the 174 come in the first two minutes. Peers ask the key's home once a lease, as they do with no feed, and a restart or a new home starts the probation again.
-Sources that read their own feed's database or protocol pay nothing: Redis, PostgreSQL's and MySQL's own feeds, and a single key under `feed_url`, whose 404 must name its key and position.
+Sources that read their own feed's database or protocol pay nothing: Redis, and PostgreSQL's and MySQL's own feeds.
+
+A 404 under `feed_url` was exempt at first, since it must name its key and position, which no proxy can do. That was a wrong guess. The headers show that the service answered, and not that its database was whole: in a model-run test, 1,000 of 1,000 such keys were still "not found" 55 s after the fault. It is now on probation too, unless the source declares `trust_404`. `HttpFeedTest.aFalse404ThatHasBothHeadersEndsWithItsFault` failed before.
 
 ## What is left
 

@@ -200,7 +200,9 @@ abstract class FetchExchange extends Exchange {
   final void answer(Item item, Value value, Dating limits) {
     Dating dating = position == null ? Dating.CURRENT : date(item, position);
     dating = isRenewable() && limits.validForNanos() > 0 ? dating : dating.validFor(0);
-    fetch.batch.answer(item.index(), value, limits.doubtful() ? dating.doubted() : dating);
+    boolean mayBeFalse404 = !value.found() && position != null && !source.trustsNotFound;
+    fetch.batch.answer(
+        item.index(), value, limits.doubtful() || mayBeFalse404 ? dating.doubted() : dating);
   }
 
   /** Returns false if the feed might not name the keys of this request. */

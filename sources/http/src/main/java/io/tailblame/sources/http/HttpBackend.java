@@ -83,6 +83,7 @@ public final class HttpBackend {
   private int connections = 64;
   private CacheBuster buster = CacheBuster.AUTO;
   private boolean etags;
+  private boolean trustsNotFound;
 
   private HttpBackend(String url, @Nullable BodyTemplate body) {
     this.url = url;
@@ -291,6 +292,19 @@ public final class HttpBackend {
     return this;
   }
 
+  /**
+   * Declares that a service with a {@link #feedUrl} sends 404 only for a key that does not exist.
+   * The feed then renews that answer at once, with no probation.
+   *
+   * <p>That saves about 170 fetches of a hot absent key. It is off by default, since a 404 that a
+   * fault gave would stay until its key is next written. Turn it on if most lookups are of absent
+   * keys, and the service fails whenever it cannot read. See journal/probation.md.
+   */
+  public HttpBackend trust404(boolean onlyForAbsentKeys) {
+    trustsNotFound = onlyForAbsentKeys;
+    return this;
+  }
+
   /** Returns a source that connects when it is first used. It has one thread of its own. */
   public OpenSource openSource() {
     return openSource(Dialer::onItsOwnLoop, new Allowance());
@@ -335,6 +349,7 @@ public final class HttpBackend {
         (maxKeys == null ? "" : " max_keys=" + maxKeys)
             + (buster == CacheBuster.AUTO ? "" : " cache_buster=" + buster)
             + (etags ? " etags" : "")
+            + (trustsNotFound ? " trust_404" : "")
             + (layout == Layout.KEYED ? "" : " " + layout)
             + rules;
     return Arrays.asList(request(), batchUrl, feedUrl, headers.credential(tls)) + cures;
@@ -378,6 +393,10 @@ public final class HttpBackend {
     if (etags && (lists || body != null)) {
       throw new IllegalArgumentException("etags works only for a GET of one key; remove it");
     }
+    if (trustsNotFound && (feedUrl == null || lists)) {
+      throw new IllegalArgumentException(
+          "trust_404 needs feed_url, and a request of one key or batch_url; remove it");
+    }
     if (!rules.isEmpty()
         && (batchUrl != null || (!lists && headers.constant(ACCEPT_ENCODING) != null))) {
       throw new IllegalArgumentException(
@@ -397,6 +416,7 @@ public final class HttpBackend {
         single ? 1 : requireNonNullElse(maxKeys, lists ? USUAL_MAX_KEYS : Integer.MAX_VALUE),
         buster,
         etags,
+        trustsNotFound,
         single
             ? Codings.listedIn(
                 requireNonNullElse(headers.constant(ACCEPT_ENCODING), Codings.IDENTITY))

@@ -30,6 +30,7 @@ public final class HttpPlugin implements SourcePlugin {
         .ifPresent(count -> backend.connections((int) count.integer(1, 1024)));
     backend.cacheBuster(source.get("cache_buster").or("auto").choice(CacheBuster.class));
     backend.etags(source.get("etags").or("false").flag());
+    backend.trust404(source.get("trust_404").or("false").flag());
     check(source, backend);
     return new ConfiguredSource(
         context ->

@@ -27,6 +27,7 @@ record HttpSettings(
     int maxKeys,
     CacheBuster buster,
     boolean etags,
+    boolean trustsNotFound,
     Codings codings,
     String dataset,
     String feedDataset) {}

@@ -32,6 +32,7 @@ final class HttpSource implements OpenSource {
   final ServiceLog log;
   final EntityTags tags;
   final WholeReplies wholeReplies;
+  final boolean trustsNotFound;
   final RetryAfter retryAfter = new RetryAfter(Clock.SYSTEM);
 
   final FetchUrl url;
@@ -49,6 +50,7 @@ final class HttpSource implements OpenSource {
     URI example = requests.example();
     this.tags = new EntityTags(example.getRawAuthority(), settings.etags(), Clock.SYSTEM);
     this.wholeReplies = new WholeReplies(settings.rules());
+    this.trustsNotFound = settings.trustsNotFound();
     JsonSplitter splitter = settings.splitter();
     this.replies =
         splitter == null

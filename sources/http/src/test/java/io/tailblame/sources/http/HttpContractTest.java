@@ -21,7 +21,7 @@ class HttpContractTest implements SourceContract, FeedContract {
   @AutoClose private final OpenFeed feed = backend().openFeed();
 
   private HttpBackend backend() {
-    return HttpBackend.at(url).feedUrl(feedUrl);
+    return HttpBackend.at(url).feedUrl(feedUrl).trust404(true);
   }
 
   private void serve(HttpExchange exchange) throws IOException {

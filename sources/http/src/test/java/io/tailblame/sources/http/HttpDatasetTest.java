@@ -49,6 +49,7 @@ class HttpDatasetTest {
     changed.put("inOrder", plain().inOrder());
     changed.put("manyPerKey", plain().manyPerKey());
     changed.put("etags", plain().etags(true));
+    changed.put("trust404", plain().trust404(true));
 
     changed.forEach(
         (name, backend) -> assertThat(backend.dataset()).as(name).isNotEqualTo(plain().dataset()));

@@ -37,6 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpFeedTest {
+  private static final String ON_PROBATION = "doubtful: " + NOT_FOUND;
+
   private record Replica(Map<String, String> headers, String value) {}
 
   private final Map<String, String> values = new ConcurrentHashMap<>(Map.of("7", "old"));
@@ -73,14 +75,31 @@ class HttpFeedTest {
 
   @Test
   void writesAreSeenAndTheRestStaysCached() {
-    try (TestCache cache = new TestCache(source, feed)) {
+    try (OpenSource trusting = backend.trust404(true).openSource();
+        TestCache cache = new TestCache(trusting, feed)) {
       cache.awaitCached(Map.of("7", "old", "8", NOT_FOUND));
+      cache.awaitRenewal("8");
       write("7", "new");
       write("8", "new");
       letTheBoundPass();
       assertThat(cache.get("7")).isEqualTo("new");
       assertThat(cache.get("8")).isEqualTo("new");
       cache.awaitRenewal("7");
+    }
+  }
+
+  @Test
+  void aFalse404ThatHasBothHeadersEndsWithItsFault() {
+    try (TestCache cache = new TestCache(source, feed)) {
+      values.put("1", "one");
+      cache.awaitRenewal("1");
+      values.remove("7");
+      assertThat(cache.get("7")).isEqualTo(NOT_FOUND);
+
+      values.put("7", "old");
+      letTheBoundPass();
+
+      assertThat(cache.get("7")).isEqualTo("old");
     }
   }
 
@@ -193,14 +212,15 @@ class HttpFeedTest {
               reader.catchUp();
               return Outcomes.of("7", "8").from(source);
             },
-            List.of("expiring: old", NOT_FOUND)::equals);
+            List.of("expiring: old", ON_PROBATION)::equals);
   }
 
   @Test
   void aProvisionalValueIsNotRenewedIfItsKeySettlesWhileTheReplyIsOnItsWay() throws IOException {
     FeedReader reader = FeedReader.caughtUp(source.follow(feed));
     changes.changed("7");
-    TestCache.eventually().until(() -> Outcomes.of("8").from(source), List.of(NOT_FOUND)::equals);
+    TestCache.eventually()
+        .until(() -> Outcomes.of("8").from(source), List.of(ON_PROBATION)::equals);
     changes.committed("held");
     reader.catchUp();
     CompletableFuture<HttpExchange> held = new CompletableFuture<>();
