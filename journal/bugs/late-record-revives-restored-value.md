@@ -26,6 +26,10 @@ So a restore that undoes the write comes later too, changes the identity, and en
 PostgreSQL's run includes the time at which its statistics were reset, since recovery from a backend's crash can use transactions' ids again.
 `UUID_SHORT()` starts from the second in which the server started. A first test restarted MariaDB within the second of its start, and got a count again. So the count assumes that a server's next start has a later second on its clock. The feed's identity already assumed that the second differs.
 
+A record that names `{}*` may tell of writes that were undone in a way that the identity does not show, and partitions are not ordered. So the reader then forgets the values that other partitions hold, and takes a new count at its next look.
+Publishing those values first, as 0.8.0 did for a feed with no database, is not enough: a server that lags gets one batch of each partition at a time.
+A server that moves, just then, to a relay that has yet to read that record is not covered. The manual still asks for a record of each row that is put back.
+
 **Cost.** One query in each write's transaction, which can share a round trip with the write. With `pgbench` on PostgreSQL 15, it took 0.11 to 0.13 ms with its own round trip, beside 0.13 to 0.14 ms for the update of one row. A writer that sends no token gets no carried values, and the feed's log says so once.
 A feed with `restores_announced` and no database carries no values: a reader that starts after the announcement has nothing to compare a token with. In return, values are carried from a reader's first second, not after 3 minutes.
 

@@ -178,6 +178,13 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     }
   }
 
+  /** Has every change so far name only its key, for readers that have yet to get it. */
+  public void forgetValues() {
+    synchronized (lock) {
+      values.clear();
+    }
+  }
+
   /** Returns the latest position, or null for a mirror that has not started. */
   public @Nullable Position head() {
     synchronized (lock) {

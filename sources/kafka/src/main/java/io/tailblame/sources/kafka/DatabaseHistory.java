@@ -1,6 +1,7 @@
 package io.tailblame.sources.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import io.tailblame.data.Key;
 import io.tailblame.sources.support.Refusal;
@@ -8,6 +9,7 @@ import io.tailblame.sources.support.sql.ChangeTable;
 import io.tailblame.sources.support.sql.DatabaseIdentity;
 import io.tailblame.sources.support.sql.HistoryToken;
 import io.tailblame.time.Clock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +30,10 @@ final class DatabaseHistory {
 
   private final Map<WatchedDatabase, DatabaseIdentity> identities;
 
-  /** For each server, the token that was read last as the reading began. */
-  private final Map<String, HistoryToken> starts;
+  /** For each server, the token that a write's must follow. It is empty while that is unknown. */
+  private volatile Map<String, HistoryToken> starts;
+
+  private long excludedNanos;
 
   /** This may be a new primary, and until then the service may still read the old primary. */
   private final long settledNanos;
@@ -45,16 +49,38 @@ final class DatabaseHistory {
 
   static DatabaseHistory of(List<WatchedDatabase> databases, Clock clock) throws Refusal {
     Map<WatchedDatabase, DatabaseIdentity> identities = new HashMap<>();
-    Map<String, HistoryToken> starts = new HashMap<>();
+    List<WatchedDatabase.Look> looks = new ArrayList<>();
     for (WatchedDatabase database : databases) {
       WatchedDatabase.Look look = database.look();
       identities.put(database, look.identity());
-      starts.merge(
-          look.token().server(), look.token(), (one, other) -> one.follows(other) ? one : other);
+      looks.add(look);
     }
     return databases.isEmpty()
         ? UNWATCHED
-        : new DatabaseHistory(identities, starts, clock.nanos() + ChangeTable.SETTLING.toNanos());
+        : new DatabaseHistory(
+            identities, latestTokens(looks), clock.nanos() + ChangeTable.SETTLING.toNanos());
+  }
+
+  private static Map<String, HistoryToken> latestTokens(List<WatchedDatabase.Look> looks) {
+    return looks.stream()
+        .map(WatchedDatabase.Look::token)
+        .collect(
+            toMap(
+                HistoryToken::server,
+                token -> token,
+                (one, other) -> one.follows(other) ? one : other));
+  }
+
+  /** Stops {@linkplain #includes including} writes, up to the next look at the databases. */
+  synchronized void excludeWritesSoFar() {
+    starts = Map.of();
+    excludedNanos = Clock.SYSTEM.nanos();
+  }
+
+  private synchronized void includeWritesAfter(List<WatchedDatabase.Look> looks) {
+    if (starts.isEmpty() && looks.stream().allMatch(look -> look.beganNanos() > excludedNanos)) {
+      starts = latestTokens(looks);
+    }
   }
 
   /**
@@ -79,6 +105,7 @@ final class DatabaseHistory {
   TopicReader.Prober guard(TopicReader.Prober prober) {
     return nanos -> {
       long checkedNanos = nanos;
+      List<WatchedDatabase.Look> looks = new ArrayList<>();
       for (var known : identities.entrySet()) {
         WatchedDatabase.Look look = known.getKey().look();
         if (!look.identity().equals(known.getValue())) {
@@ -87,7 +114,9 @@ final class DatabaseHistory {
                   + " has restarted, failed over or been restored, or a table of it was made, dropped or rewritten. If the service does not read that table, list those that it reads in the database's tables. On MySQL and MariaDB, any TRUNCATE, ALTER TABLE or RENAME TABLE on the server counts, whatever you list");
         }
         checkedNanos = Math.min(checkedNanos, look.beganNanos());
+        looks.add(look);
       }
+      includeWritesAfter(looks);
       if (checkedNanos >= settledNanos) {
         prober.send(checkedNanos);
       }

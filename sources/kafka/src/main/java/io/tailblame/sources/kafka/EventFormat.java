@@ -86,8 +86,8 @@ final class EventFormat {
     return new EventFormat(key, null);
   }
 
-  /** Adds a record's change. With no usable version, it carries no value. */
-  void read(ConsumerRecord<byte[], byte[]> record, ChangeSet changes) throws LostChanges {
+  /** Adds a record's change, and returns its key. With no usable version, it carries no value. */
+  Key read(ConsumerRecord<byte[], byte[]> record, ChangeSet changes) throws LostChanges {
     Opened event =
         new Opened(record, ofKey.read("key", record.key()), ofValue.read("value", record.value()));
     Key changed = key.fill(event::partOfKey);
@@ -101,6 +101,7 @@ final class EventFormat {
     } else {
       changes.add(changed, Value.wrap(record.value()).withVersion(number));
     }
+    return changed;
   }
 
   private record Opened(ConsumerRecord<byte[], byte[]> record, JsonNode key, JsonNode value) {

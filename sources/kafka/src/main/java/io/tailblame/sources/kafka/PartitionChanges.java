@@ -116,10 +116,18 @@ final class PartitionChanges {
     return clock.nanos() - (provenNanos < clock.wokeNanos() ? Probes.NEVER : provenNanos) > nanos;
   }
 
-  /** Call {@link #makeRoom} next. */
-  void takeEvent(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
+  /** Returns the key or wildcard that the record names. Call {@link #makeRoom} next. */
+  Key takeEvent(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
     boolean carries = format.hasValues() && history.includes(record);
-    (carries ? format : keysOnly).read(record, unpublished);
+    return (carries ? format : keysOnly).read(record, unpublished);
+  }
+
+  /** Has every record that has been read only name its key. */
+  void forgetValues() {
+    if (format.hasValues()) {
+      publishAnyChanges();
+      log.forgetValues();
+    }
   }
 
   /** Returns false if the process has no room for what is now unpublished. */

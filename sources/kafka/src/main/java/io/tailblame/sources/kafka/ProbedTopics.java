@@ -10,6 +10,7 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.NamedLogs;
 import io.tailblame.source.Position;
+import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.time.Duration;
 import java.util.Collections;
@@ -161,7 +162,11 @@ final class ProbedTopics implements TopicReader {
 
   private void takeEvent(PartitionChanges log, ConsumerRecord<byte[], byte[]> record)
       throws LostChanges {
-    log.takeEvent(record);
+    if (log.takeEvent(record).equals(Wildcards.EVERYTHING)) {
+      // It may tell of undone writes, whose values could follow it from other partitions.
+      history.excludeWritesSoFar();
+      logs.values().stream().filter(other -> other != log).forEach(PartitionChanges::forgetValues);
+    }
     if (unhinted.contains(record.topic()) && record.value() != null) {
       hintAtHeader(record);
     }

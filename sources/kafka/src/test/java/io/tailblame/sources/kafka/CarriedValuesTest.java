@@ -10,6 +10,7 @@ import io.tailblame.Tailblame;
 import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.source.Wildcards;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -149,10 +150,50 @@ class CarriedValuesTest {
     }
   }
 
-  /** Commits a write as the manual says, and returns its record. */
+  @Test
+  void aValueThatWasReadBeforeARecordOfEveryKeyDoesNotComeAfterIt() throws SQLException {
+    try (OpenFeed feed = events.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      Position lagging = reader.position();
+      for (int version = 2; version < 5; version++) {
+        assertThat(carries(feed, write(database, 1, "key", version))).isTrue();
+      }
+      kafka.send(record(topic, 0, "{}*", ""));
+      assertThat(reader.catchUp()).contains("{}*");
+
+      Changes changes = feed.changesSince(lagging).join();
+      while (!changes.keys().contains(Wildcards.EVERYTHING)) {
+        changes = feed.changesSince(changes.to()).join();
+      }
+      do {
+        changes = feed.changesSince(changes.to()).join();
+        assertThat(changes.values()).isEmpty();
+      } while (changes.more());
+    }
+  }
+
+  @Test
+  void aWriteFromBeforeARecordOfEveryKeyCarriesNoValueThoughLaterWritesDo() throws SQLException {
+    try (OpenFeed feed = events.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      ProducerRecord<byte[], byte[]> held = write(database, 1, "undone", 2);
+      kafka.send(record(topic, 0, "{}*", ""));
+      assertThat(reader.catchUp()).contains("{}*");
+
+      eventually().pollInSameThread().until(() -> carries(feed, write(database, "next", 2)));
+      assertThat(carries(feed, held)).isFalse();
+    }
+  }
+
   private ProducerRecord<byte[], byte[]> write(ScratchPostgres to, String key, long version)
       throws SQLException {
-    var record = record(topic, null, key, "" + version, "version", "" + version);
+    return write(to, null, key, version);
+  }
+
+  /** Commits a write as the manual says, and returns its record. */
+  private ProducerRecord<byte[], byte[]> write(
+      ScratchPostgres to, Integer partition, String key, long version) throws SQLException {
+    var record = record(topic, partition, key, "" + version, "version", "" + version);
     try (Connection connection = to.connect();
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
