@@ -16,8 +16,8 @@ Keeping that user's entries for under 2 s would cure nothing, since each fetch f
 
 So a user that lacks the right is refused from the start, and the error names both cures: the grant, or `assumePrimary=true` in the URL. That declaration also admits [a primary that follows its own standby](active-primary-of-pair-is-refused.md), which could not be read on MariaDB, or with the right that the binary log's feed needs.
 
-**Open.** A `MysqlChangeTable` that is made in Java does not ask for the right. Spring makes it with the app's own user, and does not yet declare that the app's URL is the primary's.
+**In Java and Spring.** A `MysqlChangeTable` that is made in Java once skipped the proof, for Spring's sake. It now asks for the same right. Spring could have declared its URL the primary's, since the app writes through that URL, but a writable replica takes those writes too. So an app whose user lacks the right starts, keeps each value for under 2 s, and logs both cures.
 
 **Cost.** Users of 0.7.0 with `replicas` must run the SQL again, or their primary takes the replicas' reads. Users of 0.8.0 on MySQL who skipped the manual's grant must give it before they upgrade.
 
-**Tests.** In `MysqlReplicaTest`: `aReplicaThatHidesItsFiltersIsRefusedWithTheCure`, `aWritableReplicaIsNoPrimaryThoughTheUserLacksReplicationClient` and `aUrlThatAssumesThePrimaryNeedsNoRightButIsStillRefusedByAReadOnlyServer`. `aChangeTableThatIsMadeInJavaTakesNoSuchReplicaForAPrimary` is expected to fail.
+**Tests.** In `MysqlReplicaTest`: `aReplicaThatHidesItsFiltersIsRefusedWithTheCure`, `aWritableReplicaIsNoPrimaryThoughTheUserLacksReplicationClient` and `aUrlThatAssumesThePrimaryNeedsNoRightButIsStillRefusedByAReadOnlyServer`. `aChangeTableThatIsMadeInJavaTakesNoSuchReplicaForAPrimary` covers Java.

@@ -89,7 +89,7 @@ record LoggedColumn(
         int length = size(1);
         yield value -> Arrays.copyOf((byte[]) value, length); // The log drops trailing zeros.
       }
-      case "varbinary" -> value -> (byte[]) value;
+      case "varbinary", "tinyblob", "blob", "mediumblob", "longblob" -> value -> (byte[]) value;
       case "uuid" -> value -> uuid(Arrays.copyOf((byte[]) value, 16));
       case "date" -> value -> date((Integer) value);
       case "year" -> value -> padded((Integer) value == 0 ? "" : "" + (1900 + (Integer) value), 4);

@@ -32,9 +32,6 @@ public final class MysqlChangeTable implements ChangeTable {
   private @Nullable String user;
   private @Nullable Supplier<String> password;
 
-  /** Spring reads with the app's own user, which seldom may ask what the server replicates. */
-  private boolean needsProofOfPrimary = true;
-
   MysqlChangeTable(
       String url, String name, @Nullable String user, @Nullable Supplier<String> password) {
     this.url = url;
@@ -48,12 +45,6 @@ public final class MysqlChangeTable implements ChangeTable {
    * it.
    */
   public static MysqlChangeTable at(String url, String table) {
-    MysqlChangeTable changes = inFleetFile(url, table);
-    changes.needsProofOfPrimary = false;
-    return changes;
-  }
-
-  static MysqlChangeTable inFleetFile(String url, String table) {
     return new MysqlChangeTable(MysqlLogin.checkUrl(url), table, null, null);
   }
 
@@ -116,8 +107,7 @@ public final class MysqlChangeTable implements ChangeTable {
   }
 
   Follower.Sessions sessions(Duration settling) {
-    MysqlPrimary primary =
-        new MysqlPrimary(new MysqlLogin(url, user, password), needsProofOfPrimary);
+    MysqlPrimary primary = new MysqlPrimary(new MysqlLogin(url, user, password));
     SealSchema schema = schema();
     return log -> new SealReader(primary, schema, log, settling);
   }

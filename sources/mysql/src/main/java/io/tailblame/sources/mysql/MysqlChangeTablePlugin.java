@@ -5,7 +5,7 @@ import io.tailblame.sources.support.sql.ChangeTablePlugin;
 /** A {@code feed} of {@code type: mysql-change-table}, which serves MariaDB too. */
 public final class MysqlChangeTablePlugin extends ChangeTablePlugin {
   public MysqlChangeTablePlugin() {
-    super(MysqlPlugin.EXAMPLE_URL, MysqlChangeTable::inFleetFile);
+    super(MysqlPlugin.EXAMPLE_URL, MysqlChangeTable::at);
   }
 
   @Override

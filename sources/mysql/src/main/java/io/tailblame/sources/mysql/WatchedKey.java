@@ -20,7 +20,7 @@ record WatchedKey(KeyTemplate template, boolean exact) {
   /** Every session prints these alike. */
   private static final Pattern KEY_TYPES =
       Pattern.compile(
-          "(tiny|small|medium|big)?int|decimal|(var)?(char|binary)|.*text|enum|uuid|date|year");
+          "(tiny|small|medium|big)?int|decimal|(var)?(char|binary)|.*(text|blob)|enum|uuid|date|year");
 
   /** The clock and chance, as MariaDB prints them in a virtual column. */
   private static final Pattern UNSTEADY =

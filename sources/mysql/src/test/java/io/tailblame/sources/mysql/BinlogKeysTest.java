@@ -43,6 +43,7 @@ class BinlogKeysTest extends OnBinlog {
           BOTH    # TEXT                               # ('text')
           BOTH    # BINARY(4)                          # ('a'), ('ab  ')
           BOTH    # VARBINARY(4)                       # (x'6100')
+          BOTH    # LONGBLOB                           # (x'6100'), ('né')
           BOTH    # ENUM('a', 'it''s', 'b,é')          # ('a'), ('it''s'), ('b,é')
           BOTH    # DATE                               # ('2024-02-29'), ('0000-00-00'), ('0999-12-00')
           BOTH    # YEAR                               # (2024), (0)

@@ -30,7 +30,6 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   private static final String IGNORE_TABLES =
@@ -283,9 +282,6 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Spring opens its change table this way, with an app's own user",
-      withExceptions = AssertionError.class)
   void aChangeTableThatIsMadeInJavaTakesNoSuchReplicaForAPrimary() {
     MysqlChangeTable mistaken =
         MysqlChangeTable.at(urlOfAWritableReplicaThatHidesItself(), "unmade").user("follower");
