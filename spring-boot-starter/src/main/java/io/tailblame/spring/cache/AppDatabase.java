@@ -3,7 +3,6 @@ package io.tailblame.spring.cache;
 import static io.tailblame.spring.cache.CacheableAutoConfiguration.require;
 
 import com.zaxxer.hikari.HikariDataSource;
-import io.tailblame.sources.support.sql.ChangeTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -23,8 +22,9 @@ interface AppDatabase {
     return new AppPostgres(url, JdbcUrl.optionsOf(pool));
   }
 
-  /** Returns a change table whose logins are as secure as the pool's. */
-  ChangeTable changeTable(String name);
+  /** Returns feeds whose logins are as secure as the pool's. Takes the evictions' table. */
+  AppFeeds feeds(
+      String name, AppLogin login, CacheableProperties properties, OwnConnections connections);
 
   /** Returns the name, in any session, of the table that the app's sessions know by this name. */
   String resolve(Connection apps, String table) throws SQLException;
@@ -32,13 +32,7 @@ interface AppDatabase {
   /** Returns whether PostgreSQL's search path, which the app may set, decides what a name means. */
   boolean followsSearchPath(Connection apps, String table) throws SQLException;
 
-  /**
-   * Returns a statement that inserts this many keys. It works under whatever role and database the
-   * app has chosen on its connection, leaves those alone, and waits only briefly for the table.
-   */
-  String insertSql(ChangeTable table, int keys);
-
-  /** Returns whether that statement gave up waiting. */
+  /** Returns whether {@link AppFeeds#insert} gave up waiting. */
   boolean isLockTimeout(SQLException failure);
 
   /**
@@ -48,10 +42,4 @@ interface AppDatabase {
   void holdFlag(Connection connection, String table) throws SQLException;
 
   boolean isFlagHeld(Connection connection, String table) throws SQLException;
-
-  /** Returns a change table's own insert, with this many rows. */
-  static String plainInsert(ChangeTable table, int keys) {
-    String sql = table.insertSql();
-    return sql + sql.replaceFirst(".* VALUES", ",").repeat(keys - 1);
-  }
 }

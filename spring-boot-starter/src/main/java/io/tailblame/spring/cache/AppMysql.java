@@ -2,8 +2,8 @@ package io.tailblame.spring.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.sources.mysql.MysqlBinlog;
 import io.tailblame.sources.mysql.MysqlChangeTable;
-import io.tailblame.sources.support.sql.ChangeTable;
 import io.tailblame.sources.support.sql.Jdbc;
 import java.net.URLDecoder;
 import java.sql.Connection;
@@ -30,12 +30,16 @@ final class AppMysql implements AppDatabase {
           "enabledSSLCipherSuites", "enabledSslCipherSuites");
 
   /** Each of the two databases takes the other's limit on the wait for a comment. */
-  private static final String BRIEF_INSERT =
-      "/*M! SET STATEMENT lock_wait_timeout = 1 FOR */"
-          + " INSERT /*+ SET_VAR(lock_wait_timeout = 1) */ INTO `%s`.";
+  private static final String BRIEF =
+      "/*M! SET STATEMENT lock_wait_timeout = 1 FOR */ %s /*+ SET_VAR(lock_wait_timeout = 1) */ %s `%s`.%s";
+
+  private static final String ASSUME_PRIMARY = "assumePrimary";
+
+  /** Whether a change table's feed will be refused, since nothing shows that this is a primary. */
+  final boolean mayBeHiddenReplica;
 
   private final String database;
-  private final String url;
+  private final JdbcUrl url;
 
   AppMysql(JdbcUrl apps, Map<String, String> poolsOptions, Connection connection)
       throws SQLException {
@@ -58,7 +62,18 @@ final class AppMysql implements AppDatabase {
         });
     database = Jdbc.ask(connection, "SELECT DATABASE()");
     String server = apps.address().replaceFirst("(//[^/]*).*", "$1/");
-    url = new JdbcUrl(server + database, options).text();
+    url = new JdbcUrl(server + database, options);
+    mayBeHiddenReplica =
+        !Boolean.parseBoolean(options.get(ASSUME_PRIMARY)) && hidesReplication(connection);
+  }
+
+  private static boolean hidesReplication(Connection connection) {
+    try {
+      Jdbc.execute(connection, "/*!80000 SHOW REPLICA STATUS */ /*M! DO 0 */");
+      return false;
+    } catch (SQLException e) {
+      return "42000".equals(e.getSQLState());
+    }
   }
 
   private static boolean isEncrypted(Connection connection) throws SQLException {
@@ -104,8 +119,35 @@ final class AppMysql implements AppDatabase {
   }
 
   @Override
-  public ChangeTable changeTable(String name) {
-    return MysqlChangeTable.at(url, name);
+  public AppFeeds feeds(
+      String name, AppLogin login, CacheableProperties properties, OwnConnections connections) {
+    return new MysqlFeeds(this, name, login, properties.mysql(), connections);
+  }
+
+  TriggerFeeds triggers(String name, AppLogin login, boolean assumePrimary) {
+    String text = (assumePrimary ? url.with(ASSUME_PRIMARY, "true") : url).text();
+    return new TriggerFeeds(
+        name, table -> login.into(MysqlChangeTable.at(text, table)), this::guarded);
+  }
+
+  /** Returns a feed that watches nothing yet. */
+  MysqlBinlog binlog(AppLogin apps, CacheableProperties.Mysql settings) {
+    String own = settings.binlogUser();
+    return own == null
+        ? MysqlBinlog.at(url.text()).user(apps.user()).password(apps.password())
+        : MysqlBinlog.at(url.withoutLogin().text()).user(own).password(settings.binlogPassword());
+  }
+
+  boolean has(Connection connection, String table) throws SQLException {
+    String query =
+        "SELECT 1 FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?";
+    return !Jdbc.rows(connection, query, database, table).isEmpty();
+  }
+
+  /** Has a statement such as {@code INSERT INTO t} name its database, and wait only briefly. */
+  String guarded(String write) {
+    String[] words = write.split(" ", 3);
+    return BRIEF.formatted(words[0], words[1], database.replace("`", "``"), words[2]);
   }
 
   @Override
@@ -116,12 +158,6 @@ final class AppMysql implements AppDatabase {
   @Override
   public boolean followsSearchPath(Connection apps, String table) {
     return false;
-  }
-
-  @Override
-  public String insertSql(ChangeTable table, int keys) {
-    return AppDatabase.plainInsert(table, keys)
-        .replace("INSERT INTO ", BRIEF_INSERT.formatted(database.replace("`", "``")));
   }
 
   @Override

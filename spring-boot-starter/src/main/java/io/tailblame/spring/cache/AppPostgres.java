@@ -3,7 +3,6 @@ package io.tailblame.spring.cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.sources.postgres.PostgresChangeTable;
-import io.tailblame.sources.support.sql.ChangeTable;
 import io.tailblame.sources.support.sql.Jdbc;
 import java.net.URLEncoder;
 import java.sql.Connection;
@@ -44,8 +43,10 @@ final class AppPostgres implements AppDatabase {
   }
 
   @Override
-  public ChangeTable changeTable(String name) {
-    return PostgresChangeTable.at(url, name);
+  public AppFeeds feeds(
+      String name, AppLogin login, CacheableProperties properties, OwnConnections connections) {
+    return new TriggerFeeds(
+        name, table -> login.into(PostgresChangeTable.at(url, table)), AS_AT_LOGIN::formatted);
   }
 
   @Override
@@ -56,11 +57,6 @@ final class AppPostgres implements AppDatabase {
   @Override
   public boolean followsSearchPath(Connection apps, String table) throws SQLException {
     return Jdbc.ask(apps, "SELECT cardinality(parse_ident(?))", table).equals("1");
-  }
-
-  @Override
-  public String insertSql(ChangeTable table, int keys) {
-    return AS_AT_LOGIN.formatted(AppDatabase.plainInsert(table, keys));
   }
 
   @Override

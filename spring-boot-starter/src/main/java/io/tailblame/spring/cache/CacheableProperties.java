@@ -14,6 +14,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  *     expireAfterWrite} of {@code spring.cache.caffeine.spec}, or 10 minutes
  * @param leaveUnnamedCaches whether a cache that no annotation or property names is left to the
  *     app's manager, with no bound. Otherwise such a cache is refused.
+ * @param mysql how MySQL or MariaDB is followed
  * @param caches the settings of single caches, by name
  */
 public record CacheableProperties(
@@ -21,6 +22,7 @@ public record CacheableProperties(
     @Nullable String changeTable,
     @Nullable Duration timeToLive,
     boolean leaveUnnamedCaches,
+    @DefaultValue Mysql mysql,
     @DefaultValue Map<String, OneCache> caches) {
   static final String PREFIX = "tailblame.cacheable";
 
@@ -40,6 +42,30 @@ public record CacheableProperties(
       @Nullable Duration maxStaleness) {
     boolean watchesAColumn() {
       return watch.values().stream().anyMatch(column -> !column.strip().equals("*"));
+    }
+  }
+
+  /**
+   * The settings for MySQL and MariaDB.
+   *
+   * @param triggers whether to make triggers, and not read the binary log. That needs no right to
+   *     replicate, but it is off because triggers can harm the app's writes and backups: see
+   *     journal/spring-on-the-binary-log.md.
+   * @param binlogUser who reads the binary log, if not the app's own user
+   * @param binlogPassword that user's password
+   */
+  public record Mysql(
+      boolean triggers, @Nullable String binlogUser, @DefaultValue("") String binlogPassword) {
+    public Mysql {
+      if (triggers && binlogUser != null) {
+        throw new IllegalArgumentException(
+            "set %s.mysql.triggers or binlog-user, but not both".formatted(PREFIX));
+      }
+    }
+
+    @Override
+    public String toString() {
+      return "Mysql[triggers=%s, binlogUser=%s]".formatted(triggers, binlogUser);
     }
   }
 

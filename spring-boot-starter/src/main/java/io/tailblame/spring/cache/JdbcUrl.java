@@ -28,9 +28,24 @@ record JdbcUrl(String address, Map<String, String> options) {
     Map<String, String> options = new LinkedHashMap<>();
     pool.getDataSourceProperties()
         .forEach((name, value) -> options.put(name.toString(), value.toString()));
-    options.remove("user");
-    options.remove("password");
-    return options;
+    return withoutLogin(options);
+  }
+
+  JdbcUrl with(String name, String value) {
+    Map<String, String> more = new LinkedHashMap<>(options);
+    more.put(name, value);
+    return new JdbcUrl(address, more);
+  }
+
+  JdbcUrl withoutLogin() {
+    return new JdbcUrl(address, withoutLogin(options));
+  }
+
+  private static Map<String, String> withoutLogin(Map<String, String> options) {
+    Map<String, String> rest = new LinkedHashMap<>(options);
+    rest.remove("user");
+    rest.remove("password");
+    return rest;
   }
 
   String text() {

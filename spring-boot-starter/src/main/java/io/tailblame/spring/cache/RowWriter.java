@@ -2,9 +2,7 @@ package io.tailblame.spring.cache;
 
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getResource;
 
-import io.tailblame.sources.support.sql.ChangeTable;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -32,7 +30,7 @@ final class RowWriter {
   private final AppSources sources;
   private final OwnConnections connections;
   private final AppDatabase database;
-  private final ChangeTable table;
+  private final AppFeeds feeds;
   private final String address;
   private final Set<String> loggedStates = ConcurrentHashMap.newKeySet();
 
@@ -40,9 +38,9 @@ final class RowWriter {
       AppSources sources,
       OwnConnections connections,
       AppDatabase database,
-      ChangeTable table,
+      AppFeeds feeds,
       String address) {
-    this.table = table;
+    this.feeds = feeds;
     this.sources = sources;
     this.connections = connections;
     this.database = database;
@@ -145,14 +143,8 @@ final class RowWriter {
 
   private void insert(Connection connection, List<String> rows) throws SQLException {
     for (int first = 0; first < rows.size(); first += ROWS_PER_STATEMENT) {
-      int count = Math.min(ROWS_PER_STATEMENT, rows.size() - first);
-      try (PreparedStatement insert =
-          connection.prepareStatement(database.insertSql(table, count))) {
-        for (int i = 0; i < count; i++) {
-          insert.setString(i + 1, rows.get(first + i));
-        }
-        insert.execute();
-      }
+      feeds.insert(
+          connection, rows.subList(first, Math.min(first + ROWS_PER_STATEMENT, rows.size())));
     }
   }
 }

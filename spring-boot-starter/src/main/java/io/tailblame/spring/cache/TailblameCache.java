@@ -65,7 +65,7 @@ final class TailblameCache {
   /** How long the change table may renew an entry. */
   private volatile long spanNanos;
 
-  /** Which ids its triggers can name, if it watches a column. */
+  /** Which ids its watch can name, if it watches a column. */
   private volatile @Nullable Predicate<Object> watchedIds;
 
   TailblameCache(
@@ -320,7 +320,7 @@ final class TailblameCache {
     if (ids != null && id != null && !ids.test(id)) {
       explain(
           "does not renew ids that are not spelt as its watched column is",
-          "a trigger cannot name this %s. Pass the column's own value, or watch *"
+          "no write can name this %s. Pass the column's own value, or watch *"
               .formatted(id.getClass().getSimpleName()));
       return 0;
     }

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * Tells which ids a trigger can name. It prints its column, so it never names a UUID that is stored
+ * Tells which ids a watch can name. It prints its column, so it never names a UUID that is stored
  * as bytes, or an enum that is stored as a number.
  */
 final class WatchedIds {

@@ -73,7 +73,8 @@ class AppMysqlTest {
 
   @Test
   void aRowThatWasReadUncommittedDoesNotOutlastItsRollback() throws SQLException {
-    try (ScratchMysql mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB);
+    try (ScratchMysql mariaDb =
+            new ScratchMysql(ScratchMysql.Flavour.MARIADB, "--binlog-format=ROW");
         Shop dirty =
             Shop.start(
                 mariaDb.url(),

@@ -117,7 +117,7 @@ class BesideCaffeineTest {
     postgres.sql("CREATE ROLE tenant; GRANT ALL ON sales TO tenant");
     onPostgres = new Pair(postgres.url(), ScratchPostgres.USER);
     postgres.sql(HISTORY);
-    mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB);
+    mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB, "--binlog-format=ROW");
     mariaDb.sql(Shop.SCHEMA + "; CREATE DATABASE tenant");
     onMariaDb = new Pair(mariaDb.url(), ScratchMysql.USER);
   }

@@ -161,11 +161,12 @@ class CacheableTest {
 
   @Test
   void evictionsAndTriggersWorkOnMariaDbToo() {
+    String triggers = "--tailblame.cacheable.mysql.triggers=true";
     try (ScratchMysql mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB)) {
       mariaDb.sql("CREATE TABLE products (id bigint PRIMARY KEY, name text)");
       mariaDb.sql("INSERT INTO products VALUES (1, 'old')");
-      try (var one = startInstance(mariaDb.url(), ScratchMysql.USER);
-          var another = startInstance(mariaDb.url(), ScratchMysql.USER)) {
+      try (var one = startInstance(mariaDb.url(), ScratchMysql.USER, triggers);
+          var another = startInstance(mariaDb.url(), ScratchMysql.USER, triggers)) {
         Products products = one.getBean(Products.class);
         eventually().until(() -> lasts(() -> products.find(1)));
         eventually().until(() -> lasts(() -> products.watched(1, Locale.ROOT)));

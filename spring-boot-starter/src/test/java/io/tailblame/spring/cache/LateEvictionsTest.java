@@ -76,7 +76,7 @@ class LateEvictionsTest {
   @EnumSource
   void aMysqlWriterWhoseEvictionsAreRefusedLeavesNoStaleValue(ScratchMysql.Flavour flavour) {
     assumeTrue(flavour.isInstalled());
-    try (ScratchMysql mysql = new ScratchMysql(flavour);
+    try (ScratchMysql mysql = new ScratchMysql(flavour, "--binlog-format=ROW");
         Shop reader = Shop.start(mysql.url(), ScratchMysql.USER);
         Shop writer = Shop.start(mysql.url(), ScratchMysql.USER)) {
       mysql.sql(Shop.SCHEMA);
