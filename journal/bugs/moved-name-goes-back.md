@@ -16,8 +16,20 @@ Other spellings remain only as a way to lead a driver to the new address by name
 | Remove entries from the JVM's cache | It needs `Unsafe`, or a flag from the app. |
 | `getaddrinfo`, through JNA | Chosen. It is what the JVM itself calls. |
 
-**Cost.** It needs 64-bit Linux, and the JVM's own resolver. Elsewhere the log asks for the JVM's setting to be lowered. A lookup now waits for DNS once a second, as in a sidecar.
+**Cost.** It needs 64-bit Linux, and the JVM's own resolver. A lookup now waits for DNS once a second, as in a sidecar.
 The first version linked the library once, and `UndeployTest` showed that JNA's thread then kept an undeployed app in memory for good. So each lookup opens and closes the library, and JNA is not loaded for a host that is an address. A class loader that had made 20,000 lookups was freed 60 s after the last.
-Kafka's client and Debezium's database can be given only a name. So if a name moves more often within the JVM's time than it has spellings, which is 3 for `db` and at most 15, those follow it late.
 
-**Test.** `UncachedNamesTest` and `SystemNamesTest`.
+**Elsewhere.** The first version fell back on the JVM's cache, which was 30 s late where 0.8.0 had taken 1 s. So `SpellingTurns` takes turns among spellings there, as 0.8.0 did. It reads the JVM's setting, and goes slowly enough that a spelling has expired before its next turn. Drivers get only the other spellings. In a model of the cache, a name then never went back:
+
+| name | the JVM caches for | a move shows within |
+| --- | --- | --- |
+| `db.internal` | 30 s or 300 s | 1 s |
+| `redis` | 30 s | 1 s |
+| `redis` | 300 s | 10 s |
+| `db` | 30 s | 11 s |
+
+A JVM that caches for ever never shows a move. Calling `getaddrinfo` on macOS and Windows would close all of that. It was not built, since a wrong offset in a structure crashes the app's JVM, and we have no such machine to test on. **That part is open.**
+
+**Drivers that take only a name.** Kafka's client and Debezium's database dialled the old address once a name had moved more often than it had spellings. Their feeds now refuse to dial until some spelling leads to the new address, so entries last under 2 s meanwhile. The cost is that a short name whose answers rotate can pause its feed.
+
+**Test.** `UncachedNamesTest`, `SystemNamesTest`, `DatabaseUrlTest` and `TopicReadingTest.aListedNameThatOnlyItsAddressWouldReachIsNotDialled`. `withNoSystemsResolverAShortNamesMoveShowsWithinASecond` is expected to fail.

@@ -6,7 +6,6 @@ import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.UncachedNames;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,15 +55,6 @@ final class BrokerNames {
           });
       return hosts;
     }
-
-    /** Spells a host so that the JVM's cache gives these addresses. */
-    String spelling(String host) {
-      return then.getOrDefault(host, List.of()).stream()
-          .map(address -> new InetSocketAddress(address, 0).getHostString())
-          .filter(host::equalsIgnoreCase)
-          .findFirst()
-          .orElse(host);
-    }
   }
 
   private final KafkaCluster cluster;
@@ -82,9 +72,13 @@ final class BrokerNames {
     listed = Addresses.of(cluster.hosts(), resolvers.newest());
   }
 
-  /** Connects to the addresses that were last noted for the listed names. */
+  /** Connects to the addresses that the listed names now have. */
   KafkaClients connect() throws Exception {
-    return cluster.respelt(listed::spelling).connect();
+    Map<String, String> spellings = new HashMap<>();
+    for (String host : cluster.hosts()) {
+      spellings.put(host, listed.watch().requireSpelling(host));
+    }
+    return cluster.respelt(host -> spellings.getOrDefault(host, host)).connect();
   }
 
   /** Notes the addresses of the brokers' own names. Call it before any record is read or sent. */
@@ -126,9 +120,7 @@ final class BrokerNames {
       for (TopicPartitionInfo partition : topic.partitions()) {
         Node leader = partition.leader();
         if (leader != null && outdated.contains(leader.host())) {
-          throw new Refusal(
-              leader.host()
-                  + " has moved, but the JVM still caches its old address. To follow such moves at once, set networkaddress.cache.ttl to 1");
+          throw NameWatch.stillCached(leader.host());
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.tailblame.sources.kafka;
 
 import io.tailblame.sources.support.NameWatch;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.UncachedNames;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -26,9 +27,12 @@ final class DatabaseUrl {
    * Spells each name as it was last {@linkplain UncachedNames looked up}, so that the driver finds
    * the same addresses. A check of a certificate ignores the capitals.
    */
-  String toDial() {
-    return HOST.matcher(start)
-            .replaceAll(host -> Matcher.quoteReplacement(names.spelling(host.group())))
-        + rest;
+  String toDial() throws Refusal {
+    StringBuilder url = new StringBuilder();
+    Matcher host = HOST.matcher(start);
+    while (host.find()) {
+      host.appendReplacement(url, names.requireSpelling(host.group()));
+    }
+    return host.appendTail(url) + rest;
   }
 }

@@ -184,13 +184,14 @@ final class ProbeTable {
         NAME, COLUMNS, FILL.formatted(NAME, PostgresSetup.quoted(user)));
   }
 
-  Connection connect() throws SQLException {
+  Connection connect() throws SQLException, Refusal {
+    String dialled = url.toDial();
     return password.use(
-        this::logIn,
+        secret -> logIn(dialled, secret),
         failure -> failure instanceof SQLException e && "28P01".equals(e.getSQLState()));
   }
 
-  private Connection logIn(@Nullable String secret) throws SQLException {
+  private Connection logIn(String dialled, @Nullable String secret) throws SQLException {
     Properties login = new Properties();
     login.putAll(
         Map.of(
@@ -207,7 +208,6 @@ final class ProbeTable {
     if (secret != null) {
       login.setProperty("password", secret);
     }
-    String dialled = url.toDial();
     // DriverManager.getConnection would quote the URL, with any secret in it.
     return DriverManager.getDriver(dialled).connect(dialled, login);
   }

@@ -200,6 +200,16 @@ class TopicReadingTest {
   }
 
   @Test
+  void aListedNameThatOnlyItsAddressWouldReachIsNotDialled() {
+    BrokerNames names =
+        new BrokerNames(
+            KafkaCluster.at(ScratchKafka.shared().address().replace("127.0.0.1", "localhost")),
+            new BrokerNames.Resolvers(DatabaseUrlTest::withNoSpelling, InetAddress::getAllByName));
+
+    assertThatCode(() -> names.connect().close()).hasMessageContaining("localhost has moved");
+  }
+
+  @Test
   void aFeedInAJvmThatCachesNamesDialsItsNamesNewAddress(@TempDir Path folder) throws Exception {
     ScratchKafka kafka = ScratchKafka.shared();
     int port = Integer.parseInt(kafka.address().replaceFirst(".*:", ""));

@@ -84,9 +84,29 @@ public final class NameWatch {
    * Spells a host so that the JVM's cache gives its newest addresses: see {@link UncachedNames}.
    */
   public String spelling(String host) {
+    return spelling(host, find(host));
+  }
+
+  /** Does the same for a driver that takes no address, which must not dial an old one. */
+  public String requireSpelling(String host) throws Refusal {
     Found found = find(host);
+    if (found.addresses().stream()
+        .anyMatch(address -> UncachedNames.hasNoSpelling(address, host))) {
+      throw stillCached(host);
+    }
+    return spelling(host, found);
+  }
+
+  /** Returns the refusal for a driver that would dial a name's old address. */
+  public static Refusal stillCached(String host) {
+    return new Refusal(
+        host
+            + " has moved, but the JVM still caches its old address. To follow such moves at once, set networkaddress.cache.ttl to 1");
+  }
+
+  private static String spelling(String host, Found found) {
     return found.addresses().stream()
-        .map(address -> address.toString().split("/", -1)[0])
+        .map(UncachedNames::labelOf)
         .filter(spelling -> found.resolves() && host.equalsIgnoreCase(spelling))
         .findFirst()
         .orElse(host);

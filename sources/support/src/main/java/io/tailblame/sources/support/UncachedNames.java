@@ -11,93 +11,96 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gives a name's addresses as they were at most a second ago, however long the app has told the JVM
  * to cache them. Any thread may call it.
  *
- * <p>The system's resolver says where the name leads. But drivers look their hosts up in the JVM's
- * cache, so each address is labelled with a host that leads there through that cache. That is the
- * name itself, unless the cache is behind. Then it is the name in other capitals, which the cache
- * tells apart, and DNS and certificates do not. Failing that, it is the address in figures.
+ * <p>The system's resolver says where the name leads or, where that is out of reach, {@link
+ * SpellingTurns} do. But drivers look their hosts up in the JVM's cache, so each address is
+ * labelled with a host that leads there through that cache. That is the name itself, unless the
+ * cache is behind. Then it is another of its {@link Spellings}. Failing that, it is the address in
+ * figures.
  */
 public final class UncachedNames implements NameWatch.Resolver {
   /** The resolver for backends' names. */
   public static final NameWatch.Resolver SYSTEM =
-      jvmCachesBriefly()
+      jvmsSeconds() <= 1
           ? InetAddress::getAllByName
-          : new UncachedNames(SystemNames::resolve, InetAddress::getAllByName, Clock.SYSTEM);
+          : new UncachedNames(
+              SystemNames::resolve, InetAddress::getAllByName, jvmsSeconds(), Clock.SYSTEM);
 
   private static final long KEPT_NANOS = SECONDS.toNanos(1);
-  private static final int MOST_LETTERS_RESPELT = 4;
+  private static final int MOST_LABELS = 16;
 
   private final NameWatch.Resolver system;
   private final NameWatch.Resolver jvm;
+  private final int cachedSeconds;
   private final Clock clock;
   private final Map<String, Name> names = new ConcurrentHashMap<>();
-  private volatile boolean systemIsOutOfReach;
 
-  UncachedNames(NameWatch.Resolver system, NameWatch.Resolver jvm, Clock clock) {
+  UncachedNames(NameWatch.Resolver system, NameWatch.Resolver jvm, int cachedSeconds, Clock clock) {
     this.system = system;
     this.jvm = jvm;
+    this.cachedSeconds = cachedSeconds;
     this.clock = clock;
   }
 
-  private static boolean jvmCachesBriefly() {
+  /** Returns how long the JVM caches a name. A negative setting means for ever. */
+  private static int jvmsSeconds() {
     return Stream.of(
             Security.getProperty("networkaddress.cache.ttl"),
             System.getProperty("sun.net.inetaddr.ttl"))
-        .filter(Objects::nonNull)
-        .limit(1)
-        .anyMatch(seconds -> seconds.matches("[01]"));
+        .filter(seconds -> seconds != null && seconds.matches("-?\\d{1,9}"))
+        .map(seconds -> seconds.startsWith("-") ? Integer.MAX_VALUE : Integer.parseInt(seconds))
+        .findFirst()
+        .orElse(30);
   }
 
   /** Returns whether a driver that looked this host up itself would get an older answer. */
   static boolean isNewerThanCached(InetAddress address, String host) {
-    String label = address.toString().split("/", -1)[0];
-    return !label.equals(host)
-        && (label.equalsIgnoreCase(host) || label.equals(address.getHostAddress()));
+    String label = labelOf(address);
+    return (!label.equals(host) && label.equalsIgnoreCase(host)) || hasNoSpelling(address, host);
+  }
+
+  /** Returns whether every spelling of this host would give a driver an older answer. */
+  static boolean hasNoSpelling(InetAddress address, String host) {
+    String label = labelOf(address);
+    return !label.equals(host) && label.equals(address.getHostAddress());
+  }
+
+  static String labelOf(InetAddress address) {
+    return address.toString().split("/", -1)[0];
   }
 
   @Override
   public InetAddress[] resolve(String host) throws UnknownHostException {
     boolean isAddress = host.contains(":") || host.matches("[\\d.]*");
-    if (isAddress || systemIsOutOfReach) {
-      return jvm.resolve(host);
-    }
-    try {
-      return names.computeIfAbsent(host, Name::new).addresses();
-    } catch (LinkageError e) {
-      systemIsOutOfReach = true;
-      LoggerFactory.getLogger(UncachedNames.class)
-          .warn(
-              "If a backend's host name moves, its old address will be read for as long as the JVM"
-                  + " caches names. Set the security property networkaddress.cache.ttl to 1. The"
-                  + " system's resolver cannot be used: {}",
-              e.getMessage());
-      return jvm.resolve(host);
-    }
+    return isAddress ? jvm.resolve(host) : names.computeIfAbsent(host, Name::new).addresses();
   }
 
   /** One name. Callers share a lookup, and its answer or its failure lasts a second. */
   private final class Name {
     private final String host;
+    private final Spellings spellings;
+    private @Nullable SpellingTurns turns;
     private long askedNanos = Lookout.LONG_AGO;
     private InetAddress[] found = {};
     private String failure = "";
 
     Name(String host) {
       this.host = host;
+      spellings = new Spellings(host);
     }
 
     synchronized InetAddress[] addresses() throws UnknownHostException {
       if (clock.nanos() - askedNanos >= KEPT_NANOS || askedNanos < clock.wokeNanos()) {
         try {
-          found = labelled(List.of(system.resolve(host)));
+          found = labelled(List.of(current()));
         } catch (UnknownHostException e) {
           found = new InetAddress[0];
           failure = String.valueOf(e.getMessage());
@@ -110,11 +113,31 @@ public final class UncachedNames implements NameWatch.Resolver {
       return found.clone();
     }
 
-    private InetAddress[] labelled(List<InetAddress> current) throws UnknownHostException {
-      long letters = host.chars().filter(UncachedNames::hasCase).count();
-      for (int bits = 0; bits < 1 << Math.min(letters, MOST_LETTERS_RESPELT); bits++) {
+    private InetAddress[] current() throws UnknownHostException {
+      if (turns == null) {
         try {
-          InetAddress[] cached = jvm.resolve(spelling(bits));
+          return system.resolve(host);
+        } catch (LinkageError e) {
+          turns = new SpellingTurns(spellings, jvm, cachedSeconds, clock);
+          if (turns.secondsATurn() > 1) {
+            LoggerFactory.getLogger(UncachedNames.class)
+                .warn(
+                    "If {} moves, its old address may be read for {} s more. Set the security property"
+                        + " networkaddress.cache.ttl to 1. The system's resolver cannot be used: {}",
+                    host,
+                    turns.secondsATurn(),
+                    e.getMessage());
+          }
+        }
+      }
+      return turns.addresses();
+    }
+
+    private InetAddress[] labelled(List<InetAddress> current) throws UnknownHostException {
+      int labels = Math.min(MOST_LABELS, turns == null ? spellings.count() : turns.spare());
+      for (int bits = 0; bits < labels; bits++) {
+        try {
+          InetAddress[] cached = jvm.resolve(spellings.get(bits));
           if (current.containsAll(List.of(cached))) {
             return cached;
           }
@@ -129,21 +152,5 @@ public final class UncachedNames implements NameWatch.Resolver {
       inFigures.sort(Comparator.comparing(address -> address instanceof Inet6Address));
       return inFigures.toArray(InetAddress[]::new);
     }
-
-    /** Changes the case of each letter whose bit is set. */
-    private String spelling(int bits) {
-      char[] text = host.toCharArray();
-      for (int i = 0, rest = bits; rest != 0; i++) {
-        if (hasCase(text[i])) {
-          text[i] = (char) (text[i] ^ ((rest & 1) * ('a' - 'A')));
-          rest >>= 1;
-        }
-      }
-      return new String(text);
-    }
-  }
-
-  private static boolean hasCase(int c) {
-    return c < 128 && Character.isLetter(c);
   }
 }

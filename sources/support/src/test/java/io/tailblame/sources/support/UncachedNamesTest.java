@@ -12,6 +12,7 @@ import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name moves, behind a cache that works as the JVM's does. */
 class UncachedNamesTest {
@@ -24,8 +25,8 @@ class UncachedNamesTest {
   private ToIntFunction<String> dns = spelling -> 1;
   private int cachedSeconds = 30;
   private int queries;
-  private final UncachedNames names =
-      new UncachedNames(this::askDns, this::lookUp, () -> SECONDS.toNanos(seconds));
+  private UncachedNames names =
+      new UncachedNames(this::askDns, this::lookUp, cachedSeconds, () -> SECONDS.toNanos(seconds));
 
   private InetAddress[] askDns(String spelling) throws UnknownHostException {
     queries++;
@@ -108,15 +109,75 @@ class UncachedNamesTest {
     assertThat(lookUp(spelling)[0].getHostAddress()).isEqualTo("127.0.0.2");
   }
 
-  @Test
-  void whereTheSystemsResolverIsOutOfReachTheJvmsAnswerIsUsed() throws UnknownHostException {
+  private void loseTheSystemsResolver() {
     NameWatch.Resolver unlinked =
         host -> {
           throw new UnsatisfiedLinkError("no library");
         };
+    names =
+        new UncachedNames(unlinked, this::lookUp, cachedSeconds, () -> SECONDS.toNanos(seconds));
+  }
 
-    assertThat(new UncachedNames(unlinked, this::lookUp, () -> 0).resolve("stock"))
-        .containsExactly(lookUp("stock"));
+  /** A driver dials each second, and so fills the JVM's cache too. */
+  private void assertMovesShowWithin(int lateSeconds, String host) throws UnknownHostException {
+    int shown = 1;
+    dns = spelling -> (int) (1 + seconds / 37);
+    while (seconds < 1000) {
+      int now = aSecondLater(host);
+      assertThat(now).isGreaterThanOrEqualTo(shown);
+      assertThat(now).isGreaterThanOrEqualTo((int) (1 + (seconds - lateSeconds) / 37));
+      shown = now;
+      String dialled = new NameWatch(names, host).reachable(host);
+      assertThat(dialled.equals(host) ? lookUp(host)[0].getHostAddress() : dialled)
+          .isEqualTo("127.0.0." + now);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "redis, 30, 0",
+    "db.internal, 30, 0",
+    "db.internal, 300, 0",
+    "db, 30, 11",
+    "redis, 300, 10"
+  })
+  void withNoSystemsResolverAMoveShowsSoonAndNeverGoesBack(String host, int ttl, int lateSeconds)
+      throws UnknownHostException {
+    cachedSeconds = ttl;
+    loseTheSystemsResolver();
+
+    assertMovesShowWithin(lateSeconds, host);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the name has too few spellings", withExceptions = AssertionError.class)
+  void withNoSystemsResolverAShortNamesMoveShowsWithinASecond() throws UnknownHostException {
+    loseTheSystemsResolver();
+
+    assertMovesShowWithin(1, "db");
+  }
+
+  @Test
+  void withNoSystemsResolverOneThatHeedsCaseIsNotPassedOver() throws UnknownHostException {
+    loseTheSystemsResolver();
+    dns = spelling -> spelling.equals("stock") ? 1 : 2;
+    assertThat(aSecondLater("stock")).isEqualTo(1);
+    dns = spelling -> spelling.equals("stock") ? 1 : DNS_IS_DOWN;
+    assertThat(aSecondLater("stock")).isEqualTo(1);
+  }
+
+  @Test
+  void aDriverThatNeedsANameIsRefusedWhileEverySpellingLeadsToAnOldAddress() throws Exception {
+    NameWatch watch = new NameWatch(names, "db");
+    dns = spelling -> (int) seconds;
+    while (seconds < 5) {
+      aSecondLater("db");
+    }
+    assertThatThrownBy(() -> watch.requireSpelling("db"))
+        .hasMessageContaining("networkaddress.cache.ttl");
+
+    seconds += cachedSeconds;
+    assertThat(lookUp(watch.requireSpelling("db"))[0].getHostAddress()).isEqualTo("127.0.0.35");
   }
 
   @Test
