@@ -1,5 +1,6 @@
 package io.tailblame.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -224,13 +225,20 @@ final class Rehearsal {
     for (int i = 0; i < batch.keys().size(); i++) {
       int hash = batch.keys().get(i).hashCode() >>> 1;
       if (hash % UNANSWERED_ONE_IN != 0) {
-        byte[] bytes = new byte[hash % 1000];
-        if (hash % 3 != 0) { // The rest compress.
-          new SplittableRandom(hash).nextBytes(bytes);
-        }
-        batch.answer(i, Value.wrap(bytes));
+        batch.answer(i, Value.wrap(madeUpValue(hash)));
       }
     }
+  }
+
+  /** A third of the values are JSON, which also compresses. */
+  private static byte[] madeUpValue(int hash) {
+    if (hash % 3 == 0) {
+      String item = "{\"name\":\"a \\\"blue\\\" théière\",\"price\":19.5,\"new\":true},";
+      return ("[" + item.repeat(hash % 17) + "null]").getBytes(UTF_8);
+    }
+    byte[] bytes = new byte[hash % 1000];
+    new SplittableRandom(hash).nextBytes(bytes);
+    return bytes;
   }
 
   /** Pages are small, so that what runs once for a page is called often enough, at little cost. */

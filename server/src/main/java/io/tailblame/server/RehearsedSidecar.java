@@ -8,9 +8,12 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Engine;
+import io.tailblame.server.http.HttpOpening;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.resp.MgetErrors;
-import io.tailblame.server.resp.RespServer;
+import io.tailblame.server.resp.RespConversation;
+import io.tailblame.server.sidecar.Sidecar;
+import io.tailblame.server.sidecar.SidecarPort;
 import io.tailblame.server.status.ServerStatus;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -23,10 +26,11 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
- * Rehearses each command that names keys, as a pool of clients would send them. Every turn replaces
- * a connection, since a surge opens thousands.
+ * Rehearses each command that names keys, as a pool of clients would send them, and pages over
+ * HTTP. Every turn replaces a connection, since a surge opens thousands.
  */
 final class RehearsedSidecar implements Rehearsal.Front {
   private static final int MAX_CONNECTIONS = 400;
@@ -42,30 +46,30 @@ final class RehearsedSidecar implements Rehearsal.Front {
   private final StringBuilder commands = new StringBuilder();
   private final Engine engine;
   private final InetSocketAddress port;
+  private final RehearsedHttp http;
 
   RehearsedSidecar(Rehearsal rehearsal) {
     this.rehearsal = rehearsal;
     engine = rehearsal.newEngine(new LoopScheduler(network.loops(), rehearsal.scheduler()));
     rehearsal.addBackends(engine);
     probeOnce();
+    Sidecar sidecar = Sidecar.of(network, engine, MAX_CONNECTIONS);
+    var redis =
+        RespConversation.protocol(
+            MgetErrors.WHOLE,
+            () -> ServerStatus.of(BACKEND, engine, sidecar.clients(), 0, 0).info());
     Address address =
-        new RespServer(
-                network,
-                Rehearsal.ANY_PORT,
-                engine,
-                MAX_CONNECTIONS,
-                MgetErrors.WHOLE,
-                each -> ServerStatus.of(BACKEND, engine, each, 0, 0).info())
-            .address();
+        new SidecarPort(network, Rehearsal.ANY_PORT, sidecar, HttpOpening.orElse(redis)).address();
     port = new InetSocketAddress(address.host(), address.port());
+    http = new RehearsedHttp(network, port, TIMEOUT_MILLIS);
   }
 
   /** The classes that the first probe loads would otherwise undo much of Netty's compiled code. */
   private void probeOnce() {
-    try (HttpPort http = new HttpPort(network, Rehearsal.ANY_PORT, () -> true);
+    try (HttpPort probed = new HttpPort(network, Rehearsal.ANY_PORT, () -> true);
         Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.connect(
-          new InetSocketAddress(http.address().host(), http.address().port()), TIMEOUT_MILLIS);
+          new InetSocketAddress(probed.address().host(), probed.address().port()), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
       socket.getOutputStream().write("GET /ready HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
       socket.getInputStream().transferTo(OutputStream.nullOutputStream());
@@ -95,6 +99,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
       add("MGET", rehearsal.pageSize());
       send(client);
     }
+    http.send(Stream.generate(this::key).limit(rehearsal.pageSize()).toList());
     for (Client client : clients) {
       skipReplies(client, 1);
     }
@@ -126,9 +131,13 @@ final class RehearsedSidecar implements Rehearsal.Front {
     commands.append('*').append(1 + keys).append("\r\n");
     addWord(command);
     for (int i = 0; i < keys; i++) {
-      String key = rehearsal.key();
-      addWord((key.hashCode() % 4 == 0 ? BACKEND : Rehearsal.USUAL_BACKEND) + ":" + key);
+      addWord(key());
     }
+  }
+
+  private String key() {
+    String key = rehearsal.key();
+    return (key.hashCode() % 4 == 0 ? BACKEND : Rehearsal.USUAL_BACKEND) + ":" + key;
   }
 
   private void addWord(String word) {

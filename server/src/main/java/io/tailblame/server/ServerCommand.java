@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "server",
     mixinStandardHelpOptions = true,
-    description = "Runs a cache that apps read with any Redis client.")
+    description = "Runs a cache that apps read with any Redis or HTTP client.")
 final class ServerCommand extends Daemon {
   /** Each further loop adds wake-ups to every miss, and four carry far more than an app asks. */
   private static final int MAX_DEFAULT_THREADS = 4;

@@ -7,9 +7,12 @@ import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.metrics.CacheTracing;
 import io.tailblame.server.config.Fleet;
-import io.tailblame.server.resp.Clients;
+import io.tailblame.server.http.HttpOpening;
 import io.tailblame.server.resp.MgetErrors;
-import io.tailblame.server.resp.RespServer;
+import io.tailblame.server.resp.RespConversation;
+import io.tailblame.server.sidecar.Clients;
+import io.tailblame.server.sidecar.Sidecar;
+import io.tailblame.server.sidecar.SidecarPort;
 import io.tailblame.server.status.ServerStatus;
 import io.tailblame.time.Scheduler;
 import java.security.SecureRandom;
@@ -19,7 +22,7 @@ import java.util.concurrent.CompletionStage;
 final class ServerRole implements Role {
   private final Node node;
   private final FleetServer server;
-  private final RespServer resp;
+  private final SidecarPort port;
 
   ServerRole(
       Node node, ServerOptions options, Address listen, MgetErrors mgetErrors, boolean trace) {
@@ -28,18 +31,12 @@ final class ServerRole implements Role {
     if (trace) {
       CacheTracing.install(server.engine());
     }
-    resp =
-        node.own(
-            new RespServer(
-                node.network(),
-                listen,
-                server.engine(),
-                node.fleet().maxConnections(),
-                mgetErrors,
-                clients -> status(clients).info()));
+    Sidecar sidecar = Sidecar.of(node.network(), server.engine(), node.fleet().maxConnections());
+    var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
+    port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
     // At a stop these run in reverse, so the clients' time and the handover's overlap.
     node.own(server::handOver);
-    node.own(resp::drain);
+    node.own(port::drain);
   }
 
   private Engine newEngine(ArenaStore store, Address listen) {
@@ -54,7 +51,7 @@ final class ServerRole implements Role {
 
   @Override
   public Address address() {
-    return resp.address();
+    return port.address();
   }
 
   @Override
@@ -74,7 +71,7 @@ final class ServerRole implements Role {
 
   @Override
   public ServerStatus status() {
-    return status(resp.clients());
+    return status(port.clients());
   }
 
   private ServerStatus status(Clients clients) {

@@ -8,11 +8,11 @@ import java.util.Base64;
 import java.util.Locale;
 
 /** Reads the {@code Authorization} header, for which Netty has no parser. */
-final class Authorization {
+public final class Authorization {
   private Authorization() {}
 
   /** Returns whether a header, at one character to a byte, gives one of the fleet's secrets. */
-  static boolean proves(String header, Security security) {
+  public static boolean proves(String header, Security security) {
     String[] words = header.split(" +", 2);
     String credentials = words[words.length - 1];
     if (words[0].toLowerCase(Locale.ROOT).equals("basic")) {

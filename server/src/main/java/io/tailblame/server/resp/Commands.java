@@ -1,5 +1,9 @@
 package io.tailblame.server.resp;
 
+import io.tailblame.server.resp.RespPage.Shape;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.ProtocolException;
+import io.tailblame.server.sidecar.Reply;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -16,10 +20,10 @@ final class Commands {
 
   private final RequestReader request;
   private final Encoder out;
-  private final Pages pages;
+  private final KeyCommands pages;
   private final Session session;
 
-  Commands(RequestReader request, Encoder out, Pages pages, Session session) {
+  Commands(RequestReader request, Encoder out, KeyCommands pages, Session session) {
     this.request = request;
     this.out = out;
     this.pages = pages;
@@ -31,7 +35,7 @@ final class Commands {
     String name = request.word(0);
     if (name.equals("POST") || name.equals("HOST:")) {
       // A web page can make a browser send HTTP to loopback, with commands in the body.
-      throw new ProtocolException("this port speaks the Redis protocol, not HTTP");
+      throw new ProtocolException("this connection speaks the Redis protocol, not HTTP");
     }
     if (!session.allows(name)) {
       out.error("NOAUTH Authentication required.");

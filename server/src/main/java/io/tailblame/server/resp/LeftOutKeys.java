@@ -1,6 +1,7 @@
 package io.tailblame.server.resp;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.tailblame.server.sidecar.Target;
 
 /**
  * What takes the place of {@code @kind} in the reply of a thin page: a JSON object, such as {@code
@@ -10,13 +11,9 @@ final class LeftOutKeys {
   private final StringBuilder members = new StringBuilder();
 
   void add(Target target) {
-    members.append(members.isEmpty() ? "\"" : ",\"").append(target.argument() - 1).append("\":\"");
+    members.append(members.isEmpty() ? "\"" : ",\"").append(target.index() + 1).append("\":\"");
     JsonStringEncoder.getInstance().quoteAsString(target.name(), members);
     members.append('"');
-  }
-
-  boolean isEmpty() {
-    return members.isEmpty();
   }
 
   String json() {

@@ -3,6 +3,8 @@ package io.tailblame.server.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.ProtocolException;
 import java.util.Arrays;
 import java.util.Locale;
 

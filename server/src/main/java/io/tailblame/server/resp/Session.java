@@ -1,7 +1,10 @@
 package io.tailblame.server.resp;
 
 import io.tailblame.cluster.link.Security;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Sidecar;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The handshakes and housekeeping that Redis clients send. For one connection's event loop. */
@@ -11,7 +14,7 @@ final class Session {
 
   private static final int MAX_NAME_BYTES = 256;
 
-  private final Sidecar sidecar;
+  private final Supplier<String> info;
   private final Security security;
   private final RequestReader request;
   private final Encoder out;
@@ -21,14 +24,19 @@ final class Session {
   private byte @Nullable [] name;
   private MgetErrors mgetErrors;
 
-  Session(Sidecar sidecar, RequestReader request, Encoder out) {
-    this.sidecar = sidecar;
+  Session(
+      Sidecar sidecar,
+      RequestReader request,
+      Encoder out,
+      MgetErrors mgetErrors,
+      Supplier<String> info) {
+    this.info = info;
     this.security = sidecar.security();
     this.request = request;
     this.out = out;
     this.id = sidecar.clients().nextId();
     this.authenticated = !security.hasSecret();
-    this.mgetErrors = sidecar.mgetErrors();
+    this.mgetErrors = mgetErrors;
   }
 
   MgetErrors mgetErrors() {
@@ -71,8 +79,7 @@ final class Session {
       case "TB.ERRORS" -> given(1, 1, this::chooseErrors);
       case "CLIENT" -> given(1, 3, this::client);
       case "CONFIG" -> given(2, Limits.KEYS_PER_COMMAND, this::config);
-      case "INFO" ->
-          out.bulk("# Server\r\nredis_version:" + REDIS_VERSION + "\r\n" + sidecar.info());
+      case "INFO" -> out.bulk("# Server\r\nredis_version:" + REDIS_VERSION + "\r\n" + info.get());
       case "COMMAND" -> command();
       case "CLUSTER" -> out.error("ERR This instance has cluster support disabled");
       case "READONLY", "READWRITE" -> out.ok();

@@ -8,7 +8,7 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.server.config.Units;
-import io.tailblame.server.resp.Clients;
+import io.tailblame.server.sidecar.Clients;
 import java.util.Map;
 import java.util.TreeMap;
 

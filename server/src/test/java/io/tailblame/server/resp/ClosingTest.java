@@ -8,6 +8,10 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
 import io.tailblame.server.Programs;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Rig;
+import io.tailblame.server.sidecar.Sidecar;
+import io.tailblame.server.sidecar.SidecarPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +120,7 @@ class ClosingTest {
   @Test
   void aCrowdPastTheLimitDoesNotQueueForHandshakes() throws Exception {
     try (Rig rig = new Rig(tls(), new Limits(0, 1 << 20, 1 << 20, Rig.LIMITS.patience()))) {
-      for (int i = 0; i < RespServer.MAX_BEING_REFUSED; i++) {
+      for (int i = 0; i < SidecarPort.MAX_BEING_REFUSED; i++) {
         rig.connect();
       }
       RawClient last = rig.connect();

@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.data.Key;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -195,7 +196,7 @@ class CommandsTest {
     rig.slow.hold();
     client.send(frame("GET", "slow:1"));
     rig.awaitSlowFetches(1);
-    rig.server.clients().drain();
+    rig.sidecar.drain();
     rig.slow.release();
     assertThat(client.read()).isEqualTo("late");
     assertThat(client.atEnd()).isTrue();

@@ -10,6 +10,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.data.Key;
 import io.tailblame.fuzz.Fuzzer;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.ProtocolException;
+import io.tailblame.server.sidecar.Rig;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -115,7 +118,7 @@ class FuzzTest {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime(); // Or a pause would let the timer that follows a refusal close it.
     channel.config().setAllocator(memory);
-    RespServer.serve(rig.sidecar, channel);
+    rig.serve(channel);
     StringBuilder output = new StringBuilder();
     for (ByteBuf piece : input) {
       channel.writeInbound(piece);

@@ -9,6 +9,7 @@ import io.tailblame.engine.BackendSettings;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -19,6 +19,8 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.net.Port;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,7 +73,7 @@ class LargeValuesTest {
                 batchBytes.add(bytes);
               }
             });
-    RespServer.serve(rig.sidecar, channel);
+    rig.serve(channel);
 
     channel.writeInbound(Unpooled.copiedBuffer(command + "\r\n", ISO_8859_1));
     for (int turn = 0; turn < 100; turn++) {
@@ -198,7 +200,7 @@ class LargeValuesTest {
             Address.loopback(0),
             (channel, count) -> {
               channel.pipeline().addLast(new SlowCipher(rig.time, smallSentNanos));
-              RespServer.serve(rig.sidecar, channel);
+              rig.serve(channel);
             })
         .address()
         .port();

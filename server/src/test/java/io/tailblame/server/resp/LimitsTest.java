@@ -17,6 +17,8 @@ import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.Shelf;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -229,7 +231,7 @@ class LimitsTest {
         EmbeddedChannel client = new EmbeddedChannel();
         clients.add(client);
         client.config().setAllocator(memory);
-        RespServer.serve(rig.sidecar, client);
+        rig.serve(client);
         String page = frame("GET", "slow:1") + frame(mget("reviews:big", keys));
         client.writeInbound(Unpooled.copiedBuffer(page, StandardCharsets.US_ASCII));
       }
@@ -252,7 +254,7 @@ class LimitsTest {
       busy.arriveAndAwaitAdvance();
 
       EmbeddedChannel other = new EmbeddedChannel();
-      RespServer.serve(rig.sidecar, other);
+      rig.serve(other);
       String page = frame("GET", "slow:1") + frame(mget("reviews:big", 50));
       other.writeInbound(Unpooled.copiedBuffer(page, StandardCharsets.US_ASCII));
       long heldBytes = rig.server.clients().heldBytes();

@@ -8,6 +8,8 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
 import io.tailblame.server.Programs;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -14,6 +14,7 @@ import io.lettuce.core.protocol.ProtocolVersion;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
 import io.tailblame.server.Programs;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;

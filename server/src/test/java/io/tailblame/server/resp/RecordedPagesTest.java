@@ -8,6 +8,8 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.stats.LatencyScale;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.tailblame.cluster.link.Security;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

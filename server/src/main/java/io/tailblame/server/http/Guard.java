@@ -1,0 +1,54 @@
+package io.tailblame.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.server.net.Authorization;
+import io.tailblame.server.sidecar.Sidecar;
+
+/**
+ * Checks the head of each request on one socket. Every request must give the secret, since a proxy
+ * may send several clients' requests down one connection.
+ */
+final class Guard {
+  static final String PATH = "/v1/page";
+
+  private final Security security;
+  private boolean authenticated;
+
+  Guard(Sidecar sidecar) {
+    security = sidecar.security();
+    authenticated = !security.hasSecret();
+  }
+
+  /** Returns whether any request has given the secret, or none needs to. */
+  boolean authenticated() {
+    return authenticated;
+  }
+
+  void check(HttpRequest head) throws Problem {
+    if (security.hasSecret()
+        && !Authorization.proves(head.headers().get(HttpHeaderNames.AUTHORIZATION, ""), security)) {
+      throw new Problem(
+          HttpResponseStatus.UNAUTHORIZED,
+          "NOAUTH send the fleet's secret, as Authorization: Bearer SECRET");
+    }
+    authenticated = true;
+    // A web site can make its own name resolve to loopback, and its scripts could then read pages.
+    if (head.headers().contains(HttpHeaderNames.ORIGIN)) {
+      throw new Problem(
+          HttpResponseStatus.FORBIDDEN,
+          "BADREQUEST a request with an Origin header comes from a browser, and is refused");
+    }
+    if (!head.uri().equals(PATH)) {
+      throw new Problem(
+          HttpResponseStatus.NOT_FOUND,
+          "BADREQUEST POST pages to " + PATH + ", with no query. Status is on the --http port");
+    }
+    if (!head.method().equals(HttpMethod.POST)) {
+      throw new Problem(HttpResponseStatus.METHOD_NOT_ALLOWED, "BADREQUEST use POST");
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.tailblame.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameCodec;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.tailblame.server.sidecar.Connection;
+import io.tailblame.server.sidecar.Conversation;
+import io.tailblame.server.sidecar.Limits;
+import io.tailblame.server.sidecar.Reply;
+
+/**
+ * An HTTP/2 socket. It has no requests of its own: each stream is served as a connection, with an
+ * {@link HttpConversation}. For its event loop only.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the socket.
+final class Http2Conversation implements Conversation {
+  static final int MAX_STREAMS = 1024;
+
+  /** Netty's limit is a few a second, which a client's timeouts pass when a backend hangs. */
+  private static final int MAX_RESETS_A_SECOND = 4 * MAX_STREAMS;
+
+  /** How long a close waits for open streams. No page takes longer. */
+  private static final long LAST_STREAMS_MILLIS = 1750;
+
+  private final Connection connection;
+  private final Guard guard;
+  private boolean leaving;
+
+  private Http2Conversation(Connection connection) {
+    this.connection = connection;
+    this.guard = new Guard(connection.sidecar());
+  }
+
+  /** Puts the handlers of HTTP/2 in a connection's pipeline, after a given one. */
+  static Http2Conversation after(ChannelHandlerContext context, Connection connection) {
+    Http2Conversation conversation = new Http2Conversation(connection);
+    connection.stayOnLoop();
+    Http2FrameCodec codec =
+        Http2FrameCodecBuilder.forServer()
+            .initialSettings(
+                new Http2Settings()
+                    .maxConcurrentStreams(MAX_STREAMS)
+                    .maxHeaderListSize(Limits.SMALL_REQUEST_BYTES))
+            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_A_SECOND, 1)
+            .encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_A_SECOND, 1)
+            .gracefulShutdownTimeoutMillis(LAST_STREAMS_MILLIS)
+            .build();
+    var streams =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel stream) {
+            conversation.serve(stream);
+          }
+        };
+    context
+        .pipeline()
+        .addAfter(context.name(), null, codec)
+        .addAfter(context.pipeline().context(codec).name(), null, new ClientFaults())
+        .addAfter(
+            context.pipeline().context(codec).name(), null, new Http2MultiplexHandler(streams));
+    return conversation;
+  }
+
+  private void serve(Channel stream) {
+    stream.pipeline().addLast(new ResetOnClose());
+    if (connection.isAdmitted()) {
+      stream.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), new ClientFaults());
+      connection.serveStream(stream, own -> new HttpConversation(own, guard));
+    } else {
+      stream.close();
+    }
+  }
+
+  @Override
+  public boolean receive(Object settingsOrPing) {
+    return false;
+  }
+
+  @Override
+  public boolean next() {
+    return false;
+  }
+
+  @Override
+  public void run(Reply reply) {
+    throw new IllegalStateException("an HTTP/2 socket has no requests of its own");
+  }
+
+  @Override
+  public void refuse(Reply reply, Refusal why, String reason) {
+    var goodbye = connection.channel().alloc().buffer();
+    goodbye.writeCharSequence(reason, UTF_8);
+    connection.channel().writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR, goodbye));
+  }
+
+  @Override
+  public int unstartedBytes() {
+    return 0;
+  }
+
+  @Override
+  public int heldBytes() {
+    return 0;
+  }
+
+  @Override
+  public void clear() {}
+
+  @Override
+  public boolean authenticated() {
+    return guard.authenticated();
+  }
+
+  @Override
+  public boolean mayOverlap() {
+    return true;
+  }
+
+  @Override
+  public boolean isOver() {
+    return false;
+  }
+
+  /** The frame names no last stream, so requests that cross it are served too. */
+  @Override
+  public boolean askToLeave() {
+    if (!leaving) {
+      leaving = true;
+      var goAway = new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR);
+      connection.channel().writeAndFlush(goAway.setExtraStreamIds(Integer.MAX_VALUE));
+    }
+    return true;
+  }
+
+  /** Netty resets a closed stream only if its request has not ended, and else sends all it has. */
+  private static final class ResetOnClose extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+      if (context.channel().isOpen()) {
+        context.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.CANCEL));
+      }
+      context.close(promise);
+    }
+  }
+
+  /** Marks a breach of HTTP/2 as bad input, so that it is not logged as a fault of the server's. */
+  private static final class ClientFaults extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      context.fireExceptionCaught(
+          failure instanceof Http2Exception ? new DecoderException(failure) : failure);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.tailblame.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.tailblame.server.sidecar.Connection;
+import io.tailblame.server.sidecar.Conversation;
+import io.tailblame.server.sidecar.Limits;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Tells by a connection's first bytes whether it speaks HTTP, and then leaves its pipeline. No
+ * Redis command that a sidecar could serve begins as HTTP does, since no key begins with a slash.
+ */
+public final class HttpOpening extends ByteToMessageDecoder {
+  private static final String HTTP_2 = "PRI * HTTP/2";
+  private static final List<String> OPENINGS =
+      List.of(HTTP_2, "POST /", "GET /", "HEAD /", "PUT /", "DELETE /", "OPTIONS /", "PATCH /");
+
+  private final Connection connection;
+
+  private HttpOpening(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Returns a protocol that is HTTP for a client that begins so, and another for the rest. */
+  public static Function<Connection, Conversation> orElse(
+      Function<Connection, Conversation> other) {
+    return connection -> {
+      ChannelPipeline pipeline = connection.channel().pipeline();
+      SslHandler tls = pipeline.get(SslHandler.class);
+      if (tls != null) {
+        tls.engine().setHandshakeApplicationProtocolSelector((engine, offered) -> choose(offered));
+      }
+      pipeline.addLast(new HttpOpening(connection));
+      return other.apply(connection);
+    };
+  }
+
+  /** The empty name has the handshake go on with no protocol agreed. */
+  private static String choose(List<String> offered) {
+    return Stream.of("h2", "http/1.1").filter(offered::contains).findFirst().orElse("");
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    int length = Math.min(in.readableBytes(), HTTP_2.length());
+    String start = in.toString(in.readerIndex(), length, ISO_8859_1);
+    if (start.equals(HTTP_2)) {
+      connection.switchTo(Http2Conversation.after(context, connection));
+    } else if (OPENINGS.stream().anyMatch(start::startsWith)) {
+      var limits = new HttpDecoderConfig().setMaxHeaderSize(Limits.SMALL_REQUEST_BYTES);
+      context
+          .pipeline()
+          .addAfter(context.name(), null, new HttpServerExpectContinueHandler())
+          .addAfter(context.name(), null, new HttpServerCodec(limits));
+      connection.switchTo(new HttpConversation(connection, new Guard(connection.sidecar())));
+    } else if (OPENINGS.stream().anyMatch(opening -> opening.startsWith(start))) {
+      return;
+    }
+    context.pipeline().remove(this);
+  }
+}

@@ -1,0 +1,138 @@
+package io.tailblame.server.resp;
+
+import io.tailblame.data.TraceParent;
+import io.tailblame.server.resp.RespPage.Shape;
+import io.tailblame.server.sidecar.BackendTable;
+import io.tailblame.server.sidecar.Connection;
+import io.tailblame.server.sidecar.PageRequest;
+import io.tailblame.server.sidecar.Pages;
+import io.tailblame.server.sidecar.Reply;
+import io.tailblame.server.sidecar.Target;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one connection's commands that name keys or pages. For its event loop only.
+ *
+ * <p>A first key of {@code @kind} names the page's kind, and its place in the reply tells which
+ * keys were left out. A command with no such place leaves nothing out, so its nil always means "not
+ * found".
+ */
+final class KeyCommands {
+  private final Connection connection;
+  private final Pages pages;
+  private final RequestReader request;
+  private final Encoder out;
+
+  KeyCommands(Connection connection, RequestReader request, Encoder out) {
+    this.connection = connection;
+    this.pages = connection.pages();
+    this.request = request;
+    this.out = out;
+  }
+
+  /** Runs the request's keys as one round. */
+  void lookUp(Reply reply, Shape shape, boolean fresh) {
+    boolean named = shape != Shape.SINGLE && namesKind();
+    Arguments keys = new Arguments(request, named ? 2 : 1, fresh);
+    RespPage writer = new RespPage(connection.out(), out, shape, keys.count(), named);
+    String wrongKind = pages.lookUp(keys, writer, reply);
+    if (wrongKind != null) {
+      out.error(wrongKind);
+    }
+  }
+
+  /** Returns whether the request's first argument is {@code @kind}, as no key can be. */
+  boolean namesKind() {
+    return request.count() > 1
+        && request.length(1) > 0
+        && request.array()[request.offset(1)] == '@';
+  }
+
+  /** Opens a page of several rounds. The request may give its kind, and then its parent span. */
+  void begin() {
+    int parentAt = namesKind() ? 2 : 1;
+    String wrongKind =
+        pages.begin(
+            namesKind() ? request.text(1, 1) : null,
+            parentAt < request.count() ? TraceParent.parse(request.text(parentAt)) : null);
+    if (wrongKind == null) {
+      out.ok();
+    } else {
+      out.error(wrongKind);
+    }
+  }
+
+  void end(long outsideNanos) {
+    pages.end(outsideNanos);
+  }
+
+  void refused() {
+    pages.refused();
+  }
+
+  /** Drops the request's keys, or none if any is wrong. A crash after the reply loses none. */
+  void drop(Reply reply) {
+    BackendTable backends = connection.sidecar().backends();
+    Arguments keys = new Arguments(request, 1, false);
+    @Nullable Target[] targets = backends.targets(keys);
+    int wrong = Arrays.asList(targets).indexOf(null);
+    if (wrong >= 0) {
+      out.error(backends.refusal(keys, wrong));
+      return;
+    }
+    for (Target target : targets) {
+      if (target != null) {
+        target.backend().drop(target.key());
+      }
+    }
+    Arrays.stream(targets)
+        .filter(target -> target != null && target.looksLikeGlob())
+        .findFirst()
+        .ifPresentOrElse(this::explainGlob, out::ok);
+    reply.hold();
+    connection.sidecar().engine().afterDropsLeave(reply::answered);
+  }
+
+  /** A real key may hold a star, so it is dropped all the same. */
+  private void explainGlob(Target target) {
+    out.error(
+        ("NOPATTERN '%s' is no pattern, so only the key with that very name was dropped. Send"
+                + " %2$s:{}* for every key of the backend, or %2$s:{NAME}* for a group")
+            .formatted(target.name(), target.backend().name()));
+  }
+
+  /** The current request's arguments, from its first key on. */
+  private record Arguments(RequestReader request, int firstKey, boolean fresh)
+      implements PageRequest {
+    @Override
+    public int count() {
+      return request.count() - firstKey;
+    }
+
+    @Override
+    public byte[] array() {
+      return request.array();
+    }
+
+    @Override
+    public int offset(int index) {
+      return request.offset(firstKey + index);
+    }
+
+    @Override
+    public int length(int index) {
+      return request.length(firstKey + index);
+    }
+
+    @Override
+    public @Nullable String kind() {
+      return mayBeThin() ? request.text(1, 1) : null;
+    }
+
+    @Override
+    public boolean mayBeThin() {
+      return firstKey > 1;
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.tailblame.server.sidecar;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.LookupException;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The round behind one reply, and what must be checked and counted when that reply is sent. */
+final class Lookups {
+  static final String TOO_LARGE =
+      "TOOLARGE this value would take the reply over its limit; ask for fewer keys at once";
+
+  private static final String LATE =
+      "TIMEOUT the reply was held up until this value might have been stale; ask again";
+
+  private static final String OVERDUE =
+      "OVERLOADED this server has too many large replies to send this one in time";
+
+  /** Requests with equal deadlines may seem out of order by a tick of the kernel's clock. */
+  private static final long SLACK_NANOS = 5_000_000;
+
+  private final Page page;
+  private final boolean ownsPage;
+  private final PageWriter writer;
+  private final long dueNanos;
+  private @Nullable Round round;
+  private long neededNanos;
+  private long askedDeadlineNanos = Long.MAX_VALUE;
+  private boolean overdue;
+  private long freshUntilNanos;
+  private long answeredNanos;
+
+  /** The error to send instead of the whole reply. */
+  private @Nullable String failure;
+
+  Lookups(Page page, boolean ownsPage, Round round, PageWriter writer, long dueNanos) {
+    this.dueNanos = dueNanos;
+    this.neededNanos = dueNanos;
+    this.page = page;
+    this.ownsPage = ownsPage;
+    this.round = round;
+    this.writer = writer;
+  }
+
+  /**
+   * Ends its misses in time for a reply that must follow it. Returns false if they would anyway.
+   */
+  boolean makeWayFor(Lookups later) {
+    if (neededNanos <= later.dueNanos + SLACK_NANOS) {
+      return false;
+    }
+    neededNanos = later.dueNanos;
+    if (round != null) {
+      round.cutOffAt(neededNanos);
+    }
+    return true;
+  }
+
+  /** Ends its misses at an instant, for the sake of a deadline that the request asked for. */
+  void cutShort(long askedDeadlineNanos, long instantNanos) {
+    this.askedDeadlineNanos = askedDeadlineNanos;
+    Objects.requireNonNull(round).cutOffAt(instantNanos);
+  }
+
+  /** Returns the error of a miss that has failed. */
+  String errorOf(LookupException failure, Backend backend) {
+    return switch (failure.kind()) {
+      case DEADLINE ->
+          askedDeadlineNanos < Objects.requireNonNull(round).deadlineNanos(backend)
+              ? "TIMEOUT backend %s: no answer within the request's deadline of %d ms"
+                  .formatted(backend.name(), NANOSECONDS.toMillis(askedDeadlineNanos))
+              : "TIMEOUT " + failure.getMessage();
+      case BACKEND -> "BACKEND " + failure.getMessage();
+      case OVERLOADED -> "OVERLOADED " + failure.getMessage();
+      case REFUSED -> "NOBACKEND " + failure.getMessage();
+      case LEFT_OUT -> throw new IllegalArgumentException("a key that is left out has no error");
+    };
+  }
+
+  /** Lets go of the round, whose misses take far more memory than their errors do. */
+  void answered(long nowNanos) {
+    answeredNanos = nowNanos;
+    freshUntilNanos = Objects.requireNonNull(round).freshUntilNanos();
+    round = null;
+    page.settle();
+  }
+
+  /** Notes that the client gets an error for some key, or no reply. */
+  void fail() {
+    page.fail();
+  }
+
+  /**
+   * Writes a key's error in the key's place. If the client takes no errors there, the first such
+   * error is kept, to be sent instead of the reply.
+   */
+  void failKey(String error, Supplier<String> key) {
+    fail();
+    if (!writer.writeError(error) && failure == null) {
+      failure = error + " (key '" + key.get() + "')";
+    }
+  }
+
+  /** Notes a wait behind other clients' replies. */
+  void waitedToBeSent(long fromNanos, long nowNanos) {
+    overdue = fromNanos < dueNanos && dueNanos <= nowNanos;
+  }
+
+  PageWriter writer() {
+    return writer;
+  }
+
+  /** Returns when the first of the values that it has been given stops being fresh. */
+  long freshUntilNanos() {
+    return round == null ? freshUntilNanos : round.freshUntilNanos();
+  }
+
+  /** Fails the whole reply if it is too late to send, and returns whether it has just done so. */
+  boolean failIfLateAt(long nowNanos) {
+    boolean late = failure == null && (overdue || nowNanos >= freshUntilNanos());
+    if (late) {
+      failure = overdue ? OVERDUE : LATE;
+    }
+    return late;
+  }
+
+  boolean failedWhole() {
+    return failure != null;
+  }
+
+  /** Writes what to send instead of a reply that has {@link #failedWhole}. */
+  void writeFailure() {
+    fail();
+    writer.failPage(Objects.requireNonNull(failure));
+  }
+
+  /** Blames the time since the answer on no backend, and returns it. */
+  long countPipelineWait(long nowNanos) {
+    long waitNanos = nowNanos - answeredNanos;
+    if (ownsPage) {
+      page.addOutsideWait(waitNanos);
+    }
+    return waitNanos;
+  }
+
+  void finish() {
+    if (ownsPage) {
+      page.close();
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.tailblame.server.sidecar;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.server.net.Port;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+
+/** What all the connections of one server share. Any thread may call it. */
+public final class Sidecar {
+  /**
+   * How long a stopping server gives its clients to get the replies to the commands that it has.
+   */
+  public static final Duration DRAIN = Duration.ofSeconds(5);
+
+  private static final long LAST_ROUND_NANOS =
+      BackendSettings.MAX_DEADLINE_NANOS + AdmissionQueue.HOPELESS_NANOS;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Engine engine;
+  private final Security security;
+  private final Limits limits;
+  private final Clients clients;
+  private final ToLongFunction<Channel> sinceDataNanos;
+  private final Map<EventLoop, AdmissionQueue> queues = new ConcurrentHashMap<>();
+  private final Map<EventLoop, SendQueue> sendQueues = new ConcurrentHashMap<>();
+  private final LoopPlacement placement;
+  private volatile BackendTable backends;
+  private volatile long drainedNanos = NEVER;
+
+  /** Takes what tells how long ago a connection's last data reached this machine. */
+  public Sidecar(
+      Engine engine,
+      Security security,
+      Limits limits,
+      LoopPlacement placement,
+      ToLongFunction<Channel> sinceDataNanos) {
+    this.engine = engine;
+    this.security = security;
+    this.limits = limits;
+    this.clients = new Clients(limits);
+    this.placement = placement;
+    this.sinceDataNanos = sinceDataNanos;
+    this.backends = new BackendTable(engine.backends());
+  }
+
+  /** Returns one with the usual limits, for a network's event loops. */
+  public static Sidecar of(Network network, Engine engine, int maxConnections) {
+    return new Sidecar(
+        engine,
+        network.security(),
+        Limits.standard(maxConnections),
+        LoopPlacement.of(network, engine.scheduler().nanos()),
+        Port::sinceDataNanos);
+  }
+
+  public Engine engine() {
+    return engine;
+  }
+
+  long now() {
+    return engine.scheduler().nanos();
+  }
+
+  /**
+   * A later turn goes behind the timers that are due, and then behind the tasks that they leave. So
+   * the replies of misses that have timed out do not wait for it.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+  AdmissionQueue queueOf(EventLoop loop) {
+    return queues.computeIfAbsent(
+        loop,
+        unused ->
+            new AdmissionQueue(
+                engine.scheduler(),
+                engine.gate(),
+                loop,
+                (turn, nanos) -> loop.schedule(() -> loop.execute(turn), nanos, NANOSECONDS)));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+  SendQueue sendQueueOf(EventLoop loop) {
+    return sendQueues.computeIfAbsent(
+        loop,
+        unused -> new SendQueue(engine.scheduler(), turn -> loop.schedule(turn, 0, NANOSECONDS)));
+  }
+
+  public LoopPlacement placement() {
+    return placement;
+  }
+
+  /** Returns how long the data that has just been read lay unread. It costs a system call. */
+  long unreadNanos(Channel channel) {
+    return sinceDataNanos.applyAsLong(channel);
+  }
+
+  /**
+   * Returns how much of such a wait comes off a deadline. What lay unread past every deadline is
+   * late whatever is done, and had better be served.
+   */
+  long lostNanos(long unreadNanos) {
+    boolean lateAnyway =
+        unreadNanos > AdmissionQueue.HOPELESS_NANOS
+            && engine.backends().stream()
+                .allMatch(it -> it.settings().deadlineNanos() < unreadNanos)
+            && engine.pageKinds().all().stream().allMatch(it -> it.deadlineNanos() < unreadNanos);
+    return lateAnyway ? AdmissionQueue.HOPELESS_NANOS : unreadNanos;
+  }
+
+  /** Stops each connection taking requests, and closes it once it has answered those it has. */
+  public void drain() {
+    drainedNanos = Math.min(drainedNanos, now() + DRAIN.toNanos());
+    clients.drain();
+  }
+
+  /** Returns how much of {@link #DRAIN} is left, once it has begun. */
+  Duration leftToDrain() {
+    return Duration.ofNanos(Math.max(0, drainedNanos - now()));
+  }
+
+  /** Returns how long it is, once it drains, until it is {@link #tooLateToFetch}. */
+  Duration leftToFetch() {
+    return Duration.ofNanos(Math.max(0, drainedNanos - LAST_ROUND_NANOS - now()));
+  }
+
+  /** Returns whether a miss that began now could outlast the server. */
+  boolean tooLateToFetch() {
+    return drainedNanos != NEVER && now() > drainedNanos - LAST_ROUND_NANOS;
+  }
+
+  public Security security() {
+    return security;
+  }
+
+  Limits limits() {
+    return limits;
+  }
+
+  public Clients clients() {
+    return clients;
+  }
+
+  public BackendTable backends() {
+    Collection<Backend> current = engine.backends();
+    BackendTable table = backends;
+    if (!table.isOf(current)) {
+      table = new BackendTable(current);
+      backends = table;
+    }
+    return table;
+  }
+}
