@@ -16,9 +16,18 @@ The log has a transaction before queries see it. A key that is named then is fet
 | MySQL with no GTIDs: count `Ongoing_anonymous_transaction_count` back from the log's end | Not built. It should work when commits are ordered, and would spare a setting, but it is a second proof to keep right. |
 | MariaDB: publish up to `binlog_snapshot_position` | **Chosen**, with two repairs. |
 
-**A wrong guess: MariaDB's mark is always at a commit.** A first trial of 16,050 rounds found no fault with it, but that trial never changed files. With `max_binlog_size = 4096` and a semi-synchronous wait, the mark moved to the new file's header while the write that filled the old file was still invisible. So in a new file, and after a checkpoint event, the feed takes the log's end instead, and waits until `Binlog_commits` rises. If nothing commits, it waits until no session has been waiting for a replica for 100 ms.
+**A wrong guess: MariaDB's mark is always at a commit.** A first trial of 16,050 rounds found no fault with it, but that trial never changed files. With `max_binlog_size = 4096` and a semi-synchronous wait, the mark moved to the new file's header while the write that filled the old file was still invisible. So in a new file, and after a checkpoint event, the feed takes the log's end instead, and waits until `Binlog_commits` rises. If nothing commits, it waits until each statement that was running has ended, or is in a state that no commit can be in. That needs `PROCESS`.
 
-That last step is a time and no proof: a commit's thread that gets no processor for 100 ms, just as a file ends on an idle server, would defeat it. Counting the log's transactions against `Binlog_commits` would be exact, but has no baseline when a feed starts. `PROCESSLIST` needs another right.
+| on an idle server, the last group has committed once | result |
+| --- | --- |
+| No session has waited for a replica for 100 ms | The first version. It was a time and no proof: a commit's thread that got no processor for that long would defeat it. |
+| The log's transactions equal `Binlog_commits` | Exact, but it has no baseline when a feed starts. |
+| The checkpoint that names the new file is logged | It covers the old file's last group, but the checkpoint itself moves the mark past a later group. |
+| The keys are named again at the next commit | A server that changes relays in between would miss the repeat. |
+| `PROCESSLIST` has no statement that may be committing | **Chosen.** A statement in a state that is not listed as harmless holds the feed up, but only at a start or a file's end, and only until the next commit. |
+
+Fourteen kinds of commit were held up with `binlog_commit_wait_usec` on MariaDB 10.11. Their states were `Commit`, `Commit implicit` and also `starting`, so a list of the states that commit would have been a guess.
+A semi-synchronous wait stands in for the starved thread in `BinlogCommitTest`, since the feed no longer tells the two apart. With its check for such waits taken out, the first version failed those tests.
 
 The second repair is a precaution. Nothing promises that the engine applies an `XA COMMIT` before the mark passes it, so the feed waits until `XA RECOVER` no longer lists that id. We did not catch that gap: 181,331 looks during 70,643 XA commits saw none, and no test fails without the wait.
 

@@ -59,12 +59,30 @@ final class BinlogSettings {
       }
       problems.add("the user lacks REPLICATION CLIENT" + AS_ADMINISTRATOR);
     }
+    if (MysqlPrimary.isMariaDb(connection) && !seesAllSessions(connection)) {
+      problems.add("the user lacks PROCESS" + AS_ADMINISTRATOR);
+    }
     if (!new DumpLoads(connection).hasRights()) {
       problems.add(
           "the user cannot read the tables of performance_schema that show a dump being loaded"
               + AS_ADMINISTRATOR);
     }
     return problems;
+  }
+
+  /**
+   * The list of sessions would only be shorter, but InnoDB's tables refuse a user with no PROCESS.
+   */
+  private static boolean seesAllSessions(Connection connection) throws SQLException {
+    try {
+      var unused = Jdbc.ask(connection, "SELECT COUNT(*) FROM information_schema.INNODB_CMP");
+      return true;
+    } catch (SQLException e) {
+      if (!MysqlLogin.isDenial(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Judges by the user's grants, so that one message can name this right with other problems. */

@@ -1,11 +1,9 @@
 package io.tailblame.sources.mysql;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Jdbc;
-import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,6 +11,7 @@ import java.sql.Statement;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -24,16 +23,26 @@ import java.util.Set;
  * end. So there the log's end stands in for the mark, once that group has had its turn.
  */
 final class MariaDbMark implements CommitMark {
-  /** A logged group commits within microseconds, unless it is waiting for a replica. */
-  private static final long QUIET_NANOS = MILLISECONDS.toNanos(100);
+  /**
+   * The statements that may be committing. A state is left out only if no commit can be in it, so
+   * an unknown state costs a wait and never a stale value.
+   */
+  private static final String RUNNING =
+      """
+      SELECT ID, QUERY_ID FROM information_schema.PROCESSLIST
+      WHERE ID <> CONNECTION_ID() AND COMMAND NOT IN ('Sleep', 'Daemon', 'Binlog Dump', 'Slave_IO')
+        AND COALESCE(STATE, '') NOT REGEXP CONCAT('^(Sending data|Creating sort index|copy to tmp table|altering table',
+          '|Reading from net|Writing to net|User (sleep|lock)|Waiting for table .* lock',
+          '|Slave has read all relay log.*|Waiting for work from SQL thread)$')
+      """;
 
   private static final String STATUS =
       """
       SHOW GLOBAL STATUS WHERE Variable_name IN
-        ('Binlog_snapshot_file', 'Binlog_snapshot_position', 'Binlog_commits', 'Rpl_semi_sync_master_wait_sessions')
+        ('Binlog_snapshot_file', 'Binlog_snapshot_position', 'Binlog_commits')
       """;
 
-  private record Status(long mark, long commits, boolean awaitsReplica) {}
+  private record Status(long mark, long commits) {}
 
   private final Connection connection;
   private long steadyFile = -1;
@@ -41,8 +50,6 @@ final class MariaDbMark implements CommitMark {
 
   /** The last end of the log before which everything was found to have committed. */
   private long settledEnd;
-
-  private long quietSinceNanos;
 
   MariaDbMark(Connection connection) {
     this.connection = connection;
@@ -73,24 +80,25 @@ final class MariaDbMark implements CommitMark {
     }
   }
 
-  /** Once the server has told the log's end, at most one group before it has yet to commit. */
+  /**
+   * Once the server has told the log's end, at most one group before it has yet to commit. That
+   * group is through when any commits, or when no statement that was running can be part of it.
+   */
   private void settle() throws SQLException, Refusal, InterruptedException {
     long end = BinlogSettings.logEnd(connection);
     if (end != settledEnd) {
       long commits = status().commits();
-      quietSinceNanos = Clock.SYSTEM.nanos();
-      CommitMark.await(() -> hasCommittedSince(commits));
+      Set<List<String>> suspects = new HashSet<>(Jdbc.rows(connection, RUNNING));
+      CommitMark.await(() -> status().commits() > commits || haveMovedOn(suspects));
       settledEnd = end;
     }
   }
 
-  private boolean hasCommittedSince(long commits) throws SQLException {
-    long askedNanos = Clock.SYSTEM.nanos();
-    Status now = status();
-    if (now.awaitsReplica()) {
-      quietSinceNanos = Clock.SYSTEM.nanos();
+  private boolean haveMovedOn(Set<List<String>> suspects) throws SQLException {
+    if (!suspects.isEmpty()) {
+      suspects.retainAll(new HashSet<>(Jdbc.rows(connection, RUNNING)));
     }
-    return now.commits() > commits || askedNanos - quietSinceNanos > QUIET_NANOS;
+    return suspects.isEmpty();
   }
 
   private Status status() throws SQLException {
@@ -100,8 +108,7 @@ final class MariaDbMark implements CommitMark {
         BinlogOffset.of(
             requireNonNull(values.get("Binlog_snapshot_file")),
             Long.parseLong(values.get("Binlog_snapshot_position"))),
-        Long.parseLong(values.get("Binlog_commits")),
-        !values.getOrDefault("Rpl_semi_sync_master_wait_sessions", "0").equals("0"));
+        Long.parseLong(values.get("Binlog_commits")));
   }
 
   /** A prepared XA transaction commits in two steps, and the mark may pass it between them. */

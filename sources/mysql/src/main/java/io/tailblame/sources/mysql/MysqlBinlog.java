@@ -37,6 +37,15 @@ public final class MysqlBinlog {
       -- The server also needs log_bin and binlog_format = ROW, and MySQL needs gtid_mode = ON.
       """;
 
+  /** MySQL's client strips the comments that only MariaDB would run. */
+  private static final String MARIADB_ONLY =
+      """
+      -- This shows the feed whether MariaDB is still committing what it has logged.
+      SET @tailblame_grant = IF(VERSION() LIKE '%%MariaDB%%', %s, 'DO 0');
+      PREPARE tailblame_grant FROM @tailblame_grant;
+      EXECUTE tailblame_grant;
+      """;
+
   private final String url;
   private final SortedMap<String, WatchedKey> watched = new TreeMap<>();
   private @Nullable String user;
@@ -82,6 +91,8 @@ public final class MysqlBinlog {
     String onlyMysql = "/*!80000 GRANT %s TO %s */;\n";
     return PREAMBLE
         + MysqlText.grants(user, rights)
+        + MARIADB_ONLY.formatted(
+            MysqlText.asString("GRANT PROCESS ON *.* TO " + MysqlText.account(user)))
         + "-- These show the feed when MySQL loads a dump with logging off.\n"
         + DumpLoads.RIGHTS.stream()
             .map(right -> onlyMysql.formatted(right, MysqlText.account(user)))

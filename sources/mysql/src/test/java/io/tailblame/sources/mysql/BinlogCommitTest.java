@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key is named only once queries see its write, though the log has that write earlier. */
 class BinlogCommitTest extends OnBinlog {
@@ -108,6 +110,37 @@ class BinlogCommitTest extends OnBinlog {
     release(written);
 
     assertThat(new FeedReader(feed, during).catchUp()).containsAnyOf("1", FeedReader.EVERYTHING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DO SLEEP(60)", "SELECT SUM(CRC32(seq)) FROM seq_1_to_99999999999"})
+  void aLongQueryOnAServerWithNoWritesHoldsUpNeitherAStartNorANewFile(String query)
+      throws Exception {
+    assumeOn(Flavour.MARIADB.name());
+    Connection report = closing(db.connect());
+    String id = Jdbc.ask(report, "SELECT CONNECTION_ID()");
+    var unusedUntilKilled =
+        CompletableFuture.supplyAsync(
+            () -> catchThrowable(() -> Jdbc.execute(report, query)),
+            task -> new Thread(task).start());
+    try {
+      String command = "SELECT COMMAND FROM information_schema.PROCESSLIST WHERE ID = " + id;
+      eventually().until(() -> db.sql(command).equals("Query"));
+      FeedReader reader = readerOf(binlog());
+
+      assertThat(named(reader, "DELETE FROM p WHERE id = 1; FLUSH BINARY LOGS"))
+          .containsExactly("1");
+    } finally {
+      db.sql("KILL " + id);
+    }
+  }
+
+  @Test
+  void aUserWhoCannotSeeMariaDbsCommittingSessionsIsRefused() {
+    assumeOn(Flavour.MARIADB.name());
+    db.sql("REVOKE PROCESS ON *.* FROM follower");
+
+    assertThat(FeedReader.verdict(open(binlog()))).contains("lacks PROCESS", "tailblame sql");
   }
 
   @Test
