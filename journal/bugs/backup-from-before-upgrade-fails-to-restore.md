@@ -19,6 +19,9 @@ These cures were thought through, and not built:
 | An event trigger that clears the schema as the dump drops it | It needs a superuser. |
 | Keeping the schema out of dumps, as a member of an extension | The dump's triggers would then name functions that it lacks. |
 | One table and one trigger function for all backends, so that a later set-up adds only triggers | This would work for new dumps. It is a new format with no way back to 0.8.0, it takes `tailblame.NAME` from writers, and the function must spell each key by dynamic SQL. |
+| Each key's function in a schema of its own, with a constraint trigger that goes when the change table does | It cures a new key, and not a new change table. A constraint trigger cannot be replaced in place, so each set-up would block readers of the table too. |
+
+A reader of 0.8.0 calls `tailblame.NAME_prune()`, so a new change table must add a function to that schema, and no older object can take a function with it. A cure therefore needs a layout that 0.8.0 cannot read.
 
 The dump is unharmed, so no data is lost. With `psql --single-transaction`, the failed restore also leaves the tables as they were.
 

@@ -13,4 +13,6 @@
 
 Both are worse than the growth. An event could call the seal, but MariaDB's scheduler is off by default, and a promoted replica's events are disabled. That was not built.
 
+A trigger could also insert only while a reader holds a named lock, which reads no table. But every pause of the readers would then drop the entries, and a reader of 0.8.0, which takes no such lock, would miss every write. [The binary log](../binlog.md) has no table to grow.
+
 **Test.** `WithAndWithoutTest.rewritingTheSameRowsForDaysTakesNoMoreRoomThoughNoReaderRuns` is expected to fail.

@@ -19,6 +19,8 @@ A paused process can neither learn that Redis is filling nor act on it, so only 
 | Tracking only the keys that were read | Redis's table of those keys counts toward `maxmemory` all the time. |
 | Reading as a replica, whose buffer is not counted | Each connection starts with a fork and a full copy, and hosted services refuse it. |
 
+No lease could bring the bytes to nothing. Redis builds a command's invalidations before any reader can take them, so one large write fills the buffer of a reader that is not paused at all.
+
 So the promises assume that Redis has room for these buffers, whose limit is the operator's setting.
 
 **Cost.** A small or nearly full Redis with `noeviction` has no lasting hits.

@@ -10,6 +10,7 @@ A separate feed also renews nothing that was fetched once its evidence was 2 s o
 
 **Assumed.** No cache with a table owner's rights could know the rest, so the promises assume it away. Take two histories between the same two looks. In one, a policy or a hiding table is made and dropped, and the source reads under it. In the other, nothing happens.
 The catalog, the change table and the source's later answers are the same in both, and a separate feed sees nothing else.
+A table that hides a watched table is also just a table that the source reads and `watch` does not list, which the promises already assume away.
 
 What is left is a value that is fetched under such a change in the first 2 s after a look. A shorter limit would leave a slow feed with no hits, and any limit leaves a gap between two looks.
 The count of policies can lag by 10 s, or while its session stays busy. Until then the two histories give the same catalog. A count of tables made would rise with every temporary table, so a hiding table is still unseen.

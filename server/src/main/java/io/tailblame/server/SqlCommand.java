@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
     name = "sql",
     mixinStandardHelpOptions = true,
     description =
-        "Prints the SQL that makes the backends' change tables, and what their replicas need.")
+        "Prints the SQL that the backends' feeds and replicas need: grants for a binary log, or a change table.")
 final class SqlCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "FILE", description = "The fleet file.")
   private Path file = Path.of("");
@@ -44,7 +44,7 @@ final class SqlCommand implements Callable<Integer> {
     lacking.removeAll(backends.stream().map(BackendConfig::name).toList());
     if (backends.isEmpty() || !lacking.isEmpty()) {
       throw new ConfigException(
-          "%s has no backend%s whose feed is a change table, or that has replicas; see docs/change-table.md"
+          "%s has no backend%s whose feed is a change table or a binary log, or that has replicas; see docs/connect.md"
               .formatted(file, only.isEmpty() ? "" : " named " + lacking.get(0)));
     }
     requireOneDatabase(backends);
