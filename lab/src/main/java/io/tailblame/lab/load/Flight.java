@@ -28,6 +28,9 @@ final class Flight {
   /** The optional lookups that the server said it had left out. */
   int leftOut;
 
+  /** Whether the server said that the page failed as a whole. */
+  boolean refused;
+
   /** Whether its client has scored the page or sent it again. Guarded by this flight. */
   boolean settled;
 
@@ -41,7 +44,7 @@ final class Flight {
 
   /** Returns how many of its lookups have failed, if it gets no more. */
   int failedLookups() {
-    return page.lookups() - answered - leftOut;
+    return refused ? page.lookups() : page.lookups() - answered - leftOut;
   }
 
   /** Passes on a lookup that got a version. */

@@ -175,6 +175,7 @@ final class PageConnection extends ChannelInboundHandlerAdapter {
     if (greetingReplies > 0) {
       greetingReplies--;
     } else if (type == '-') {
+      current.refused |= lookup == AT_KIND;
       lookup = lookup == BEFORE_ARRAY ? current.page.lookups() : lookup + 1;
     } else if (lookup == BEFORE_ARRAY && type == '*' && number == places(current.page)) {
       lookup = namesKinds ? AT_KIND : 0;

@@ -109,6 +109,14 @@ class PageLoadTest {
   }
 
   @Test
+  void anErrorInTheKindsPlaceFailsThePage() throws Exception {
+    moreFields = ", pages: [{name: product, share: 1}]";
+    Summary summary = run("*3\r\n-BUSY no\r\n" + GOOD + GOOD, 0);
+    assertThat(summary.failedPages()).isOne();
+    assertThat(summary.verdict().violations()).containsEntry(Violation.WRONG_VALUE, 0L);
+  }
+
+  @Test
   void leavingOutANeededKeyIsAWrongValue() throws Exception {
     moreFields = ", pages: [{name: product, share: 1}]";
     Summary summary = run("*3\r\n" + FIRST_LEFT_OUT + NIL + GOOD, 0);
