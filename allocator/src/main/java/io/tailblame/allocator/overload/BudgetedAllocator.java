@@ -76,7 +76,7 @@ public final class BudgetedAllocator implements Allocator {
         moves,
         decision.idealMillionths(),
         decision.forecasts(),
-        Grants.of(unlimited, decision.allocation().shares(), observation, settings.goalNanos()),
+        Grants.of(unlimited, decision.allocation().shares(), observation, settings),
         decision.reaches());
   }
 

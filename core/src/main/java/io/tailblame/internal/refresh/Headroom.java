@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.stats.FetchTimes;
 import io.tailblame.policy.Allocation;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
@@ -52,6 +53,9 @@ public final class Headroom {
 
   private static final double RECENT_TICKS = 20;
 
+  /** A server's changed keys come unevenly, so a tick's refetches may be spent a little later. */
+  private static final int TICKS_TO_SPEND = 3;
+
   private final SlowKeys slowKeys = new SlowKeys();
   private final FetchTimes times;
   private final SplittableRandom random;
@@ -66,8 +70,8 @@ public final class Headroom {
   private double grantedPerSecond;
   private long tickedNanos;
 
-  /** Those that are left until the next tick. */
-  private int refetches;
+  /** The unspent refetches of each of the last few ticks, oldest first. */
+  private final int[] refetches = new int[TICKS_TO_SPEND];
 
   // Hits read these, so they are written only once a tick.
   private volatile long leadNanos;
@@ -88,7 +92,7 @@ public final class Headroom {
   /** Ends the grant, if there is one. */
   public synchronized void revoke() {
     grantEndsNanos = Long.MIN_VALUE;
-    refetches = 0;
+    Arrays.fill(refetches, 0);
   }
 
   /** Notes how long a key's value took, before that is added to the backend's times. */
@@ -109,13 +113,14 @@ public final class Headroom {
     failedBefore = failed;
 
     if (nowNanos < grantEndsNanos && !isFailing()) {
-      // Rounded at random and never saved up, or every server of a large fleet would earn its next
-      // refetch at the same moment.
+      // Rounded at random, with no fraction saved up, or every server of a large fleet would earn
+      // its next refetch at the same moment.
       double seconds = Math.min(1, (nowNanos - tickedNanos) / 1e9);
-      refetches = (int) (grantedPerSecond * seconds + random.nextDouble());
+      System.arraycopy(refetches, 1, refetches, 0, TICKS_TO_SPEND - 1);
+      refetches[TICKS_TO_SPEND - 1] = (int) (grantedPerSecond * seconds + random.nextDouble());
       hitsNeeded = 1;
     } else {
-      refetches = 0;
+      Arrays.fill(refetches, 0);
       hitsNeeded = isSlow(deadlineNanos, nowNanos) ? HITS_OF_A_HOT_KEY : 1;
     }
     leadNanos = (long) (LEAD * times.meanNanos());
@@ -135,15 +140,23 @@ public final class Headroom {
 
   /** Returns whether a refetch may join this many fetches. */
   public boolean allowsRefetch(int inFlight) {
-    return inFlight <= usualInFlight && hasRefetchesLeft();
+    return inFlight <= usualInFlight && oldestUnspent() >= 0;
   }
 
-  private synchronized boolean hasRefetchesLeft() {
-    return refetches > 0;
+  private synchronized int oldestUnspent() {
+    for (int tick = 0; tick < TICKS_TO_SPEND; tick++) {
+      if (refetches[tick] > 0) {
+        return tick;
+      }
+    }
+    return -1;
   }
 
   public synchronized void spendRefetch() {
-    refetches--;
+    int tick = oldestUnspent();
+    if (tick >= 0) {
+      refetches[tick]--;
+    }
   }
 
   /**

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Lines up changed entries to be fetched again with a backend's {@link Headroom}, so that pages do
  * not wait for them when it is next slow. Space cannot cure these misses, but time to spare can.
  *
- * <p>A key is due only once it has stopped changing for most of a second, so that no fetch is spent
- * on a key that is rewritten all the time. In a storm of writes the line overflows before any is.
+ * <p>A key is due only once it has stopped changing for a tick or two, so that no fetch is spent on
+ * a key that is rewritten all the time. In a storm of writes the line overflows before any is.
  *
  * <p>When the policy asks, it also lines up changed keys that are not held, to save their first
  * misses. Those go last, and only a few for each changed entry: if few of the keys that change are
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Refetcher implements EntryListener {
   private static final int MAX_WAITING = 1024;
   private static final int UNHELD_PER_HELD = 4;
-  private static final int QUIET_TICKS = 3;
+  private static final int QUIET_TICKS = 2;
 
   private final KeyLine held = new KeyLine(MAX_WAITING);
   private final KeyLine unheld = new KeyLine(MAX_WAITING);

@@ -62,6 +62,21 @@ class HeadroomTest {
     assertThat(headroom.allowsRefetch(4)).isFalse();
   }
 
+  @Test
+  void anUnspentRefetchLastsForThreeTicks() {
+    headroom.grant(10, nowNanos);
+    for (int tick = 0; tick < 6; tick++) {
+      answer(0, MS);
+    }
+
+    int spent = 0;
+    for (; headroom.allowsRefetch(0); spent++) {
+      headroom.spendRefetch();
+    }
+
+    assertThat(spent).isEqualTo(3 * 3);
+  }
+
   private void answer(int count, long tookNanos) {
     nowNanos += 300 * MS;
     for (int i = 0; i < count; i++) {
