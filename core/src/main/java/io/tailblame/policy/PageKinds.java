@@ -32,6 +32,11 @@ public record PageKinds(List<PageKind> all) {
     return all.isEmpty() ? ANY_PAGE : all.get(0);
   }
 
+  /** Returns the kinds after the first that matter at least as much as the first. */
+  public List<PageKind> otherVital() {
+    return all.stream().skip(1).filter(kind -> rankOf(kind) >= 0).toList();
+  }
+
   public @Nullable PageKind named(String name) {
     for (int i = 0; i < all.size(); i++) {
       if (all.get(i).name().equals(name)) {

@@ -1,10 +1,13 @@
 package io.tailblame.allocator.model;
 
 import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.KindObservation;
 import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Series;
+import io.tailblame.policy.PageKind;
+import io.tailblame.policy.PageKinds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
@@ -39,7 +42,8 @@ public final class BackendModel implements Inheritable {
 
   /**
    * Its part of the pages near p99, with those that it would have put there anyway, each weighed by
-   * how near the p99 was to the goal.
+   * how near the p99 was to the goal. Another vital kind that it takes nearer to a breach counts
+   * instead.
    */
   final Average urgentBlame = new Average();
 
@@ -76,11 +80,13 @@ public final class BackendModel implements Inheritable {
 
   /** Takes an observation, and whether servers were holding its fetches to a budget. */
   void learn(
+      String name,
       BackendObservation backend,
       boolean paced,
       OwnDelay ownDelay,
       Observation fleet,
       double goalNanos,
+      PageKinds listed,
       double turnoverSeconds) {
     double seconds = fleet.seconds();
     double heardSeconds = seconds * fleet.coverage();
@@ -120,7 +126,13 @@ public final class BackendModel implements Inheritable {
       homes.fitIfInherited(backend);
       copies.fitIfInherited(backend);
     }
-    learnBlame(backend, failuresCount, fleet, goalNanos);
+    learnBlame(
+        backend,
+        failuresCount,
+        fleet,
+        goalNanos,
+        blameOfOtherKinds(name, failuresCount, fleet, listed));
+    kinds.learn(name, backend.perSecond(Counter.LOOKUPS), fleet, listed);
   }
 
   /**
@@ -274,8 +286,24 @@ public final class BackendModel implements Inheritable {
     moreSpace.learnOfKeys(homes.unseen(), homes.seenBytes(), homeBytes + fleet.idleBytes());
   }
 
+  /** Returns how near it takes any other vital kind to a breach, where 1 is a breach. */
+  private static double blameOfOtherKinds(
+      String name, boolean failuresCount, Observation fleet, PageKinds listed) {
+    double most = 0;
+    for (PageKind kind : listed.otherVital()) {
+      KindObservation seen = fleet.kind(kind.name());
+      double slow = seen.slowPerSecond(name) - (failuresCount ? 0 : seen.failedPerSecond(name));
+      most = slow > 0 ? Math.max(most, slow / (0.01 * seen.pages().perSecond())) : most;
+    }
+    return Math.min(1, most);
+  }
+
   private void learnBlame(
-      BackendObservation backend, boolean failuresCount, Observation fleet, double goalNanos) {
+      BackendObservation backend,
+      boolean failuresCount,
+      Observation fleet,
+      double goalNanos,
+      double ofOtherKinds) {
     double seconds = fleet.seconds() * fleet.coverage();
     double pagesPerSecond = fleet.pages().perSecond();
     Latencies blocked = failuresCount ? backend.blocked() : backend.blocked().served();
@@ -284,7 +312,8 @@ public final class BackendModel implements Inheritable {
     double bandPages = 0.01 * pagesPerSecond * seconds;
     double kept = Math.exp(-bandPages / BLAME_PAGES);
     double part = Math.min(1, fleet.blame(blocked) + fleet.blame(alsoBlocked));
-    urgentBlame.add(part * Math.min(1, fleet.p99Nanos() / goalNanos), bandPages, kept);
+    double ofMainKind = part * Math.min(1, fleet.p99Nanos() / goalNanos);
+    urgentBlame.add(Math.max(ofMainKind, ofOtherKinds), bandPages, kept);
   }
 
   @Override

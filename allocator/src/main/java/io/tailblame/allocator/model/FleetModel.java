@@ -1,7 +1,6 @@
 package io.tailblame.allocator.model;
 
 import io.tailblame.allocator.observe.Observation;
-import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.PageKinds;
 import java.util.Arrays;
 import java.util.List;
@@ -54,17 +53,14 @@ public final class FleetModel {
             (name, backend) ->
                 of(name)
                     .learn(
+                        name,
                         backend,
                         paced.contains(name),
                         shownByOthers(shown, name),
                         observation,
                         goalNanos,
+                        kinds,
                         turnoverSeconds));
-    observation
-        .backends()
-        .forEach(
-            (name, backend) ->
-                of(name).kinds.learn(name, backend.perSecond(Counter.LOOKUPS), observation, kinds));
     // Each backend is priced against the others, so one bad number would spoil every price.
     models.values().removeIf(model -> !model.isSound());
     List<BackendModel> all = backends.stream().map(this::of).toList();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -17,10 +18,13 @@ final class KindRecorder {
 
   final LongAdder thinPages = new LongAdder();
   volatile boolean isMain = true;
+  volatile long goalNanos = Long.MAX_VALUE;
 
   private final Stripe[] stripes = new Stripe[STRIPES];
   private final long[] pages = new long[LatencyScale.BUCKETS];
   private final Map<String, Long> lookups = new HashMap<>();
+  private final Map<String, Long> slowBy = new ConcurrentHashMap<>();
+  private final Map<String, Long> failedBy = new ConcurrentHashMap<>();
 
   KindRecorder() {
     Arrays.setAll(stripes, i -> new Stripe());
@@ -28,6 +32,14 @@ final class KindRecorder {
 
   Stripe stripe() {
     return stripes[Recorder.threadNumber() & (STRIPES - 1)];
+  }
+
+  void slowBy(BackendRecorder backend) {
+    slowBy.merge(backend.name, 1L, Long::sum);
+  }
+
+  void failedBy(BackendRecorder backend) {
+    failedBy.merge(backend.name, 1L, Long::sum);
   }
 
   /** Adds the pages that have ended since the last call to its own counts, and to these. */
@@ -55,9 +67,11 @@ final class KindRecorder {
 
   void forget(BackendRecorder backend) {
     lookups.remove(backend.name);
+    slowBy.remove(backend.name);
+    failedBy.remove(backend.name);
   }
 
   KindMeasurements measure() {
-    return new KindMeasurements(Counts.of(pages), thinPages.sum(), lookups);
+    return new KindMeasurements(Counts.of(pages), thinPages.sum(), lookups, slowBy, failedBy);
   }
 }

@@ -21,8 +21,8 @@ import java.util.function.Function;
  * <p>A reader skips counters and conditions that it does not know, so adding one needs no new
  * version.
  *
- * <p>The kinds of page have bytes of their own, which a reader may do without. A kind's lookups are
- * a row, in the order of the backends' names.
+ * <p>The kinds of page have bytes of their own, which a reader may do without. Each of a kind's
+ * counts by backend is a row, in the order of the backends' names.
  */
 final class MeasurementsCodec {
   static final int VERSION = 2;
@@ -95,9 +95,9 @@ final class MeasurementsCodec {
 
   private void put(String name, KindMeasurements kind, Set<String> backends) {
     put(name).put(kind.pages()).put(kind.thinPages());
-    put(
-        Counts.of(
-            backends.stream().mapToLong(each -> kind.lookups().getOrDefault(each, 0L)).toArray()));
+    for (Map<String, Long> row : List.of(kind.lookups(), kind.slowBy(), kind.failedBy())) {
+      put(Counts.of(backends.stream().mapToLong(each -> row.getOrDefault(each, 0L)).toArray()));
+    }
   }
 
   private MeasurementsCodec put(String text) {
@@ -161,21 +161,26 @@ final class MeasurementsCodec {
     for (int left = atMost(PageKinds.MAX_KINDS); left > 0; left--) {
       kinds.put(
           text(Measurements.MAX_NAME_BYTES),
-          new KindMeasurements(counts(LatencyScale.BUCKETS), number(), lookups(backends)));
+          new KindMeasurements(
+              counts(LatencyScale.BUCKETS),
+              number(),
+              byBackend(backends),
+              byBackend(backends),
+              byBackend(backends)));
     }
     return rest.withKinds(otherPages, kinds);
   }
 
-  private Map<String, Long> lookups(List<String> backends) {
+  private Map<String, Long> byBackend(List<String> backends) {
     Counts row = counts(backends.size());
     long[] values = row.values();
-    Map<String, Long> lookups = new HashMap<>();
+    Map<String, Long> named = new HashMap<>();
     for (int i = 0; i < values.length; i++) {
       if (values[i] > 0) {
-        lookups.put(backends.get(row.from() + i), values[i]);
+        named.put(backends.get(row.from() + i), values[i]);
       }
     }
-    return lookups;
+    return named;
   }
 
   private Map<String, BackendMeasurements> backends() {

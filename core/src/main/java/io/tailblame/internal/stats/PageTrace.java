@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A failed page counts as slower than any other, however soon it failed. Its blame goes to the
  * backend that failed it, or else outside the cache, and never to a backend that answered.
  *
- * <p>Only pages of the main kind are in the counts of blame, since that kind has the fleet's goal.
+ * <p>Only pages of the main kind are in the histograms of blame, since that kind has the fleet's
+ * goal. Every listed kind counts the backends that cost a page its own goal.
  *
  * <p>One thread at a time. A lookup writes only to this object, and allocates nothing.
  */
@@ -154,7 +155,11 @@ public final class PageTrace {
     kind.stripe().addPage(lookups, bucket);
     if (waits != null || outsideNanos > 0 || failed) {
       endRound();
-      blame(failed ? longestFailure() : longestWait(latencyNanos), bucket);
+      Wait culprit = failed ? longestFailure() : longestWait(latencyNanos);
+      blame(culprit, bucket);
+      if ((failed ? Long.MAX_VALUE : latencyNanos) > kind.goalNanos) {
+        blameForKind(culprit);
+      }
     }
     if (span != null) {
       if (failed) {
@@ -194,6 +199,17 @@ public final class PageTrace {
       }
     }
     return longest;
+  }
+
+  private void blameForKind(@Nullable Wait culprit) {
+    if (culprit != null && culprit.backend != null) {
+      kind.slowBy(culprit.backend);
+    }
+    for (Wait wait = waits; wait != null; wait = wait.next) {
+      if (wait.failed && wait.backend != null) {
+        kind.failedBy(wait.backend);
+      }
+    }
   }
 
   private void blame(@Nullable Wait culprit, int pageBucket) {

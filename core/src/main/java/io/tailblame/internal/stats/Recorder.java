@@ -77,6 +77,7 @@ public final class Recorder {
     for (PageKind kind : kinds.all()) {
       KindRecorder its = requireNonNullElseGet(listed.get(kind.name()), KindRecorder::new);
       its.isMain = kind.equals(kinds.main());
+      its.goalNanos = kind.goalNanos();
       next.put(kind.name(), its);
     }
     counted =

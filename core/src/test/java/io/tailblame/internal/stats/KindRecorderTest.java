@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class KindRecorderTest {
-  private static final PageKind PRODUCT = PageKind.of("product", 1).withPriority(1);
+  private static final PageKind PRODUCT = PageKind.of("product", 150_000_000).withPriority(1);
   private static final PageKind CRAWLER = PageKind.of("crawler", 1);
 
   private final Recorder recorder = new Recorder(1);
@@ -19,7 +19,7 @@ class KindRecorderTest {
   private final BackendRecorder stock = recorder.open("stock");
 
   @Test
-  void eachKindHasItsOwnPagesAndLookupsButOnlyTheMainKindGivesBlame() {
+  void eachKindHasItsOwnPagesAndLookupsAndOnlyTheMainKindIsInTheHistogramsOfBlame() {
     recorder.setKinds(new PageKinds(List.of(PRODUCT, CRAWLER)));
     PageTrace thin = start(PRODUCT, ads);
     thin.wasThin();
@@ -33,9 +33,10 @@ class KindRecorderTest {
     assertThat(List.of(all.pages().sum(), all.failedPages())).containsExactly(1L, 0L);
     assertThat(List.of(all.allPages().sum(), all.allFailedPages())).containsExactly(2L, 1L);
     assertThat(all.kinds().get("product"))
-        .isEqualTo(new KindMeasurements(all.pages(), 1, Map.of("ads", 1L)));
+        .isEqualTo(new KindMeasurements(all.pages(), 1, Map.of("ads", 1L), Map.of(), Map.of()));
+    Map<String, Long> onceStock = Map.of("stock", 1L);
     assertThat(all.kinds().get("crawler"))
-        .isEqualTo(new KindMeasurements(all.otherPages(), 0, Map.of("stock", 1L)));
+        .isEqualTo(new KindMeasurements(all.otherPages(), 0, onceStock, onceStock, onceStock));
     assertThat(all.backends().get("ads").get(Series.BLOCKED).sum()).isOne();
     assertThat(all.backends().get("stock").get(Series.BLOCKED).sum()).isZero();
     assertThat(Measurements.fromBytes(all.toBytes()).withKindsFrom(all.kindsToBytes()))

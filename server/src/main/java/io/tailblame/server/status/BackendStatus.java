@@ -4,12 +4,14 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tailblame.allocator.Allocators;
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.BackendObservation.Reported;
+import io.tailblame.allocator.observe.KindObservation;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.allocator.plan.Decision.FetchForecast;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Role;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.policy.PageKind;
 import io.tailblame.policy.Reach;
 import io.tailblame.policy.Share;
 import java.util.List;
@@ -29,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * @param sharedFetchesPerSecond its fetches if all backends shared one cache, if the allocator can
  *     tell
  * @param failureRatio the fetches that failed
- * @param failedPageRatio the fleet's pages that it failed
+ * @param failedPageRatio the pages that it failed, of the kind that it failed most. Minor kinds do
+ *     not count.
+ * @param failedKind that kind, or null for the first kind
  * @param feedAgeSeconds the oldest on any server, or negative if it has no feed
  * @param fetchBudget the mean fetches that one server may have in flight, or 0 for no limit
  * @param cutAtTwiceTheSpace the fetches that twice its space would save, if the allocator can tell
@@ -54,6 +58,7 @@ public record BackendStatus(
     double fetchP99Seconds,
     double failureRatio,
     double failedPageRatio,
+    @Nullable String failedKind,
     double feedAgeSeconds,
     double fetchBudget,
     @Nullable Double cutAtTwiceTheSpace,
@@ -82,6 +87,16 @@ public record BackendStatus(
     double lookups = backend.perSecond(Counter.LOOKUPS);
     double failedPages =
         backend.blocked().failedPerSecond() + backend.alsoBlocked().failedPerSecond();
+    double failedPageRatio = ratio(failedPages, fleet.pages().perSecond());
+    String failedKind = null;
+    for (PageKind kind : settings.allocator().pages().otherVital()) {
+      KindObservation seen = fleet.kind(kind.name());
+      double its = ratio(seen.failedPerSecond(name), seen.pages().perSecond());
+      if (its > failedPageRatio) {
+        failedPageRatio = its;
+        failedKind = kind.name();
+      }
+    }
     Map<String, Double> perSecond = new TreeMap<>();
     for (Counter counter : Counter.values()) {
       if (counter.isShown() && backend.perSecond(counter) > 0) {
@@ -107,7 +122,8 @@ public record BackendStatus(
         forecast == null ? null : sharedFetches(backend, forecast),
         backend.fetchLatency().quantileNanos(0.99) / 1e9,
         ratio(backend.perSecond(Counter.FETCH_FAILURES), backend.perSecond(Counter.FETCHES_ENDED)),
-        ratio(failedPages, fleet.pages().perSecond()),
+        failedPageRatio,
+        failedKind,
         backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
         view.policy().allocation().fetchBudgets().getOrDefault(name, 0f),
         forecast == null ? null : forecast.cutAtTwiceTheSpace(),

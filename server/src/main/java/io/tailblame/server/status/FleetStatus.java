@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param blameOutside the part that no lookup held up, or that their server shed
  * @param failingOutsideOn the servers whose pages fail with no backend to blame
  * @param kinds in the order of the fleet file
+ * @param unlistedKinds the pages a second of each kind that only servers' files list
  */
 public record FleetStatus(
     String id,
@@ -69,7 +70,8 @@ public record FleetStatus(
     List<String> failingOutsideOn,
     Map<String, BackendStatus> backends,
     List<Move> moves,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<KindStatus> kinds)
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<KindStatus> kinds,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Double> unlistedKinds)
     implements Status {
   /** A report can cross the next policies on the wire. */
   private static final int USUAL_LAG = 2;
@@ -118,7 +120,8 @@ public record FleetStatus(
         seen.failingOutsideOn().stream().sorted().toList(),
         backends,
         view.decision().moves().stream().map(m -> move(m, backends.get(m.backend()))).toList(),
-        KindStatus.allOf(settings.allocator().pages(), seen));
+        KindStatus.allOf(settings.allocator().pages(), seen),
+        KindStatus.unlisted(settings.allocator().pages(), seen));
   }
 
   /** A settled fleet gets few policies, so one that has been awaited for long counts too. */

@@ -9,6 +9,8 @@ import io.tailblame.allocator.observe.Observation;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param minor whether its priority is under the first kind's, so that it is meant to give way
  * @param p99Seconds null with no pages. A failed page counts as over 15 s.
  * @param thinRatio the part of its pages that were served with an optional lookup left out
+ * @param blame each backend's part of its pages that failed or missed its goal
  */
 public record KindStatus(
     String name,
@@ -26,7 +29,8 @@ public record KindStatus(
     @Nullable Double p99Seconds,
     double pagesPerSecond,
     double failedPagesPerSecond,
-    double thinRatio) {
+    double thinRatio,
+    Map<String, Double> blame) {
 
   static List<KindStatus> allOf(PageKinds kinds, Observation fleet) {
     return kinds.all().stream().map(kind -> of(kind, kinds, fleet)).toList();
@@ -35,6 +39,13 @@ public record KindStatus(
   private static KindStatus of(PageKind kind, PageKinds kinds, Observation fleet) {
     KindObservation seen = fleet.kind(kind.name());
     Latencies pages = kind.equals(kinds.main()) ? fleet.pages() : seen.pages();
+    double slow = seen.pages().perSecondOver((double) kind.goalNanos());
+    Map<String, Double> blame = new TreeMap<>();
+    for (String backend : fleet.backends().keySet()) {
+      if (seen.slowPerSecond(backend) > 0) {
+        blame.put(backend, BackendStatus.ratio(seen.slowPerSecond(backend), slow));
+      }
+    }
     return new KindStatus(
         kind.name(),
         kind.priority(),
@@ -43,7 +54,25 @@ public record KindStatus(
         pages.perSecond() > 0 ? pages.quantileNanos(0.99) / 1e9 : null,
         pages.perSecond(),
         pages.failedPerSecond(),
-        BackendStatus.ratio(seen.thinPerSecond(), pages.perSecond()));
+        BackendStatus.ratio(seen.thinPerSecond(), pages.perSecond()),
+        blame);
+  }
+
+  /** Returns the pages a second of each kind that servers list, and the controller does not. */
+  static Map<String, Double> unlisted(PageKinds kinds, Observation fleet) {
+    Map<String, Double> unlisted = new TreeMap<>();
+    fleet.kinds().forEach((name, kind) -> unlisted.put(name, kind.pages().perSecond()));
+    kinds.all().forEach(kind -> unlisted.remove(kind.name()));
+    return unlisted;
+  }
+
+  /** Names the backend that is to blame for most of its slow pages, if there is one. */
+  String mostlyBecauseOf() {
+    return blame.entrySet().stream()
+        .filter(each -> each.getValue() > 0.5)
+        .map(each -> ", mostly because of " + each.getKey())
+        .findFirst()
+        .orElse("");
   }
 
   double failedRatio() {

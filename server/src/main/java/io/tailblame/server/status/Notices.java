@@ -41,6 +41,7 @@ final class Notices {
     all.addServers();
     fleet.kinds().stream().skip(1).forEach(all::addIfOffItsGoal);
     fleet.kinds().forEach(all::addIfThin);
+    fleet.unlistedKinds().forEach(all::addUnlistedKind);
     all.addFailures();
     all.addSilentFeeds();
     fleet.backends().forEach(all::addIfOverloaded);
@@ -110,13 +111,18 @@ final class Notices {
     Level level = kind.minor() ? Level.EVENT : Level.ALARM;
     if (kind.verdict() == Verdict.FAILING) {
       String text = "%s of %s pages fail".formatted(Text.percent(kind.failedRatio()), kind.name());
-      add("failing pages " + kind.name(), level, null, kind.failedRatio(), text);
+      add(
+          "failing pages " + kind.name(),
+          level,
+          null,
+          kind.failedRatio(),
+          text + kind.mostlyBecauseOf());
     } else if (kind.verdict() == Verdict.OVER_GOAL) {
       double p99 = requireNonNull(kind.p99Seconds());
       String text =
           "%s pages have a p99 of %s, over their goal of %s"
               .formatted(kind.name(), Text.duration(p99), Text.duration(kind.goalSeconds()));
-      add("slow pages " + kind.name(), level, null, p99, text);
+      add("slow pages " + kind.name(), level, null, p99, text + kind.mostlyBecauseOf());
     }
   }
 
@@ -132,6 +138,13 @@ final class Notices {
           kind.thinRatio(),
           text);
     }
+  }
+
+  private void addUnlistedKind(String kind, double pagesPerSecond) {
+    String text =
+        "servers have %s pages, %s a second, but this controller's fleet file lacks that kind, so its goal is not watched"
+            .formatted(kind, Text.count(pagesPerSecond));
+    add("unlisted pages " + kind, Level.WARNING, null, pagesPerSecond, text);
   }
 
   private void addFailures() {
@@ -152,7 +165,8 @@ final class Notices {
 
   private void addFailing(String name, BackendStatus backend, List<String> servers) {
     String where = servers.isEmpty() ? "" : " on " + servers(servers);
-    String pages = Text.percent(backend.failedPageRatio()) + " of pages";
+    String kind = backend.failedKind() == null ? "" : backend.failedKind() + " ";
+    String pages = Text.percent(backend.failedPageRatio()) + " of " + kind + "pages";
     String how =
         backend.failureRatio() >= BackendStatus.FAILING_RATIO
             ? Text.percent(backend.failureRatio()) + " of its fetches fail, and it fails " + pages

@@ -60,6 +60,44 @@ class KindsOfPageTest {
   }
 
   @Test
+  void aBackendThatFailsOnlyCheckoutsIsSaidToFailThem() {
+    PageKind hasty = CHECKOUT.withDeadlineNanos(2 * MS);
+    fleet.setKinds(PRODUCT, hasty);
+    fleet.addPages(hasty, 20, "stock", MANY_KEYS);
+
+    FleetStatus status = fleet.run(10);
+
+    assertThat(status.backends().get("stock").failedPageRatio()).isGreaterThan(0.9);
+    assertThat(status.backends().get("reviews").failedPageRatio()).isZero();
+    assertThat(status.describe())
+        .containsPattern("stock is failing.* of checkout pages")
+        .contains("checkout pages fail, mostly because of stock");
+  }
+
+  @Test
+  void aKindThatIsOverItsGoalNamesTheBackendToBlame() {
+    PageKind instant = PageKind.of("instant", 2 * MS).withPriority(1);
+    fleet.setKinds(PRODUCT, instant);
+    fleet.addPages(instant, 20, "reviews", MANY_KEYS);
+
+    FleetStatus status = fleet.run(10);
+
+    assertThat(status.kinds().get(1).blame()).containsOnlyKeys("reviews");
+    assertThat(status.describe()).contains("over their goal of 2ms, mostly because of reviews");
+  }
+
+  @Test
+  void aControllerWarnsOfAKindThatOnlyServersList() {
+    fleet.setKinds(PRODUCT);
+    fleet.setServersKinds(PRODUCT, CHECKOUT);
+    fleet.addPages(CHECKOUT, 20, "stock", MANY_KEYS);
+
+    assertThat(fleet.run(10).describe())
+        .contains(
+            "servers have checkout pages, 20 a second, but this controller's fleet file lacks");
+  }
+
+  @Test
   void aStatusThatHasNoFieldForKindsIsStillRead() throws Exception {
     FleetStatus status = fleet.run(5);
     var json = (ObjectNode) new ObjectMapper().readTree(Json.write(status));

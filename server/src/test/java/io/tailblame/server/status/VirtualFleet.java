@@ -322,9 +322,13 @@ public final class VirtualFleet implements Scheduler {
   /** Tells the controller and every server of kinds of page. The usual pages are of the first. */
   public void setKinds(PageKind... listed) {
     var kinds = new PageKinds(List.of(listed));
-    servers.values().forEach(server -> server.engine().setPageKinds(kinds));
+    setServersKinds(listed);
     configure(
         new ControllerSettings(settings.policy(), settings.allocator().withPages(kinds), false));
+  }
+
+  public void setServersKinds(PageKind... listed) {
+    servers.values().forEach(each -> each.engine().setPageKinds(new PageKinds(List.of(listed))));
   }
 
   /**
