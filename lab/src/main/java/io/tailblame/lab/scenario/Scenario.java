@@ -85,6 +85,26 @@ public record Scenario(
   }
 
   /** Returns the number of the backend with this name, or -1. */
+  /**
+   * Returns the number of the kind that a recorded page names. That is the first kind if the page
+   * names none, or the scenario lists none.
+   *
+   * @throws IllegalArgumentException if the scenario lists only other kinds
+   */
+  public int kindIndex(String kind) {
+    List<String> names = pages.kinds().stream().map(PageKind::name).toList();
+    if (kind.isBlank() || !namesKinds()) {
+      return 0;
+    }
+    for (int number = 0; number < names.size(); number++) {
+      if (names.get(number).equalsIgnoreCase(kind.strip())) {
+        return number;
+      }
+    }
+    throw new IllegalArgumentException(
+        "the scenario's pages have no '" + kind + "'; they have " + names);
+  }
+
   public int backendIndex(String backend) {
     return backends.stream().map(BackendSpec::name).toList().indexOf(backend);
   }

@@ -22,11 +22,13 @@ final class SpanReader {
    * What matters of a span.
    *
    * @param instance the process that made it
+   * @param pageKind the kind of page that it names, or an empty string
    */
   record TracedSpan(
       String parentId,
       String instance,
       boolean isRequest,
+      String pageKind,
       long startNanos,
       long endNanos,
       @Nullable TracedCall call) {}
@@ -74,15 +76,17 @@ final class SpanReader {
     }
     String trace = span.path("traceId").asText() + '/';
     String kind = span.path("kind").asText();
+    SortedMap<String, String> attributes = attributesOf(span);
     spans.put(
         trace + span.get("spanId").asText(),
         new TracedSpan(
             trace + span.path("parentSpanId").asText(),
             instance,
             SERVER.contains(kind),
+            TracedCall.spelledForScenario(attributes.getOrDefault("page.kind", "").strip()),
             startNanos,
             endNanos,
-            TracedCall.of(attributesOf(span), CLIENT.contains(kind))));
+            TracedCall.of(attributes, CLIENT.contains(kind))));
   }
 
   /** Takes each value as text, and the first of a list. */

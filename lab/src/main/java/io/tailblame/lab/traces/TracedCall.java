@@ -78,11 +78,12 @@ record TracedCall(String backend, Purpose purpose, String key, int sizeBytes) {
             "rpc.service",
             "server.address",
             "net.peer.name");
-    return name.isEmpty() ? "unnamed" : spelledForScenario(name.toLowerCase(Locale.ROOT));
+    return name.isEmpty() ? "unnamed" : spelledForScenario(name);
   }
 
   /** A name that has to be changed ends in its hash, so that it stays apart from similar names. */
-  private static String spelledForScenario(String name) {
+  static String spelledForScenario(String given) {
+    String name = given.toLowerCase(Locale.ROOT);
     String kept = NOT_IN_NAMES.matcher(name).replaceAll("");
     kept = kept.substring(0, Math.min(kept.length(), MAX_NAME_CHARS));
     return kept.equals(name)

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,11 @@ public final class Traces {
   /** After this long with no call, the recording is taken to have stopped. */
   private static final long SILENCE_NANOS = MINUTES.toNanos(10);
 
+  private static final String UNNAMED = "page";
+
   private record TracedLookup(TracedBackend backend, int id) {}
 
-  private record TracedPage(long startNanos, List<TracedLookup> lookups) {}
+  private record TracedPage(long startNanos, String kind, List<TracedLookup> lookups) {}
 
   private final Path file;
   private final Map<String, TracedBackend> backends = new TreeMap<>();
@@ -95,7 +98,7 @@ public final class Traces {
   }
 
   private TracedPage addPage(TracedSpan request) {
-    TracedPage page = new TracedPage(request.startNanos(), new ArrayList<>());
+    TracedPage page = new TracedPage(request.startNanos(), request.pageKind(), new ArrayList<>());
     pages.add(page);
     instances.add(request.instance());
     return page;
@@ -157,7 +160,31 @@ public final class Traces {
         text.append("  - ").append(backend.describe(pages.size(), seconds)).append('\n');
       }
     }
-    return text.toString();
+    return text.append(kinds()).toString();
+  }
+
+  /** Lists the kinds that pages name, commonest first. Pages that name none go before all. */
+  private String kinds() {
+    Map<String, Integer> counts = new TreeMap<>();
+    pages.forEach(
+        page -> counts.merge(page.kind().isEmpty() ? UNNAMED : page.kind(), 1, Integer::sum));
+    if (counts.keySet().equals(Set.of(UNNAMED))) {
+      return "";
+    }
+    return counts.entrySet().stream()
+        .sorted(
+            Comparator.comparingInt(
+                each -> each.getKey().equals(UNNAMED) ? Integer.MIN_VALUE : -each.getValue()))
+        .map(
+            each ->
+                String.format(
+                    Locale.ROOT,
+                    "  - {name: \"%s\", share: %.4f}\n",
+                    each.getKey(),
+                    each.getValue() / (double) pages.size()))
+        .collect(
+            Collectors.joining(
+                "", "# Give each kind its goal, priority and optional parts.\npages:\n", ""));
   }
 
   /** Returns the pages, with their lookups of this scenario's backends. */
@@ -171,10 +198,20 @@ public final class Traces {
           new PageRequest(
               page.startNanos(),
               -1,
+              kindOf(page, scenario),
+              0,
               kept.stream().mapToInt(lookup -> wanted.indexOf(lookup.backend())).toArray(),
               kept.stream().mapToLong(TracedLookup::id).toArray()));
     }
     return new PageLog(file, requests, wanted.stream().map(TracedBackend::sizes).toList());
+  }
+
+  private int kindOf(TracedPage page, Scenario scenario) {
+    try {
+      return scenario.kindIndex(page.kind());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(file + ": page.kind: " + e.getMessage());
+    }
   }
 
   private TracedBackend backendOf(BackendSpec spec) {

@@ -63,7 +63,7 @@ public final class PageLog {
         }
         long nanos = page.arrivalNanos() - startNanos();
         int server = router.route(page.lookups() == 0 ? 0 : page.ids()[0], nanos, random);
-        return new PageRequest(nanos, server, page.backends(), page.ids());
+        return new PageRequest(nanos, server, page.kind(), 0, page.backends(), page.ids());
       }
 
       @Override

@@ -38,6 +38,7 @@ final class PageLogReader {
           .toFormatter(Locale.ROOT);
 
   private final Path file;
+  private final Scenario scenario;
   private final JsonLines lines;
   private final List<String> backends;
   private final List<Map<String, Integer>> ids = new ArrayList<>();
@@ -47,6 +48,7 @@ final class PageLogReader {
 
   PageLogReader(Path file, Scenario scenario) {
     this.file = file;
+    this.scenario = scenario;
     lines = new JsonLines(file);
     backends = scenario.backends().stream().map(spec -> fold(spec.name())).toList();
     for (int backend = 0; backend < backends.size(); backend++) {
@@ -84,7 +86,15 @@ final class PageLogReader {
       }
       idOf[i] = id(backendOf[i], list.get(i));
     }
-    return new PageRequest(nanos(field(page, "time")), -1, backendOf, idOf);
+    return new PageRequest(nanos(field(page, "time")), -1, kind(page), 0, backendOf, idOf);
+  }
+
+  private int kind(JsonNode page) {
+    try {
+      return scenario.kindIndex(page.path("kind").asText(""));
+    } catch (IllegalArgumentException e) {
+      throw error("kind: " + e.getMessage());
+    }
   }
 
   /** A key keeps the size that it first had. */

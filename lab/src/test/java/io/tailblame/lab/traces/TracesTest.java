@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.sim.SimulateCommand;
+import io.tailblame.lab.traffic.Workload;
 import io.tailblame.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,6 +99,21 @@ class TracesTest {
     assertThat(Traces.read(file()).scenario())
         .contains("\"reviews\"", "service: 42.00ms", "keys: 2")
         .doesNotContain("behind");
+  }
+
+  @Test
+  void pagesAreReplayedAsTheKindsThatTheirSpansName() throws IOException {
+    List<String> named = List.of("Checkout", "product", "product", "product");
+    for (int page = 0; page < named.size(); page++) {
+      http(span(SERVER, "", page, 50, "page.kind=" + named.get(page)), page, "GET", "prices", 1);
+    }
+    Traces traces = Traces.read(file());
+
+    Scenario scenario = ScenarioReader.read("s", traces.scenario().getBytes(UTF_8));
+    Workload pages = traces.pagesFor(scenario).replay(scenario, new Timeline(scenario));
+
+    assertThat(scenario.pages().kinds()).extracting("name").containsExactly("product", "checkout");
+    assertThat(List.of(pages.next().kind(), pages.next().kind())).containsExactly(1, 0);
   }
 
   private void addPages(int count) {

@@ -11,13 +11,14 @@ import io.tailblame.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PageLogTest {
-  private final Scenario scenario = Scenarios.withEvents();
+  private Scenario scenario = Scenarios.withEvents();
   @TempDir Path folder;
 
   private PageLog read(String lines) throws IOException {
@@ -63,6 +64,39 @@ class PageLogTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("pages.jsonl:2: ")
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aPageIsOfTheKindThatItNamesOrElseOfTheFirst() throws IOException {
+    listKinds();
+    PageLog log = read("{'time': 0, 'kind': 'Crawler', 'lookups': []}\n{'time': 1, 'lookups': []}");
+
+    Workload pages = log.replay(scenario, new Timeline(scenario));
+
+    assertThat(List.of(pages.next().kind(), pages.next().kind())).containsExactly(1, 0);
+  }
+
+  @Test
+  void anUnknownKindIsRefusedOnlyIfTheScenarioListsKinds() throws IOException {
+    String line = "{'time': 0, 'kind': 'basket', 'lookups': []}";
+    assertThat(read(line).replay(scenario, new Timeline(scenario)).next().kind()).isZero();
+
+    listKinds();
+
+    assertThatThrownBy(() -> read(line))
+        .hasMessageContaining("pages.jsonl:1: kind: ")
+        .hasMessageContaining("they have [product, crawler]");
+  }
+
+  private void listKinds() {
+    scenario =
+        Scenarios.parse(
+            """
+        {name: s, servers: 1, cache: 1MB, goal: 150ms, deadline: 500ms, warmup: 0s, duration: 9s,
+         pages_per_second: [[0s, 1]], products: {count: 1, zipf: 0},
+         pages: [{name: product, share: 0.5}, {name: crawler, share: 0.5}],
+         backends: [{name: price, lookups: 1, keys: 1, zipf: 0, value: 1B, workers: 1, service: 1ms}]}
+        """);
   }
 
   @Test
