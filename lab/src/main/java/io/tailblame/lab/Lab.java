@@ -3,6 +3,7 @@ package io.tailblame.lab;
 import io.tailblame.lab.baseline.CompareCommand;
 import io.tailblame.lab.baseline.GenerateCommand;
 import io.tailblame.lab.baseline.HindsightCommand;
+import io.tailblame.lab.baseline.IdealCommand;
 import io.tailblame.lab.bench.BenchCommand;
 import io.tailblame.lab.bench.DemoCommand;
 import io.tailblame.lab.bench.UpCommand;
@@ -41,6 +42,7 @@ public final class Lab {
     line.addSubcommand(new VersusCommand());
     line.addSubcommand(new MicroCommand());
     line.addSubcommand(new HindsightCommand());
+    line.addSubcommand(new IdealCommand());
 
     return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }

@@ -56,7 +56,7 @@ final class Comparison {
           if (rivals.stream().allMatch(cell -> cell.windowsOverGoal() >= HARD_WINDOWS)) {
             hardRatios.add(first / best);
           }
-          if (first > best * WORSE_RATIO && first - best >= NEGLIGIBLE_PAGES) {
+          if (first > best * WORSE_RATIO && first > NEGLIGIBLE_PAGES) {
             worse.add(scenario);
           }
         });
@@ -75,7 +75,7 @@ final class Comparison {
 
     The ratio is the slow pages of %s over those of the best of the rest.
     Scenarios where each of the rest misses 5%% of windows or more: %d, with a median ratio of %s.
-    Scenarios where it is over 1.2, by 0.05%% of pages or more: %s.
+    Scenarios where it is over 1.2, and over 0.05%% of pages are slow: %s.
     """
         .formatted(
             contenders.get(0), hard, median, worse.isEmpty() ? "none" : String.join(", ", worse));

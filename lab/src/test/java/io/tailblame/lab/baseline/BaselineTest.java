@@ -223,7 +223,7 @@ class BaselineTest {
   @Test
   void aComparisonSetsTheFirstAgainstTheBestOfTheRest() {
     Comparison comparison = new Comparison(List.of("ours", "a", "b"));
-    Map.of("won", List.of(0.02, 0.3, 0.08), "lost", List.of(0.01, 0.3, 0.001))
+    Map.of("won", List.of(0.02, 0.3, 0.08), "lost", List.of(0.0007, 0.3, 0.0005))
         .forEach(
             (scenario, shares) -> {
               for (double share : shares) {
@@ -235,7 +235,7 @@ class BaselineTest {
             });
     assertThat(comparison.markdown())
         .contains("| won | 2% / 2% / 0 | 30% / 30% / 0 | 8% / 8% / 0 | 0.25 |")
-        .contains("or more: 1, with a median ratio of 0.25.", "or more: lost.");
+        .contains("or more: 1, with a median ratio of 0.25.", "are slow: lost.");
   }
 
   @Test
