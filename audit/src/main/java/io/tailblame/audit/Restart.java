@@ -1,10 +1,15 @@
 package io.tailblame.audit;
 
+import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,7 +36,7 @@ public enum Restart {
 
   /** Whether the server must have entries from its last process. If not, it must have none. */
   boolean reattaches() {
-    return this == CLEAN;
+    return this == CLEAN || this == CRASH;
   }
 
   public void stop(Child server) throws IOException, InterruptedException {
@@ -48,7 +53,7 @@ public enum Restart {
     switch (this) {
       case OLD_COPY -> write(file, Files.exists(copy) ? Files.readString(copy, ISO_8859_1) : bytes);
       case DAMAGED_VALUES -> reseal(write(file, bytes.replace(Key.MARK, "val?")), Duration.ZERO);
-      case DAMAGED_END -> reseal(write(file, flip(bytes, bytes.length() - 100)), Duration.ZERO);
+      case DAMAGED_END -> reseal(write(file, flip(bytes, bytes.length() - 1)), Duration.ZERO);
       case CUT_SHORT -> write(file, bytes.substring(0, bytes.length() / 2));
       case HOUR_OLD -> reseal(file, Duration.ofMinutes(61));
       case SWAPPED ->
@@ -76,15 +81,16 @@ public enum Restart {
   }
 
   /**
-   * A server refuses any file that changed after the time in its last 12 bytes, which would hide a
-   * fault in its other checks.
+   * A file's last 24 bytes begin with when it was last in use, and when it last changed. A server
+   * refuses a file that changed at another time, which would hide a fault in its other checks. Only
+   * the first write to a mapped page counts as a change.
    */
   private static void reseal(Path path, Duration age) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.seek(file.length() - 12);
-      file.writeLong(System.currentTimeMillis());
+    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+      ByteBuffer times = file.map(READ_WRITE, file.size() - 24, 16);
+      times.putLong(Instant.now().minus(age).toEpochMilli());
+      times.putLong(((FileTime) Files.getAttribute(path, "unix:ctime")).to(NANOSECONDS));
     }
-    Files.setLastModifiedTime(path, FileTime.from(Instant.now().minus(age)));
   }
 
   private static Path write(Path file, String bytes) throws IOException {

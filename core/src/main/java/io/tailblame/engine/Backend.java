@@ -21,7 +21,6 @@ import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
-import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Reach;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
@@ -102,7 +101,7 @@ public final class Backend {
             scheduler);
 
     long addedNanos = scheduler.nanos();
-    this.kept = new KeptEntries(opened, freshness, dataset, recorder, addedNanos);
+    this.kept = new KeptEntries(opened, freshness, recorder, addedNanos);
     this.pooled =
         new PooledBackend(
             settings.name(),
@@ -124,7 +123,6 @@ public final class Backend {
                     seed));
     this.fetcher = pooled.fetcher();
     this.vouchedNanos = new AtomicLong(addedNanos);
-    pooled.keepDrops(opened.drops());
     ChangeFeed feed = settings.feed();
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
@@ -249,6 +247,7 @@ public final class Backend {
 
   private void tickFetches() {
     freshness.trim();
+    kept.tick(scheduler.nanos());
     pooled.refreshes.tick(scheduler.nanos());
     pooled.lapseReach(scheduler.nanos());
     refetcher.tick();
@@ -256,22 +255,10 @@ public final class Backend {
     pooled.shareSpotChecks();
   }
 
-  /** Returns whether it has lasting entries that the next process can get only from its peers. */
-  boolean needsPeersToRestart(Store store) {
-    if (!settings.pooled() || settings.feed() != null || !settings.hasLongerBound()) {
-      return false;
-    }
-    Usage held = store.usage().get(name());
-    return held != null && held.entries() > 0;
-  }
-
   /** Leaves its entries in the store for the next process, or at least the drops that it took. */
-  void keep(Store store, boolean keptAll) {
+  void keep() {
     closed = true;
-    byte[] drops = pooled.keptDrops();
-    if (!kept.keep(drops, keptAll, scheduler.nanos()) && pooled.hasDropsToTell()) {
-      KeptEntries.keepOnlyDrops(store.open(name()), drops);
-    }
+    kept.keep();
   }
 
   /** Leaves to the dispatch whatever may run a caller's code. */

@@ -436,9 +436,7 @@ public final class Engine implements AutoCloseable {
   private synchronized void close(Dispatch dispatch) {
     closed = true;
     leaveCell(dispatch);
-    boolean keptAll =
-        backends.values().stream().noneMatch(backend -> backend.needsPeersToRestart(store));
-    backends.values().forEach(backend -> backend.keep(store, keptAll));
+    backends.values().forEach(Backend::keep);
     backends.keySet().forEach(name -> removeBackend(name, dispatch));
   }
 }

@@ -39,7 +39,7 @@ final class Cell {
 
   /** Starts a server for every origin, in place of any other of that name. */
   Server start(String name, double clockSpeed, UnaryOperator<BackendSettings> settings) {
-    return start(name, clockSpeed, new ArenaStore(Server.CAPACITY_BYTES), settings);
+    return start(name, clockSpeed, Server.emptyStore(), settings);
   }
 
   Server start(

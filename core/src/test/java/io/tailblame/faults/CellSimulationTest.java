@@ -10,6 +10,7 @@ import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Machine;
 import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.PageKind;
@@ -55,6 +56,7 @@ class CellSimulationTest {
   private final Map<Origin, ChangeLog> relay = new HashMap<>();
   private final Map<Server, PolicyVersion> applied = new HashMap<>();
   private final Map<List<Object>, ChangeFeed> sharded = new HashMap<>();
+  private final Map<String, Machine> machines = new HashMap<>();
   private Cell cell;
   private Time time;
   private Random random;
@@ -65,6 +67,8 @@ class CellSimulationTest {
   private long policies;
   private boolean ownEpochs;
   private boolean cleanStops;
+  private boolean kills;
+  private int killsInACall;
   private boolean inCells;
   private boolean shiftingReaches;
   private boolean sliced;
@@ -102,6 +106,9 @@ class CellSimulationTest {
     repeat(8 * MS, FAULTS_NANOS, this::write);
     repeat(300 * MS, FAULTS_NANOS, () -> any(faults()).run());
     repeat(200 * MS, FAULTS_NANOS, this::offerPolicy);
+    if (kills) {
+      repeat(500 * MS, FAULTS_NANOS - SECOND, () -> killInACall(anyServer()));
+    }
     if (sliced) {
       repeat(20 * MS, FAULTS_NANOS, this::writeAndNameOnlyASlice);
     }
@@ -195,6 +202,52 @@ class CellSimulationTest {
     threeCellsThatFetchAsOneKeepThePromisesAndRecover(seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewSeeds")
+  void serversThatAreKilledInTheMiddleOfAStoresCallKeepThePromisesAndRecover(long seed) {
+    kills = true;
+    sliced = seed % 4 == 1;
+    packedValues = seed % 4 == 0;
+    threeCellsThatFetchAsOneKeepThePromisesAndRecover(seed);
+
+    assertThat(killsInACall).isGreaterThan(10);
+    assertThat(cell.servers.values())
+        .flatMap(server -> server.engine.measure().backends().values())
+        .anyMatch(backend -> backend.count(Counter.REATTACHED) > 0);
+  }
+
+  private void killInACall(Server server) {
+    machines
+        .get(server.name)
+        .killAfter(
+            random.nextLong(20_000),
+            () -> {
+              killsInACall++;
+              server.host.kill();
+              time.after(random.nextLong(200 * MS), () -> startUnlessReplaced(server));
+            });
+  }
+
+  private void startUnlessReplaced(Server dead) {
+    if (cell.servers.get(dead.name).equals(dead)) {
+      start(dead.name);
+    }
+  }
+
+  /**
+   * The processes of this test are all young, and most of them are not to count as a crash loop.
+   */
+  private ArenaStore storeAfterKill(String name) {
+    Machine machine =
+        machines.computeIfAbsent(name, unused -> new Machine((int) Server.CAPACITY_BYTES));
+    machine.wasKilled();
+    ArenaStore store = machine.start();
+    if (random.nextInt(4) > 0) {
+      time.after(0, store::passTrial);
+    }
+    return store;
+  }
+
   private void writeAndNameOnlyASlice() {
     Origin origin = any(origins);
     String key = key(random.nextInt(KEYS));
@@ -281,7 +334,8 @@ class CellSimulationTest {
   private void start(String name) {
     double clockSpeed = random.nextDouble(0.996, 1.004);
     Server old = cleanStops ? cell.servers.get(name) : null;
-    ArenaStore store = old == null ? new ArenaStore(Server.CAPACITY_BYTES) : old.stop();
+    ArenaStore store =
+        kills ? storeAfterKill(name) : old == null ? Server.emptyStore() : old.stop();
     Server server = cell.start(name, clockSpeed, store, this::settings);
     server.engine.setPageKinds(kinds);
     routeFeeds(server, cell.origins.get("relayed"));

@@ -188,7 +188,9 @@ class DeployTest {
   }
 
   private void start(long capacityBytes) {
-    NAMES.forEach(name -> cell.start(name, 1, new ArenaStore(capacityBytes), settings -> settings));
+    NAMES.forEach(
+        name ->
+            cell.start(name, 1, new ArenaStore(capacityBytes).successor(), settings -> settings));
     cell.join();
   }
 

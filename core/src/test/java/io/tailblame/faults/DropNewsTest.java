@@ -9,6 +9,7 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Note;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
@@ -810,9 +811,9 @@ class DropNewsTest {
     }
     time.pass(2 * SECOND);
 
-    dropper.engine.close();
+    Note kept = dropper.stop().reopen(origin.name).note(Note.Topic.DROPS);
 
-    assertThat(((ArenaStore) dropper.engine.store()).save()).hasSizeLessThan(600 << 10);
+    assertThat(kept.length()).isBetween(200 << 10, 600 << 10);
   }
 
   @Test
@@ -1019,7 +1020,7 @@ class DropNewsTest {
       time.pass(SECOND);
     }
     cell.servers.remove("b");
-    ArenaStore store = clean ? leaver.stop() : new ArenaStore(Server.CAPACITY_BYTES);
+    ArenaStore store = clean ? leaver.stop() : Server.emptyStore();
     leaver.host.kill();
     cell.join();
     writeAndDrop();

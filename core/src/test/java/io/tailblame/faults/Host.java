@@ -89,6 +89,10 @@ final class Host implements Scheduler {
     dead = true;
   }
 
+  boolean isDead() {
+    return dead;
+  }
+
   boolean stoppedSince(long nanos) {
     return dead || paused || resumedNanos >= nanos;
   }

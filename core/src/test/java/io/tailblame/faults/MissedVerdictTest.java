@@ -221,7 +221,7 @@ class MissedVerdictTest {
     withWiresOf("away", wire -> wire.lose(1));
     withWiresOf("successor", wire -> wire.lose(1));
     mendByHandAndPassAVerdict();
-    start("successor", new ArenaStore(Server.CAPACITY_BYTES));
+    start("successor", Server.emptyStore());
     time.pass(2 * SECOND);
     MENDED.forEach(key -> lookUp(server("successor"), key));
     cell.servers.remove("away").stop();
@@ -245,7 +245,7 @@ class MissedVerdictTest {
     List<Server> old = List.copyOf(cell.servers.values());
     old.forEach(server -> server.lostFrames.add(MessageKind.SPOT_CHECK));
     for (String name : List.of("first", "second")) {
-      start(name, new ArenaStore(Server.CAPACITY_BYTES));
+      start(name, Server.emptyStore());
       MENDED.forEach(key -> lookUp(server(name), key));
     }
 
@@ -321,7 +321,7 @@ class MissedVerdictTest {
 
   private void restart(String name, boolean keepingCache) {
     ArenaStore kept = server(name).stop();
-    start(name, keepingCache ? kept : new ArenaStore(Server.CAPACITY_BYTES));
+    start(name, keepingCache ? kept : Server.emptyStore());
     assertBelievedFor(10);
   }
 

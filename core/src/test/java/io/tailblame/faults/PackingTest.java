@@ -43,8 +43,9 @@ class PackingTest {
   private Server start(String name) {
     ByteBuffer memory = ByteBuffer.allocateDirect(CAPACITY_BYTES + 64).alignedSlice(64);
     memories.put(name, memory);
-    Server server =
-        cell.start(name, 1, ArenaStore.over(List.of(memory), CAPACITY_BYTES), each -> each);
+    ByteBuffer annex = ByteBuffer.allocateDirect((int) ArenaStore.annexBytes(CAPACITY_BYTES));
+    ArenaStore store = ArenaStore.over(List.of(memory), List.of(annex), CAPACITY_BYTES, false);
+    Server server = cell.start(name, 1, store, each -> each);
     cell.join();
     return server;
   }

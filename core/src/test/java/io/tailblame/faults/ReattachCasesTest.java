@@ -12,17 +12,21 @@ import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.Counts;
 import io.tailblame.internal.stats.Series;
 import io.tailblame.internal.store.ArenaStore;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that stops cleanly, and starts again with its memory and a clock that is back at 0. */
 class ReattachCasesTest {
-  private final Cell cell = new Cell(1);
-  private final Time time = cell.time;
-  private final Origin origin = cell.addOrigin("stock");
-  private Server server = cell.start("a", settings -> settings);
+  final Cell cell = new Cell(1);
+  final Time time = cell.time;
+  final Origin origin = cell.addOrigin("stock");
+  Server server = cell.start("a", settings -> settings);
 
   @BeforeEach
   void fill() {
@@ -32,8 +36,12 @@ class ReattachCasesTest {
     time.pass(SECOND);
   }
 
-  private void restart(Runnable meanwhile, UnaryOperator<BackendSettings> settings) {
-    ArenaStore kept = server.stop();
+  ArenaStore endProcess() {
+    return server.stop();
+  }
+
+  void restart(Runnable meanwhile, UnaryOperator<BackendSettings> settings) {
+    ArenaStore kept = endProcess();
     meanwhile.run();
     time.pass(10 * SECOND);
     server = cell.start("a", 1, kept, settings);
@@ -63,6 +71,7 @@ class ReattachCasesTest {
     for (int key = 0; key < 10_000; key++) {
       server.read(origin, "k" + key % 7000);
     }
+    time.pass(61 * SECOND);
     Counts before = missCurve();
     restart(() -> {}, settings -> settings);
     assertThat(before.sum()).isGreaterThan(7000 * 40);
@@ -181,5 +190,55 @@ class ReattachCasesTest {
     restart(() -> {}, settings -> settings);
     time.pass(SECOND);
     assertThat(server.read(origin, "same").hit).isFalse();
+  }
+
+  @Test
+  void aChangeToAGroupIsNotForgotten() {
+    List.of("{g}a", "{h}a").forEach(key -> server.read(origin, key));
+    origin.writeUnannounced("{g}a");
+    origin.announce("{g}*");
+    time.pass(SECOND);
+
+    restart(() -> {}, settings -> settings);
+    time.pass(SECOND);
+
+    assertThat(server.read(origin, "{g}a").content).isEqualTo("v1");
+    assertThat(server.read(origin, "{h}a").hit).isTrue();
+  }
+
+  @Test
+  void changesToMoreGroupsThanCouldBeListedEndOnlyTheirOwnEntries() {
+    List.of("{g0}a", "{g299999}a", "{h}a").forEach(key -> server.read(origin, key));
+    List.of("{g0}a", "{g299999}a").forEach(origin::writeUnannounced);
+    for (int group = 0; group < 300_000; group++) {
+      origin.announce("{g" + group + "}*");
+      if (group % 10_000 == 0) {
+        time.pass(300 * MS);
+      }
+    }
+    time.pass(SECOND);
+
+    restart(() -> {}, settings -> settings);
+    time.pass(SECOND);
+
+    assertThat(server.read(origin, "{g0}a").content).isEqualTo("v1");
+    assertThat(server.read(origin, "{g299999}a").content).isEqualTo("v1");
+    assertThat(server.read(origin, "{h}a").hit).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300_000})
+  void aDropOfAGroupAtTheLastInstantIsNotForgotten(int otherGroups) {
+    server.read(origin, "{g}a");
+    time.pass(SECOND);
+    origin.writeUnannounced("{g}a");
+    IntStream.range(0, otherGroups)
+        .forEach(group -> server.backend(origin).dropHere(Key.of("{other" + group + "}*")));
+    server.backend(origin).dropHere(Key.of("{g}*"));
+
+    restart(() -> {}, settings -> settings);
+    time.pass(SECOND);
+
+    assertThat(server.read(origin, "{g}a").content).isEqualTo("v1");
   }
 }

@@ -72,7 +72,7 @@ class ReplacedValuesSimulationTest {
     cell = new Cell(seed);
     origin = cell.addOrigin("prices");
     feed = seed % 2 == 0;
-    FLEET.forEach(name -> start(name, new ArenaStore(Server.CAPACITY_BYTES)));
+    FLEET.forEach(name -> start(name, Server.emptyStore()));
     cell.time.pass(3 * SECOND);
 
     for (int step = 0; step < 3000; step++) {
@@ -121,7 +121,7 @@ class ReplacedValuesSimulationTest {
     Wire one = cell.peerWire(name, any(FLEET));
     switch (cell.random.nextInt(8)) {
       case 0 -> restart(name, server.stop());
-      case 1 -> restart(name, new ArenaStore(Server.CAPACITY_BYTES));
+      case 1 -> restart(name, Server.emptyStore());
       case 2 -> one.lose(1);
       case 3 -> one.hold();
       case 4 -> one.delay(0, SECOND);

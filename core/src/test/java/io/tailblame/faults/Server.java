@@ -118,6 +118,9 @@ final class Server {
   /** Whether its frames about spot checks are lost, to other cells too. */
   boolean tellsNoVerdicts;
 
+  /** Whether its sources say that their feeds omit changes. */
+  boolean accusesFeeds;
+
   int fetches;
 
   int asksSent;
@@ -161,13 +164,22 @@ final class Server {
                 .withFeed(since -> changesSince(origin, since))));
   }
 
+  static ArenaStore emptyStore() {
+    return new ArenaStore(CAPACITY_BYTES).successor();
+  }
+
   /** Stops cleanly, and returns the store that the next process on this machine would find. */
   ArenaStore stop() {
     engine.close();
     host.kill();
     ArenaStore store = (ArenaStore) engine.store();
-    byte[] layout = store.save();
-    return layout == null ? new ArenaStore(CAPACITY_BYTES) : store.restore(layout);
+    return store.close() ? store.successor() : emptyStore();
+  }
+
+  /** Kills the process, and returns the same. */
+  ArenaStore crash() {
+    host.kill();
+    return ((ArenaStore) engine.store()).successor();
   }
 
   /** Sends a page of one backend's keys. */
@@ -338,6 +350,11 @@ final class Server {
       }
 
       @Override
+      public boolean distrustsFeed() {
+        return accusesFeeds;
+      }
+
+      @Override
       public boolean sameHistory(long epoch, long otherEpoch) {
         return Origin.sameHistory(epoch, otherEpoch);
       }
@@ -428,7 +445,8 @@ final class Server {
   }
 
   private void sendToPeer(String peer, Frame frame) {
-    if (lostFrames.contains(frame.kind())
+    if (host.isDead()
+        || lostFrames.contains(frame.kind())
         || (losesRepeats && frame.isRepeat())
         || isPassedOver(frame, peer)) {
       return;

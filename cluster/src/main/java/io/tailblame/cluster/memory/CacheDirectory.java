@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 
 /** One user's cache files, in a directory that no other user can enter. */
 final class CacheDirectory {
-  /** A file that has waited for this long is not used, and any server that starts deletes it. */
-  static final Duration LONGEST_WAIT = Duration.ofHours(1);
-
   private static final Logger LOG = LoggerFactory.getLogger(CacheDirectory.class);
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
@@ -146,22 +143,13 @@ final class CacheDirectory {
     throw new IOException("another process with the id " + server + " is using " + path);
   }
 
-  static boolean waitedTooLong(SharedFile file) throws IOException {
-    Instant savedAt = Files.getLastModifiedTime(file.path).toInstant();
-    return savedAt.plus(LONGEST_WAIT).isBefore(Instant.now());
-  }
-
   /**
-   * Deletes the files that crashed servers left and those that have waited too long. It then
-   * deletes those of stopped servers while the machine lacks {@code neededBytes}, or while the
-   * tmpfs does and would not without them.
+   * Deletes the files that have waited too long. It then deletes other idle files while the machine
+   * lacks {@code neededBytes}, or while the tmpfs does and would not without them.
    */
   void sweep(long neededBytes) throws IOException {
     sweepPolicies();
-    long idleBytes =
-        sweep(
-            file -> !Trailer.ends(file) || waitedTooLong(file),
-            "its server is long gone or crashed");
+    long idleBytes = sweep(Seal::waitedTooLong, "its server is long gone");
     boolean canFit = neededBytes <= freeBytes() + idleBytes;
     var unused =
         sweep(

@@ -1,19 +1,25 @@
 package io.tailblame.cluster.memory;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.cluster.link.Address;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Inheritance;
+import io.tailblame.time.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's store, in a file of shared memory that its next process reattaches. Where that cannot
- * be had, the store is in the process's own memory, and the log says why.
+ * A server's store, in a file of shared memory that its next process reattaches, however this one
+ * ends. Where that cannot be had, the store is in the process's own memory, and the log says why.
  *
  * <p>Close the engine first, which leaves its entries in the store, and then this.
  */
@@ -27,17 +33,13 @@ public final class CacheMemory implements AutoCloseable {
   private static final String DEFAULT_PLACE = "/dev/shm";
   private static final Logger LOG = LoggerFactory.getLogger(CacheMemory.class);
 
-  /** More than the layout of the largest store. */
-  private static final int MAX_TRAILER_BYTES = 512 << 20;
-
-  /** A backend takes up to 90 KB of a trailer, so this is enough for about forty. */
-  private static final int LEAST_TRAILER_ROOM_BYTES = 7 << 19;
-
-  /** So much of that room stays free, for the policy's file and its replacement. */
+  /** This much of the tmpfs stays free, for the policy's file and its replacement. */
   private static final int POLICY_ROOM_BYTES = 128 << 10;
 
   private final ArenaStore store;
   private final @Nullable Path policyFile;
+  private final ScheduledExecutorService sealer =
+      Executors.newSingleThreadScheduledExecutor(Tasks.daemons("tailblame-seal"));
   private @Nullable Attachment attachment;
 
   /**
@@ -66,13 +68,16 @@ public final class CacheMemory implements AutoCloseable {
     }
   }
 
-  private record Attachment(SharedFile file, Trailer trailer) {}
+  private record Attachment(SharedFile file, Seal seal) {}
 
   private CacheMemory(
       ArenaStore store, @Nullable Attachment attachment, @Nullable Path policyFile) {
     this.policyFile = policyFile;
     this.store = store;
     this.attachment = attachment;
+    if (attachment != null) {
+      var unused = sealer.scheduleWithFixedDelay(this::renewSeal, 1, 1, SECONDS);
+    }
   }
 
   /**
@@ -110,32 +115,34 @@ public final class CacheMemory implements AutoCloseable {
     return named == null || named.equals(OFF) ? DEFAULT_PLACE : named;
   }
 
+  /** The file holds the store's arena, then its annex, and then a page that ends with the seal. */
   private static CacheMemory attach(
       CacheDirectory directory, Owner owner, long wantedBytes, Path policyFile) throws IOException {
-    Trailer trailer = Trailer.of(owner.id() + " " + owner.fleet());
     SharedFile file = directory.lock(owner.id());
     try {
-      long trailerRoomBytes = SharedFile.inHugePages(wantedBytes / 1024 + LEAST_TRAILER_ROOM_BYTES);
-      long capacityBytes = fit(directory, wantedBytes, trailerRoomBytes);
+      long roomBytes =
+          SharedFile.inHugePages(ArenaStore.annexBytes(wantedBytes) + POLICY_ROOM_BYTES);
+      long capacityBytes = fit(directory, wantedBytes, roomBytes);
       long arenaBytes = SharedFile.inHugePages(capacityBytes);
-      makeRoom(directory, file, arenaBytes);
-      byte[] layout = takeLayout(file, trailer, owner, arenaBytes);
-      // From here until a clean stop the file has no trailer, which is how a crash shows.
-      file.setLength(arenaBytes);
-      SharedFile.Mapping mapping = file.map(ArenaStore.CHUNK_BYTES);
-      if (!file.reserveAfterTheEnd(trailerRoomBytes - POLICY_ROOM_BYTES)) {
-        LOG.warn(
-            "The cache may not outlive this process, unless its tmpfs has {} MB free at the stop",
-            trailerRoomBytes >> 20);
-      }
-      if (!mapping.huge()) {
+      long fileBytes = arenaBytes + roomBytes - POLICY_ROOM_BYTES;
+      makeRoom(directory, file, fileBytes);
+      boolean inherits = canInherit(file, owner, fileBytes);
+      if (!(inherits ? file.map(arenaBytes) : file.reserveAndMap(fileBytes, arenaBytes))) {
         LOG.warn(
             "Some of the cache may lack huge pages, which slows hits. Before Linux 6.1, mount the"
                 + " tmpfs with huge=always");
       }
-      ArenaStore empty = ArenaStore.over(mapping.chunks(), capacityBytes);
-      ArenaStore store = layout == null ? empty : restore(empty, layout, file);
-      return new CacheMemory(store, new Attachment(file, trailer), policyFile);
+      ArenaStore store =
+          ArenaStore.over(
+              file.chunks(0, arenaBytes),
+              file.chunks(arenaBytes, fileBytes - SharedFile.PAGE_BYTES),
+              capacityBytes,
+              inherits);
+      Seal seal = new Seal(file, file.chunks(fileBytes - Seal.BYTES, fileBytes).get(0), owner);
+      if (inherits) {
+        log(store.inheritance(), file);
+      }
+      return new CacheMemory(store, new Attachment(file, seal), policyFile);
     } catch (IOException | RuntimeException e) {
       try (file) {
         Files.deleteIfExists(file.path);
@@ -145,82 +152,68 @@ public final class CacheMemory implements AutoCloseable {
   }
 
   /**
-   * Returns the capacity to use. A tmpfs is often given just the cache's size, and then the
-   * trailer's room comes out of the cache. What is free does not count, since the next start must
-   * come to the same capacity.
+   * Returns the capacity to use. A tmpfs is often given just the cache's size, and then the annex's
+   * room comes out of the cache. What is free does not count, since the next start must come to the
+   * same capacity.
    */
-  private static long fit(CacheDirectory directory, long wantedBytes, long trailerRoomBytes) {
+  private static long fit(CacheDirectory directory, long wantedBytes, long roomBytes) {
     long arenaBytes = SharedFile.inHugePages(wantedBytes);
     long spareBytes = directory.totalBytes() - arenaBytes;
-    if (spareBytes < 0 || spareBytes >= trailerRoomBytes || arenaBytes < 4 * trailerRoomBytes) {
+    if (spareBytes < 0 || spareBytes >= roomBytes || arenaBytes < 4 * roomBytes) {
       return wantedBytes;
     }
     LOG.warn(
         "The cache has {} MB less than its capacity, which its tmpfs needs in order to keep it",
-        trailerRoomBytes >> 20);
-    return arenaBytes - trailerRoomBytes;
+        roomBytes >> 20);
+    return arenaBytes - roomBytes;
   }
 
-  private static void makeRoom(CacheDirectory directory, SharedFile file, long arenaBytes)
+  private static void makeRoom(CacheDirectory directory, SharedFile file, long fileBytes)
       throws IOException {
-    if (!Trailer.ends(file)) {
-      file.freeAfterTheEnd();
-    }
-    long neededBytes = arenaBytes - Math.min(arenaBytes, file.length());
+    long neededBytes = fileBytes - Math.min(fileBytes, file.length());
     directory.sweep(neededBytes);
     if (directory.freeBytes() < neededBytes) {
       throw new IOException(
           "it has room for %d MB, and the cache needs %d MB; make it larger"
-              .formatted((directory.freeBytes() + file.length()) >> 20, arenaBytes >> 20));
+              .formatted((directory.freeBytes() + file.length()) >> 20, fileBytes >> 20));
     }
   }
 
-  /** Returns the layout that a clean stop left, or null if there is none that can be trusted. */
-  private static byte @Nullable [] takeLayout(
-      SharedFile file, Trailer trailer, Owner owner, long arenaBytes) throws IOException {
+  private static boolean canInherit(SharedFile file, Owner owner, long fileBytes)
+      throws IOException {
     if (file.length() == 0) {
       LOG.info("The cache is in {}, so that it can outlive this process", file.path);
-      return null;
+      return false;
     }
-    long trailerBytes = file.length() - arenaBytes - Seal.BYTES;
-    String doubt;
-    if (!Trailer.ends(file)) {
-      doubt = "its server did not stop cleanly";
-    } else if (CacheDirectory.waitedTooLong(file)) {
-      doubt = "it is over an hour old";
-    } else if (trailerBytes <= 0
-        || trailerBytes > Math.min(MAX_TRAILER_BYTES, arenaBytes / 32 + (192 << 20))) {
+    String doubt = Seal.doubt(file, owner);
+    if (doubt == null && file.length() != fileBytes) {
       doubt = "it has another capacity";
-    } else {
-      try {
-        byte[] layout =
-            trailer.decode(
-                file.read(arenaBytes, (int) trailerBytes), owner.id() + " " + owner.unnamedFleet());
-        if (Seal.isUnbroken(file)) {
-          return layout;
-        }
-        doubt = "it has been copied or changed since its server stopped";
-      } catch (IllegalArgumentException e) {
-        doubt = e.getMessage();
-      }
     }
-    logColdStart(file, doubt);
-    return null;
+    if (doubt != null) {
+      LOG.warn("The cache starts empty, since {} cannot be trusted: {}", file.path, doubt);
+    }
+    return doubt == null;
   }
 
-  private static ArenaStore restore(ArenaStore empty, byte[] layout, SharedFile file) {
+  private static void log(Inheritance found, SharedFile file) {
+    found.losses().forEach(loss -> LOG.warn("Discarded from {}: {}", file.path, loss));
+    if (found.losses().isEmpty() || found.entries() > 0) {
+      LOG.info(
+          "Reattached the cache in {}, with {} entries{}",
+          file.path,
+          found.entries(),
+          found.crashed() ? ", after a crash" : "");
+    }
+  }
+
+  private synchronized void renewSeal() {
     try {
-      ArenaStore restored = empty.restore(layout);
-      LOG.info("Reattached the cache in {}", file.path);
-      return restored;
-    } catch (IllegalArgumentException e) {
-      logColdStart(file, e.getMessage());
-      return empty;
+      if (attachment != null) {
+        attachment.seal().renew();
+      }
+    } catch (IOException e) {
+      LOG.warn("The cache may not outlive this process: {}", e.toString());
     }
-  }
-
-  private static void logColdStart(SharedFile file, @Nullable String doubt) {
-    LOG.warn("The cache starts empty, since {} cannot be trusted: {}", file.path, doubt);
   }
 
   /** Returns a place beside the cache where the server's policy can outlive it, if there is one. */
@@ -235,36 +228,24 @@ public final class CacheMemory implements AutoCloseable {
   /** Leaves the file for the next process if the store has kept a backend, or else deletes it. */
   @Override
   public synchronized void close() {
+    sealer.shutdown();
     Attachment attached = attachment;
     attachment = null;
     if (attached == null) {
       return;
     }
     try (SharedFile file = attached.file()) {
-      boolean kept = false;
-      try {
-        kept = save(file, attached.trailer());
-      } finally {
-        if (!kept) {
-          Files.deleteIfExists(file.path);
-        }
+      if (!store.close()) {
+        Files.deleteIfExists(file.path);
+      } else if (Files.exists(file.path)) {
+        attached.seal().renew();
+        LOG.warn(
+            "The cache stays in memory for this server's next start. To free its {} MB, delete {}",
+            file.length() >> 20,
+            file.path);
       }
     } catch (IOException e) {
       LOG.warn("The cache could not be kept for the next start: {}", e.toString());
     }
-  }
-
-  private boolean save(SharedFile file, Trailer trailer) throws IOException {
-    byte[] layout = store.save();
-    if (layout == null || !Files.exists(file.path)) {
-      return false;
-    }
-    file.append(trailer.encode(layout));
-    Seal.append(file); // That also frees the room which the trailer did not need.
-    LOG.warn(
-        "The cache stays in memory for this server's next start. To free its {} MB, delete {}",
-        file.length() >> 20,
-        file.path);
-    return true;
   }
 }

@@ -1,40 +1,100 @@
 package io.tailblame.cluster.memory;
 
+import io.tailblame.data.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a {@link Trailer}, and shows that the file is as a clean stop left it. A copy that is put
- * back may be from before a later run, and so hold values which that run dropped.
+ * The end of a cache file, which says whose the file is, and shows that only that server has
+ * written to it. A copy that is put back may lack drops, or have been taken while the file changed.
  *
- * <p>It has the time of the file's last change (8 bytes), which only the kernel can set, and then
- * the trailer's magic number again.
+ * <pre>
+ * hash of the boot | hash of server and fleet | last seen in use | last changed | "tbl-kept"
+ * </pre>
+ *
+ * <p>Each has 8 bytes. The kernel notes the time of a file's last change, which nobody can set. A
+ * server writes only through pages that it has mapped, which leaves that time alone. So the time is
+ * as the seal gives it, unless something else has touched the file. It is compared only for
+ * equality, and so holds however the clock is set.
  */
 final class Seal {
-  static final int BYTES = Long.BYTES + Integer.BYTES;
+  static final int BYTES = 5 * Long.BYTES;
 
-  /** Writing the seal is itself a change. No server can start and stop in this time. */
-  static final long SLACK_MILLIS = 50;
+  /** A file that has waited for this long is not used, and any server that starts deletes it. */
+  static final Duration LONGEST_WAIT = Duration.ofHours(1);
 
-  private Seal() {}
+  /** Release 0.8.0 takes a file with any other end than its own for a crash, and starts empty. */
+  private static final long MARK = 0x74626c2d6b657074L;
 
-  static void append(SharedFile file) throws IOException {
-    long length = file.length();
-    do {
-      file.setLength(length);
-      file.append(
-          ByteBuffer.allocate(BYTES).putLong(changedMillis(file)).putInt(Trailer.MAGIC).array());
-    } while (!isUnbroken(file)); // Only if this thread was held up.
+  private static final int BOOT = 0;
+  private static final int OWNER = 8;
+  private static final int SEEN_MILLIS = 16;
+  private static final int CHANGED_NANOS = 24;
+  private static final int END = 32;
+
+  private final SharedFile file;
+  private final ByteBuffer mapped;
+
+  /** Seals a file, given its last bytes as they are mapped. */
+  Seal(SharedFile file, ByteBuffer mapped, CacheMemory.Owner owner) throws IOException {
+    this.file = file;
+    this.mapped = mapped.order(ByteOrder.BIG_ENDIAN);
+    mapped.putLong(BOOT, boot()).putLong(OWNER, hash(owner.id() + " " + owner.fleet()));
+    mapped.putLong(END, MARK);
+    renew();
   }
 
-  static boolean isUnbroken(SharedFile file) throws IOException {
-    long sealedMillis = ByteBuffer.wrap(file.read(file.length() - BYTES, Long.BYTES)).getLong();
-    return Math.abs(changedMillis(file) - sealedMillis) <= SLACK_MILLIS;
+  /** Notes that the file is in use. A page that comes back from swap counts as a change. */
+  void renew() throws IOException {
+    mapped.putLong(SEEN_MILLIS, System.currentTimeMillis());
+    mapped.putLong(CHANGED_NANOS, file.changedNanos());
   }
 
-  private static long changedMillis(SharedFile file) throws IOException {
-    return ((FileTime) Files.getAttribute(file.path, "unix:ctime")).toMillis();
+  /** Returns why a server cannot take up a file, or null if it can. */
+  static @Nullable String doubt(SharedFile file, CacheMemory.Owner owner) throws IOException {
+    ByteBuffer seal = read(file);
+    if (seal == null) {
+      return "it is damaged, or from a release that kept its cache in another way";
+    }
+    if (seal.getLong(BOOT) != boot()) {
+      return "it is from another boot or machine";
+    }
+    // A fleet may take a name.
+    if (seal.getLong(OWNER) != hash(owner.id() + " " + owner.fleet())
+        && seal.getLong(OWNER) != hash(owner.id() + " " + owner.unnamedFleet())) {
+      return "it belongs to another server";
+    }
+    if (seal.getLong(CHANGED_NANOS) != file.changedNanos()) {
+      return "it has been copied or changed since its server last had it";
+    }
+    return waitedTooLong(file) ? "it is over an hour old" : null;
+  }
+
+  static boolean waitedTooLong(SharedFile file) throws IOException {
+    ByteBuffer seal = read(file);
+    long seenMillis =
+        seal == null ? Files.getLastModifiedTime(file.path).toMillis() : seal.getLong(SEEN_MILLIS);
+    return seenMillis < System.currentTimeMillis() - LONGEST_WAIT.toMillis();
+  }
+
+  private static @Nullable ByteBuffer read(SharedFile file) throws IOException {
+    if (file.length() < BYTES) {
+      return null;
+    }
+    ByteBuffer seal = ByteBuffer.wrap(file.read(file.length() - BYTES, BYTES));
+    return seal.getLong(END) == MARK ? seal : null;
+  }
+
+  private static long boot() throws IOException {
+    return hash(Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
+  }
+
+  private static long hash(String text) {
+    return Key.of(text).hash();
   }
 }

@@ -1,14 +1,17 @@
 package io.tailblame.cluster.memory;
 
 import static io.tailblame.cluster.memory.Libc.check;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.jna.Native;
 import com.sun.jna.Pointer;
+import io.tailblame.internal.store.ArenaStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +31,10 @@ final class SharedFile implements AutoCloseable {
   private final RandomAccessFile file;
   private long address;
   private long mappedBytes;
+
+  /** Keeps the reads of {@link #touch} from being left out. */
+  @SuppressWarnings("UnusedVariable")
+  private volatile int touched;
 
   private SharedFile(Path path, int fd, RandomAccessFile file) {
     this.path = path;
@@ -72,10 +79,6 @@ final class SharedFile implements AutoCloseable {
     return file.length();
   }
 
-  void setLength(long bytes) throws IOException {
-    file.setLength(bytes);
-  }
-
   byte[] read(long position, int length) throws IOException {
     byte[] bytes = new byte[length];
     file.seek(position);
@@ -83,23 +86,41 @@ final class SharedFile implements AutoCloseable {
     return bytes;
   }
 
-  void append(byte[] bytes) throws IOException {
-    file.seek(file.length());
-    file.write(bytes);
+  /** Returns the kernel's time of the file's last change. */
+  long changedNanos() throws IOException {
+    Path opened = Path.of("/proc/self/fd/" + fd);
+    return ((FileTime) Files.getAttribute(opened, "unix:ctime")).to(NANOSECONDS);
   }
 
   /**
-   * The file's memory.
-   *
-   * @param huge whether the kernel has put all of it in huge pages
+   * Gives the file this length, and makes the kernel back every byte. A later write can then not
+   * find the tmpfs full, which would be a SIGBUS. It then maps the file, as {@link #map} does.
    */
-  record Mapping(List<ByteBuffer> chunks, boolean huge) {}
+  boolean reserveAndMap(long bytes, long hugeBytes) throws IOException {
+    file.setLength(bytes);
+    // A huge page is made round one small page, which is far quicker than round all of them.
+    for (long from = 0; from < hugeBytes; from += HUGE_PAGE_BYTES) {
+      reserve(from, PAGE_BYTES);
+    }
+    boolean huge = mapUntouched(hugeBytes);
+    for (long from = 0; from < bytes; from += HUGE_PAGE_BYTES) {
+      reserve(from, Math.min(HUGE_PAGE_BYTES, bytes - from));
+    }
+    touch(huge ? hugeBytes : 0);
+    return huge;
+  }
 
   /**
-   * Maps the whole file, whose length must be a multiple of a huge page, having made the kernel
-   * back every byte. A later write can then not find the tmpfs full, which would be a SIGBUS.
+   * Maps a file whose every byte is backed, without changing it. Returns whether the kernel has put
+   * its first {@code hugeBytes} in huge pages.
    */
-  Mapping map(int chunkBytes) throws IOException {
+  boolean map(long hugeBytes) throws IOException {
+    boolean huge = mapUntouched(hugeBytes);
+    touch(huge ? hugeBytes : 0);
+    return huge;
+  }
+
+  private boolean mapUntouched(long hugeBytes) throws IOException {
     long bytes = length();
     // Java's own mappings are not aligned, and so could not use huge pages.
     long room = check("mmap", Libc.mmap(0, bytes + HUGE_PAGE_BYTES, 0, ZERO_PAGES, -1, 0));
@@ -107,20 +128,17 @@ final class SharedFile implements AutoCloseable {
     mappedBytes = bytes;
     remap(Libc.MAP_SHARED, fd);
     check("madvise", Libc.madvise(address, bytes, Libc.MADV_DONTDUMP));
+    int hugePages = (int) (hugeBytes / HUGE_PAGE_BYTES);
+    return IntStream.range(0, hugePages).parallel().filter(this::makeHuge).count() == hugePages;
+  }
+
+  /** Returns a part of the mapped file, in pieces of the size that a store takes. */
+  List<ByteBuffer> chunks(long from, long to) {
     List<ByteBuffer> chunks = new ArrayList<>();
-    for (long from = 0; from < bytes; from += chunkBytes) {
-      chunks.add(new Pointer(address).getByteBuffer(from, Math.min(chunkBytes, bytes - from)));
+    for (long at = from; at < to; at += ArenaStore.CHUNK_BYTES) {
+      chunks.add(new Pointer(address).getByteBuffer(at, Math.min(ArenaStore.CHUNK_BYTES, to - at)));
     }
-    int hugePages = (int) (bytes / HUGE_PAGE_BYTES);
-    boolean huge =
-        IntStream.range(0, hugePages).parallel().filter(this::makeHuge).count() == hugePages;
-    for (long from = 0; from < bytes; from += HUGE_PAGE_BYTES) {
-      check("reserving shared memory", reserve(from, HUGE_PAGE_BYTES));
-    }
-    if (!huge) {
-      chunks.parallelStream().forEach(SharedFile::touch);
-    }
-    return new Mapping(chunks, huge);
+    return chunks;
   }
 
   /**
@@ -129,32 +147,36 @@ final class SharedFile implements AutoCloseable {
    */
   private boolean makeHuge(int page) {
     long from = (long) page * HUGE_PAGE_BYTES;
-    return reserve(from, PAGE_BYTES) == 0
-        && Libc.madvise(address + from, HUGE_PAGE_BYTES, Libc.MADV_COLLAPSE) == 0;
+    return Libc.madvise(address + from, HUGE_PAGE_BYTES, Libc.MADV_COLLAPSE) == 0;
   }
 
-  /** Holds room for what will be {@linkplain #append appended}, or returns false. */
-  boolean reserveAfterTheEnd(long bytes) throws IOException {
-    return reserve(length(), bytes) == 0;
-  }
-
-  void freeAfterTheEnd() throws IOException {
-    setLength(length());
-  }
-
-  private int reserve(long from, long bytes) {
+  private void reserve(long from, long bytes) throws IOException {
     int result;
     do {
       result = Libc.fallocate(fd, Libc.FALLOC_FL_KEEP_SIZE, from, bytes);
     } while (result == -1 && Native.getLastError() == Libc.EINTR);
-    return result;
+    check("reserving shared memory", result);
   }
 
-  /** Takes each page's fault now, so that no lookup does. */
-  private static void touch(ByteBuffer chunk) {
-    for (int offset = 0; offset < chunk.limit(); offset += PAGE_BYTES) {
-      chunk.put(offset, chunk.get(offset));
-    }
+  /**
+   * Takes each page's fault now, so that no lookup does. A fault that a write took would also count
+   * as a change to the file, and break its {@link Seal}.
+   */
+  private void touch(long hugeBytes) {
+    touched = touch(0, hugeBytes, HUGE_PAGE_BYTES) + touch(hugeBytes, mappedBytes, PAGE_BYTES);
+  }
+
+  private int touch(long from, long to, int pageBytes) {
+    return chunks(from, to).parallelStream()
+        .mapToInt(
+            chunk -> {
+              int sum = 0;
+              for (int offset = 0; offset < chunk.limit(); offset += pageBytes) {
+                sum += chunk.get(offset);
+              }
+              return sum;
+            })
+        .sum();
   }
 
   private void remap(int flags, int source) throws IOException {

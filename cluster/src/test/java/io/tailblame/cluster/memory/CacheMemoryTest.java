@@ -1,11 +1,10 @@
 package io.tailblame.cluster.memory;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -16,19 +15,26 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.fuzz.Fuzzer;
-import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Note;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -69,12 +75,17 @@ class CacheMemoryTest {
     return ("value-" + key).repeat(1 + key % 9).getBytes(UTF_8);
   }
 
-  private static void fillAndKeep(Store store) {
+  private static Partition fill(Store store) {
     Partition partition = store.open("stock");
     for (int key = 0; key < KEYS; key++) {
       partition.write(Key.of("key-" + key), Value.wrap(value(key)), key, Tier.HOME);
     }
-    partition.keep(stamp -> stamp, () -> new byte[0]);
+    partition.note(Note.Topic.PROOF).replace(ByteBuffer.allocate(1));
+    return partition;
+  }
+
+  private static void fillAndKeep(Store store) {
+    fill(store).keep();
   }
 
   private Path stopCleanly(String server) {
@@ -86,7 +97,7 @@ class CacheMemoryTest {
 
   /** Returns how many entries a store has inherited, having checked each. */
   private static int inherited(Store store) {
-    Partition partition = store.reopen("stock", note -> true);
+    Partition partition = store.reopen("stock");
     HeapSink sink = new HeapSink();
     int found = 0;
     for (int key = 0; key < KEYS; key++) {
@@ -180,19 +191,46 @@ class CacheMemoryTest {
     assertThat(inheritedBy("a")).isEqualTo(KEYS);
   }
 
-  @Test
-  void aFileAsACrashLeavesItStartsEmptyAndAnyServerDeletesIt() throws IOException {
-    Path file = stopCleanly("a");
-    byte[] running;
-    try (CacheMemory memory = open("a")) {
-      assertThat(inherited(memory.store())).isEqualTo(KEYS);
-      running = Files.readAllBytes(file);
+  /** Fills a cache, lets its seal be renewed or not, and is killed. */
+  static final class Killed {
+    private Killed() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+      fill(CacheMemory.open(arguments[0], new Owner("a", ""), CAPACITY_BYTES).store());
+      Thread.sleep(Long.parseLong(arguments[1]));
+      Runtime.getRuntime().halt(0);
     }
-    Files.write(file, running);
-    assertThat(inheritedBy("a")).isZero();
-    Files.write(file, running);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "1200"})
+  void aKilledProcessLeavesItsEntriesAndOtherServersLeaveThemAlone(String livedMillis)
+      throws Exception {
+    outputOf(java(), Killed.class, livedMillis);
+
     open("b").close();
-    assertThat(file).doesNotExist();
+
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
+  void aCopyThatWasTakenWhileTheServerRanIsNotReattached() throws IOException {
+    byte[] copy;
+    try (CacheMemory memory = open("a")) {
+      Partition partition = fill(memory.store());
+      copy = Files.readAllBytes(file("a"));
+      partition.keep();
+    }
+    awaitNextFileTime();
+
+    Files.write(file("a"), copy, StandardOpenOption.WRITE);
+
+    assertThat(inheritedBy("a")).isZero();
+  }
+
+  /** The kernel's times may move in steps of 10 ms, which no server can start and stop in. */
+  private static void awaitNextFileTime() {
+    LockSupport.parkNanos(20_000_000);
   }
 
   @Test
@@ -200,7 +238,7 @@ class CacheMemoryTest {
     stopCleanly("a");
     try (CacheMemory first = open("a")) {
       open("b").close();
-      assertThat(file("a")).hasSize(CAPACITY_BYTES);
+      assertThat(file("a")).exists();
       stopCleanly("a");
       assertThat(file("a")).as("it would miss the second process's drops").doesNotExist();
       assertThat(inheritedBy("a")).isZero();
@@ -211,17 +249,17 @@ class CacheMemoryTest {
   @Test
   void anotherServersFileIsLeftForItAndNotUsedInItsPlace() throws IOException {
     Path other = stopCleanly("b");
-    Files.copy(other, stopCleanly("a"), REPLACE_EXISTING);
+    rot(stopCleanly("a"), Files.readAllBytes(other));
     assertThat(inheritedBy("a")).isZero();
     assertThat(inheritedBy("b")).isEqualTo(KEYS);
   }
 
   @Test
   void anOldFileIsNotUsedAndAnyServerDeletesIt() throws IOException {
-    FileTime old = FileTime.from(Instant.now().minusSeconds(3700));
-    Files.setLastModifiedTime(stopCleanly("a"), old);
+    long oldMillis = Instant.now().minusSeconds(3700).toEpochMilli();
+    forgeSeal(stopCleanly("a"), seal -> seal.putLong(16, oldMillis));
     assertThat(inheritedBy("a")).isZero();
-    Files.setLastModifiedTime(stopCleanly("a"), old);
+    forgeSeal(stopCleanly("a"), seal -> seal.putLong(16, oldMillis));
     open("b").close();
     assertThat(files()).isEmpty();
   }
@@ -247,15 +285,32 @@ class CacheMemoryTest {
   }
 
   @Test
-  void anotherBootOrReleaseIsRefused() {
-    byte[] written = new Trailer("1", "boot", "a").encode(new byte[] {5});
-    assertThat(new Trailer("1", "boot", "a").decode(written)).containsExactly(5);
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Trailer("2", "boot", "a").decode(written))
-        .withMessageContaining("release");
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Trailer("1", "next", "a").decode(written))
-        .withMessageContaining("boot");
+  void aFileOfAnotherBootIsRefused() throws IOException {
+    forgeSeal(stopCleanly("a"), seal -> {});
+    assertThat(inheritedBy("a")).as("a forged seal is good").isEqualTo(KEYS);
+
+    forgeSeal(stopCleanly("a"), seal -> seal.putLong(0, seal.getLong(0) + 1));
+    assertThat(inheritedBy("a")).isZero();
+  }
+
+  @Test
+  void aFileOfAnotherLayoutIsRefused() throws IOException {
+    byte[] bytes = Files.readAllBytes(stopCleanly("a"));
+    bytes[CAPACITY_BYTES]++; // The annex starts with its layout.
+    rot(file("a"), bytes);
+
+    try (CacheMemory memory = open("a")) {
+      assertThat(memory.store().inheritance().losses())
+          .singleElement()
+          .asString()
+          .contains("layout");
+      assertThat(inherited(memory.store())).isZero();
+    }
+  }
+
+  @Test
+  void aFileDoesNotEndAsThoseThatRelease080TakesUp() throws IOException {
+    assertThat(Files.readString(stopCleanly("a"), ISO_8859_1)).endsWith("tbl-kept");
   }
 
   @Test
@@ -441,8 +496,7 @@ class CacheMemoryTest {
         System.out.println("full: " + (memory.store().usage().get("stock").heldBytes() > 7 << 20));
       }
       try (SharedFile file = SharedFile.tryLock(Path.of(arguments[0], "raced"))) {
-        file.setLength(8 << 20);
-        file.map(ArenaStore.CHUNK_BYTES);
+        file.reserveAndMap(8 << 20, 8 << 20);
       } catch (IOException expected) {
         System.out.println(expected.getMessage());
       }
@@ -458,7 +512,7 @@ class CacheMemoryTest {
     byte[] copy = Files.readAllBytes(file);
     FileTime stopped = Files.getLastModifiedTime(file);
     stopCleanly("a");
-    Thread.sleep(2 * Seal.SLACK_MILLIS);
+    awaitNextFileTime();
 
     Files.setLastModifiedTime(Files.write(file, copy), stopped);
 
@@ -467,68 +521,52 @@ class CacheMemoryTest {
 
   /** Replaces a file's bytes as a fault in memory would, leaving no trace in its times. */
   private static void rot(Path file, byte[] bytes) throws IOException {
-    Files.write(file, Arrays.copyOf(bytes, Math.max(0, bytes.length - Seal.BYTES)));
-    try (SharedFile locked = requireNonNull(SharedFile.tryLock(file))) {
-      Seal.append(locked);
+    Files.write(file, bytes);
+    if (bytes.length >= Seal.BYTES) {
+      forgeSeal(file, seal -> {});
     }
   }
 
-  @Test
-  void aDamagedFileGivesAllItsEntriesOrNone() throws IOException {
-    Path file = stopCleanly("a");
-    byte[] good = Files.readAllBytes(file);
-    int usedBytes = new String(good, 0, CAPACITY_BYTES, UTF_8).lastIndexOf("value-");
-    int refused = 0;
+  private static void forgeSeal(Path file, Consumer<ByteBuffer> edit) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      ByteBuffer seal = channel.map(MapMode.READ_WRITE, channel.size() - Seal.BYTES, Seal.BYTES);
+      edit.accept(seal.putLong(24, 0));
+      seal.putLong(24, ((FileTime) Files.getAttribute(file, "unix:ctime")).to(NANOSECONDS));
+    }
+  }
+
+  /** {@link #inherited} checks each entry's value and stamp. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedFileGivesNoWrongEntry(boolean crashed) throws IOException {
+    byte[] good;
+    try (CacheMemory memory = open("a")) {
+      fillAndKeep(memory.store());
+      good = Files.readAllBytes(file("a"));
+    }
+    good = crashed ? good : Files.readAllBytes(file("a"));
+    ByteBuffer words = ByteBuffer.wrap(good);
+    int[] used =
+        IntStream.range(0, good.length / 8).filter(at -> words.getLong(8 * at) != 0).toArray();
+    int firstInAnnex = -Arrays.binarySearch(used, CAPACITY_BYTES / 8 - 1) - 1;
+    int noticed = 0;
     long[] seeds = Fuzzer.seeds();
     for (long seed : Arrays.copyOf(seeds, seeds.length / 50)) {
       SplittableRandom random = new SplittableRandom(seed);
       byte[] bad = good.clone();
+      int inArena = 8 * used[random.nextInt(firstInAnnex)] + random.nextInt(8);
+      int inAnnex = 8 * used[random.nextInt(firstInAnnex, used.length)] + random.nextInt(8);
       switch (random.nextInt(4)) {
-        case 0 -> bad[random.nextInt(usedBytes)] ^= (byte) (1 << random.nextInt(8));
-        case 1 -> bad[random.nextInt(CAPACITY_BYTES, bad.length)] ^= (byte) random.nextInt(1, 256);
+        case 0 -> bad[inArena] ^= (byte) (1 << random.nextInt(8));
+        case 1 -> bad[inAnnex] ^= (byte) random.nextInt(1, 256);
         case 2 -> bad = Arrays.copyOf(bad, random.nextInt(bad.length + 4096));
-        default -> System.arraycopy(good, 0, bad, random.nextInt(1, usedBytes), 4096);
+        default -> System.arraycopy(good, 0, bad, 1 + inArena, 4096);
       }
-      rot(file, bad);
-      int found = inheritedBy("a");
-      assertThat(found).as("seed %d", seed).isIn(0, KEYS);
-      refused += found == 0 ? 1 : 0;
+      rot(file("a"), bad);
+      noticed += inheritedBy("a") < KEYS ? 1 : 0;
     }
-    assertThat(refused).isGreaterThan(seeds.length / 60);
-  }
-
-  @Test
-  void anotherReleasesTrailerIsKnownThoughItEndsDifferently() {
-    byte[] old = new Trailer("0.7.0, format 5", "boot", "a").encode(value(17));
-    Trailer own = new Trailer("0.8.0, format 5", "boot", "a");
-
-    assertThatThrownBy(() -> own.decode(Arrays.copyOf(old, old.length - Seal.BYTES)))
-        .hasMessage("another release wrote it");
-    assertThatThrownBy(() -> own.decode(new byte[old.length])).hasMessageContaining("damaged");
-  }
-
-  @Test
-  void aDamagedTrailerIsRefused() {
-    Trailer trailer = new Trailer("1", "boot", "a");
-    byte[] layout = value(17);
-    Fuzzer.of(List.of(trailer.encode(layout)))
-        .refusingWith(IllegalArgumentException.class)
-        .run(bytes -> assertThat(trailer.decode(bytes)).isEqualTo(layout));
-  }
-
-  /** The trailer's checksum guards it, so this asks only that the parser be safe on its own. */
-  @Test
-  void aDamagedLayoutIsRefusedOrFitsTheCapacity() {
-    ArenaStore store = new ArenaStore(64 << 10);
-    fillAndKeep(store);
-    Fuzzer.of(List.of(store.save()))
-        .refusingWith(IllegalArgumentException.class)
-        .run(
-            layout -> {
-              ArenaStore restored = store.restore(layout);
-              restored.reopen("stock", note -> true);
-              assertThat(restored.usage().get("stock").heldBytes()).isBetween(0L, 64L << 10);
-            });
+    assertThat(noticed).isGreaterThan(seeds.length / 60);
   }
 
   @Test

@@ -109,7 +109,7 @@ public final class FeedFollower {
     }
     if (restarted && asked != null) {
       String reason = reasonForReset(asked, changes);
-      freshness.wasReset(reason);
+      freshness.run().wasReset(reason);
       if (askAtOnce) {
         LOG.warn(
             "The feed of {} was reset, so its entries will be fetched again as they are used: {}",
@@ -178,7 +178,7 @@ public final class FeedFollower {
     if (lastFailure != null) {
       return lastFailure.toString();
     }
-    return freshness.mayHaveMissedFailover()
+    return freshness.run().mayHaveMissedFailover()
         ? "the source cannot log in to check for a failover"
         : "no fresh answer";
   }

@@ -1,22 +1,25 @@
 package io.tailblame.internal.freshness;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Note;
+import io.tailblame.internal.store.Note.Topic;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
-import io.tailblame.source.Position;
+import io.tailblame.internal.store.Usage;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Carries one backend's entries from one process to the next.
+ * Takes up one backend's entries from the last process, whether that stopped or was killed.
  *
- * <p>No time is carried over, only the feed's position. An entry that was good at that position is
- * stamped as renewable and too old to serve, so it can be a hit only once the feed has been
- * replayed to the present without naming its key. Every other entry is stamped as never renewable,
- * and so is one with a time to live, since the downtime is not measured.
+ * <p>No time is carried over, only the feed's position. An entry that the last {@link Proof} covers
+ * is stamped as renewable and too old to serve, so it can be a hit only once the feed has been
+ * replayed to the present without naming its key. Every other entry is stamped as never renewable.
  *
  * <p>The samples behind its miss curves go with them. They remember keys that were evicted too, and
  * without those every backend would seem to have all the space that it can use.
@@ -26,136 +29,172 @@ import java.util.concurrent.atomic.LongAdder;
  * entries are not, since peers may have yet to hear them.
  */
 public final class KeptEntries {
-  private static final long GOOD =
-      Lease.stamp(Lease.NO_EVIDENCE + MILLISECONDS.toNanos(1), Lease.FOREVER);
+  static final long GOOD = Lease.stamp(Lease.NO_EVIDENCE + MILLISECONDS.toNanos(1), Lease.FOREVER);
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
 
   /** A feed that takes longer than this to replay is not waited for. */
   private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);
 
+  // What eviction and the samples have learned is saved this often, and sooner in a young process.
+  private static final long SAVE_EVERY_NANOS = SECONDS.toNanos(60);
+  private static final long FIRST_SAVE_NANOS = SECONDS.toNanos(10);
+
+  /** A process that crashes sooner than this may have its cache to blame. */
+  private static final long TRIAL_NANOS = MINUTES.toNanos(10);
+
+  private final Opened opened;
   private final Partition partition;
   private final Freshness freshness;
-  private final String dataset;
   private final BackendRecorder recorder;
   private final long openedNanos;
-  private final boolean resumed;
-  private final boolean lostEntries;
+  private long savedNanos;
 
-  /**
-   * A backend's partition, and the drops that the last process kept.
-   *
-   * @param lostEntries whether that process had many entries which this one does not get
-   */
-  @SuppressWarnings("ArrayRecordComponent") // It is only handed over.
-  public record Opened(Partition partition, byte[] drops, boolean lostEntries) {}
+  /** A backend's partition, whose entries all have stamps that mean the same in any process. */
+  public static final class Opened {
+    private final Store store;
+    private final Partition partition;
+    private final @Nullable Proof proof;
+    private final long goodEntries;
+    private final boolean hadEntries;
+    private final boolean lostEntries;
+
+    private Opened(Store store, String backend, String dataset, boolean hasFeed) {
+      this.store = store;
+      partition = store.reopen(backend);
+      Usage held = store.usage().get(backend);
+      hadEntries = held != null && held.entries() > 0;
+      Proof left = Proof.read(partition.note(Topic.PROOF).read());
+      goodEntries = left == null ? 0 : restamp(left);
+      boolean usable = left != null && hasFeed && left.datasetHash() == Proof.hashOf(dataset);
+      lostEntries = !usable && goodEntries > 0;
+      proof = left != null && usable && (goodEntries > 0 || left.hasVerdict()) ? left : null;
+      if (proof == null) {
+        partition.note(Topic.PROOF).clear();
+        partition.note(Topic.SAMPLES).clear();
+        partition.clear();
+      }
+      partition.note(Topic.GROUPS).clear();
+    }
+
+    /** Under the old proof a new stamp is good only if it was so before, so this may be killed. */
+    private long restamp(Proof left) {
+      GroupLog groups = new GroupLog(partition.note(Topic.GROUPS).read());
+      LongAdder good = new LongAdder();
+      partition.restampAll(
+          (stamp, key) -> {
+            if (!left.covers(stamp) || groups.ends(stamp, key)) {
+              return SPENT;
+            }
+            good.increment();
+            return GOOD;
+          });
+      return good.sum();
+    }
+
+    public Partition partition() {
+      return partition;
+    }
+  }
 
   /**
    * Opens a backend's partition, with the last process's entries if they came from this dataset.
    */
   public static Opened open(Store store, String backend, String dataset, boolean hasFeed) {
-    byte[][] drops = {{}};
-    boolean[] lost = {false};
-    Partition partition =
-        store.reopen(
-            backend,
-            note -> {
-              boolean same = KeptNote.isOf(dataset, note);
-              if (!same && !KeptNote.isReadable(note)) {
-                lost[0] = true;
-                return false;
-              }
-              KeptNote read = KeptNote.read(note);
-              boolean usable = hasFeed && same;
-              drops[0] = read.drops();
-              lost[0] = !read.keptAll() || (!usable && read.goodEntries() > 0);
-              return usable && read.isWorthAReplay();
-            });
-    return new Opened(partition, drops[0], lost[0]);
+    return new Opened(store, backend, dataset, hasFeed);
   }
 
   /** Puts the feed back where the partition's last process left it, before it is first asked. */
-  public KeptEntries(
-      Opened opened, Freshness freshness, String dataset, BackendRecorder recorder, long nowNanos) {
-    this.partition = opened.partition();
-    this.lostEntries = opened.lostEntries();
+  public KeptEntries(Opened opened, Freshness freshness, BackendRecorder recorder, long nowNanos) {
+    this.opened = opened;
+    this.partition = opened.partition;
     this.freshness = freshness;
-    this.dataset = dataset;
     this.recorder = recorder;
     this.openedNanos = nowNanos;
-    byte[] written = partition.note();
-    resumed = written.length > 0;
-    if (resumed) {
-      KeptNote note = KeptNote.read(written);
-      freshness.resumeAt(note.position());
-      recorder.add(Counter.REATTACHED, note.goodEntries());
-      freshness.checks().resume(note.verdict(), nowNanos);
-      recorder.loadSamples(note.samples());
+    this.savedNanos = nowNanos;
+    if (opened.proof != null) {
+      freshness.checks().resume(opened.proof.verdict(), nowNanos);
+      freshness.resumeAt(opened.proof.position());
+      recorder.add(Counter.REATTACHED, opened.goodEntries);
+      Note samples = partition.note(Topic.SAMPLES);
+      if (samples.length() > 0) {
+        recorder.loadSamples(samples.read());
+      }
     }
   }
 
   /** Returns whether the last process left any. */
   public boolean wereFound() {
-    return resumed;
+    return opened.proof != null;
+  }
+
+  /** Sets whether they must wait for drops that they may have missed. They are misses meanwhile. */
+  public void withhold(boolean withheld) {
+    if (wereFound()) {
+      freshness.run().withholdKept(withheld);
+    }
+  }
+
+  public boolean areWithheld() {
+    return freshness.feed().withholds();
+  }
+
+  /** Ends them, since those drops will never be heard. */
+  public void giveUp() {
+    if (wereFound()) {
+      freshness.run().giveUpKept();
+    }
+  }
+
+  /** Returns whether the next process could take up any. */
+  public boolean areKept() {
+    return partition.note(Topic.PROOF).length() > 0;
+  }
+
+  /** Returns the place for the drops that its entries have heard. */
+  public Note drops() {
+    return partition.note(Topic.DROPS);
   }
 
   /** Returns whether the server has lost entries that its peers should first give back. */
   public boolean needRefilling() {
-    return lostEntries || (resumed && freshness.feed().firstNanos() != Lease.NO_EVIDENCE);
+    FeedState feed = freshness.feed();
+    return opened.lostEntries
+        || (opened.hadEntries && freshness.lastsWithNoFeed())
+        || (wereFound() && feed.firstNanos() != Lease.NO_EVIDENCE);
   }
 
   /** Returns whether entries are waiting for a replay that should soon end. */
   public boolean isReplaying(long nowNanos) {
-    return resumed
+    return wereFound()
         && freshness.feed().evidenceNanos() < openedNanos
         && nowNanos - openedNanos < REPLAY_WAIT_NANOS;
   }
 
-  /**
-   * Closes the partition, and leaves in it what the next process could prove fresh.
-   *
-   * @param keptAll see {@link KeptNote}
-   * @return false if nothing could be kept, not even the drops
-   */
-  public boolean keep(byte[] savedDrops, boolean keptAll, long nowNanos) {
-    Verdict verdict = freshness.checks().verdict(nowNanos);
-    return freshness.whileFeedStandsStill(
-        feed -> {
-          Position position = feed.position();
-          if (position == null || dataset.isEmpty()) {
-            partition.close();
-            return false;
-          }
-          boolean believed =
-              feed.trust() == Trust.BELIEVED
-                  && verdict.leftNanos() <= 0
-                  && !freshness.mayHaveMissedFailover();
-          freshness.settleGroups(feed);
-          LongAdder good = new LongAdder();
-          partition.keep(
-              stamp -> {
-                if (!believed
-                    || !feed.renews(stamp)
-                    || Lease.renewalLimitNanos(stamp) != Lease.FOREVER) {
-                  return SPENT;
-                }
-                good.increment();
-                return GOOD;
-              },
-              () ->
-                  new KeptNote(
-                          position,
-                          good.sum(),
-                          keptAll,
-                          verdict,
-                          savedDrops,
-                          recorder.saveSamples())
-                      .write(dataset));
-          return true;
-        });
+  /** Call it a few times a second. */
+  public synchronized void tick(long nowNanos) {
+    long everyNanos = Math.min(SAVE_EVERY_NANOS, FIRST_SAVE_NANOS + savedNanos - openedNanos);
+    if (nowNanos - savedNanos >= everyNanos) {
+      savedNanos = nowNanos;
+      saveWhatWasLearned();
+      if (nowNanos - openedNanos >= TRIAL_NANOS) {
+        opened.store.passTrial();
+      }
+    }
   }
 
-  /** Leaves drops with an empty partition, which no process will reopen. */
-  public static void keepOnlyDrops(Partition empty, byte[] savedDrops) {
-    empty.keep(stamp -> SPENT, () -> KeptNote.ofDropsAlone(savedDrops));
+  private void saveWhatWasLearned() {
+    if (areKept()) {
+      partition.saveDemand();
+      Note samples = partition.note(Topic.SAMPLES);
+      samples.clear(); // There may be no room for two.
+      samples.append(recorder.saveSamples());
+    }
+  }
+
+  /** Closes the partition. The next process finds it as a crash would leave it, but up to date. */
+  public synchronized void keep() {
+    freshness.run().bringProofUpToDate();
+    saveWhatWasLearned();
+    partition.keep();
   }
 }

@@ -33,7 +33,10 @@ record Drop(Key key, long madeNanos, int hops) {
 
   /** Reads an age, and returns the latest instant that it can mean, given that clocks drift. */
   static long readLatest(ByteBuffer in, long nowNanos) {
-    long ageNanos = Math.max(0, in.getLong());
+    return latestNanos(Math.max(0, in.getLong()), nowNanos);
+  }
+
+  static long latestNanos(long ageNanos, long nowNanos) {
     return nowNanos - ageNanos + ageNanos / 100;
   }
 

@@ -23,12 +23,14 @@ final class DropIntake {
   private record Lack(long nanos, long heard, boolean asked) {}
 
   private final DropLog log;
+  private final KeptDrops kept;
   private final Map<Long, Lack> lacks = new HashMap<>();
 
   /** Runs whose frames overtook an earlier frame. */
   private final List<DropRun> early = new ArrayList<>();
 
-  DropIntake(DropLog log) {
+  DropIntake(DropLog log, KeptDrops kept) {
+    this.kept = kept;
     this.log = log;
   }
 
@@ -42,6 +44,7 @@ final class DropIntake {
           next.applyTo(backend.freshness, heard);
         }
         log.add(next, nowNanos);
+        kept.add(next, nowNanos);
       }
     }
     if (early.size() > MAX_EARLY_RUNS) {

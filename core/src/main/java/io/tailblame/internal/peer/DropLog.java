@@ -66,6 +66,34 @@ final class DropLog {
     private Section(long backendId) {
       this.backendId = backendId;
     }
+
+    /**
+     * Returns a run for each stream. The runs have the latest drops that take this much once they
+     * are written, and give the others as lost.
+     */
+    List<DropRun> latest(int mostBytes) {
+      Map<Stream, DropRun> runs = new HashMap<>();
+      List<Stream> newestFirst = new ArrayList<>(streams);
+      Collections.reverse(newestFirst);
+      int leftBytes = mostBytes;
+      for (Stream stream : newestFirst) {
+        List<Drop> drops = new ArrayList<>();
+        long lostNanos = stream.lostNanos;
+        for (Iterator<Entry> back = stream.entries.descendingIterator(); back.hasNext(); ) {
+          Drop drop = back.next().drop;
+          leftBytes -= Drop.WRITTEN_BYTES + drop.key().length();
+          if (leftBytes >= 0) {
+            drops.add(drop);
+          } else {
+            lostNanos = Math.max(lostNanos, drop.madeNanos());
+          }
+        }
+        Collections.reverse(drops);
+        long after = stream.newest - drops.size();
+        runs.put(stream, new DropRun(backendId, stream.id, after, after > 0, lostNanos, drops));
+      }
+      return streams.stream().map(runs::get).toList();
+    }
   }
 
   /** One process's drops in one backend, numbered from 1. */
@@ -121,7 +149,6 @@ final class DropLog {
 
   private long position;
   private int bytes;
-  private int drops;
 
   /** Takes a random seed for the ids of its own streams. */
   DropLog(long seed) {
@@ -223,7 +250,6 @@ final class DropLog {
     int moreBytes = change * (DROP_BYTES + entry.drop.key().length());
     entry.stream.bytes += moreBytes;
     bytes += moreBytes;
-    drops += change;
   }
 
   private void grow(Stream stream, long newest, long earliestNanos) {
@@ -234,13 +260,6 @@ final class DropLog {
     stream.section.streams.remove(stream);
     stream.section.streams.add(stream);
     stream.section.dates.add(position, earliestNanos);
-  }
-
-  /** Loses drops until the rest take no more than this once they are written. */
-  void trimToWritten(int mostBytes) {
-    while (bytes - drops * (DROP_BYTES - Drop.WRITTEN_BYTES) > mostBytes) {
-      lose(oldest.first());
-    }
   }
 
   private void lose(Entry entry) {

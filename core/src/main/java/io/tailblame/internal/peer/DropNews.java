@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.peer.DropLog.Stream;
+import io.tailblame.internal.store.Note;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -73,6 +74,7 @@ final class DropNews {
   private final DropIntake intake;
 
   private final KeptDrops kept;
+  private final RollCall rollCall;
   private final UntimedRuns untimed = new UntimedRuns();
 
   /** For each of its own streams that has drops yet to be sent, the number before them. */
@@ -88,37 +90,59 @@ final class DropNews {
   private boolean closed;
   private long nextFlushNanos;
 
-  /** Takes, as {@code flushIn}, what calls {@link #flush} after a delay. */
-  DropNews(Members members, PeerNetwork network, Frame frame, LongConsumer flushIn) {
+  /**
+   * Starts with an empty log.
+   *
+   * @param flushIn calls {@link #flush} after a delay
+   * @param roll is for the {@link RollCall}
+   */
+  DropNews(
+      Members members,
+      PeerNetwork network,
+      Frame frame,
+      LongConsumer flushIn,
+      Note roll,
+      long nowNanos) {
     this.members = members;
     this.network = network;
     this.frame = frame;
     this.flushIn = flushIn;
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
-    this.intake = new DropIntake(log);
-
     this.kept = new KeptDrops(log);
+    this.intake = new DropIntake(log, kept);
+    this.rollCall = new RollCall(roll, members, log, nowNanos);
   }
 
   /** Names all this server's backends, pooled or not. */
   void setBackends(BackendTable all) {
     backends = all;
+    kept.retainOnly(all);
   }
 
   /** Brings a backend's entries up to date with the log, and the log with the drops they kept. */
   void open(PooledBackend backend, long nowNanos) {
     backend.dropDates = log.section(backend.nameId).dates;
-    boolean untold = backend.takeUntoldDrops();
-    kept.load(backend, nowNanos);
+    boolean untold = backend.hasUntoldDrops();
+    kept.load(backend, backend.keptDrops(), nowNanos);
     if (untold) {
       announce(backend.nameId, new Drop(Wildcards.EVERYTHING, nowNanos, Drop.MAX_HOPS), nowNanos);
     }
+    kept.begin(backend, nowNanos);
+    heedRollCall(backend);
     offerSoon();
+  }
+
+  private void heedRollCall(PooledBackend backend) {
+    if (rollCall.state() == RollCall.State.GIVEN_UP) {
+      backend.kept.giveUp();
+    }
+    backend.kept.withhold(rollCall.state() == RollCall.State.WAITING);
   }
 
   /** Adds a drop that has been applied here. */
   void announce(long backendId, Drop drop, long nowNanos) {
     Stream stream = log.addOwn(backendId, drop);
+    kept.add(stream.after(stream.newest - 1), nowNanos);
     if (closed) {
       return;
     }
@@ -197,7 +221,7 @@ final class DropNews {
     onlyHere.clear();
   }
 
-  /** Returns a backend's part of the log, to be kept with its entries. */
+  /** Returns a backend's part of the log, for the next pool that it joins. */
   byte[] save(PooledBackend backend, long nowNanos) {
     return kept.save(backend, nowNanos);
   }
@@ -205,6 +229,8 @@ final class DropNews {
   /** Sends what is unsent. Later drops are only logged, for the next process to tell. */
   void close(long nowNanos) {
     sendNew(nowNanos);
+    kept.mark(nowNanos);
+    rollCall.close();
     backends = new BackendTable(List.of());
     offersDue = false;
     closed = true;
@@ -214,6 +240,10 @@ final class DropNews {
     offersDue = false;
     intake.tick(nowNanos);
     untimed.tick(nowNanos);
+    kept.tick(nowNanos);
+    if (!closed && rollCall.tick(nowNanos)) {
+      backends.all.forEach(this::heedRollCall);
+    }
     for (Peer peer : members.peers()) {
       Hearing hearing = peer.hearing;
       if (members.hasTurn(peer) || (hearing.through == 0 && hearing.unanswered == 0)) {
@@ -256,6 +286,7 @@ final class DropNews {
     long sentNanos = in.getLong();
     if (form == OFFER) {
       begin(MessageKind.DROPS_HEARD, OFFER, sentNanos).putLong(in.getLong());
+      rollCall.offeredBy(from, in);
       listMissing(in, nowNanos);
       network.send(from, frame);
       return;

@@ -1,79 +1,184 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.internal.peer.DropLog.Retired;
 import io.tailblame.internal.peer.DropLog.Section;
 import io.tailblame.internal.peer.DropLog.Stream;
+import io.tailblame.internal.store.Note;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Carries a backend's part of the {@link DropLog} from one process to the next, beside the entries
- * that have heard it. Guarded by the pool's lock. It is written as
+ * Keeps each backend's part of the {@link DropLog} in a note, beside the entries that have heard
+ * it. A drop is added once it has been applied, and before anyone is told that it has, so it
+ * outlives a crash. Guarded by the pool's lock. A note is a series of records:
  *
  * <pre>
- * streams 4 | a {@link DropRun} for each | retired streams 4 | id 8 and number 8 for each
+ * clock 8 | runs 4 | {@link DropRun}s | retired streams 4 | id 8 and number 8 for each
  * </pre>
+ *
+ * <p>The clock only says how much older one record is than another.
  */
 final class KeptDrops {
-  /** For all backends together. Little room is reserved beside a kept cache. */
-  private static final int MAX_BYTES = 256 << 10;
+  /** A note is rewritten with at most this much of its backend's latest drops. */
+  private static final int MOST_DROP_BYTES = 256 << 10;
+
+  /** That happens once it has doubled, and grown by this much. */
+  private static final int LEAST_GROWTH_BYTES = 4 << 10;
+
+  /** An empty record is added this often, so that the next process knows each drop's age. */
+  private static final long MARK_EVERY_NANOS = SECONDS.toNanos(1);
+
+  private static final class Kept {
+    final Note note;
+    int rewrittenBytes;
+
+    Kept(Note note) {
+      this.note = note;
+    }
+  }
 
   private final DropLog log;
+  private final Map<Long, Kept> byBackend = new HashMap<>();
+  private final Frame frame = new Frame();
+  private long markedNanos;
 
   KeptDrops(DropLog log) {
     this.log = log;
   }
 
-  byte[] save(PooledBackend backend, long nowNanos) {
-    log.trimToWritten(MAX_BYTES);
-    Section section = log.section(backend.nameId);
-    Frame out = new Frame();
-    out.room(Integer.BYTES).putInt(section.streams.size());
-    section.streams.forEach(stream -> stream.after(0).write(out, nowNanos));
-    List<Retired> retired = log.retiredOf(section);
-    out.room(Integer.BYTES).putInt(retired.size());
-    retired.forEach(it -> out.room(2 * Long.BYTES).putLong(it.streamId()).putLong(it.newest()));
-
-    backend.hasDropsToTell = !section.streams.isEmpty();
-    return Arrays.copyOf(out.array(), out.length());
+  /** Keeps a run that is in the log, and that the backend's entries have heard. */
+  void add(DropRun run, long nowNanos) {
+    Kept kept = byBackend.get(run.backendId());
+    if (kept != null && kept.note != Note.NONE) {
+      append(run.backendId(), kept, List.of(run), nowNanos);
+    }
   }
 
-  /** Takes what {@link #save} left, and applies the drops of the log that are not among those. */
-  void load(PooledBackend backend, long nowNanos) {
-    ByteBuffer in = ByteBuffer.wrap(backend.keptDrops());
-    backend.keepDrops(new byte[0]);
-
-    List<DropRun> kept = new ArrayList<>();
-    Map<Long, Long> heard = new HashMap<>();
-    if (in.hasRemaining()) {
-
-      for (int count = in.getInt(); count > 0; count--) {
-        // The downtime is not measured, so each drop counts as overdue.
-        kept.add(DropRun.read(in, Drop.MAX_HOPS, nowNanos));
-      }
-      for (int count = in.getInt(); count > 0; count--) {
-        Retired retired = new Retired(backend.nameId, in.getLong(), in.getLong());
-        log.retire(retired);
-        heard.put(retired.streamId(), retired.newest());
-      }
+  void tick(long nowNanos) {
+    if (nowNanos - markedNanos >= MARK_EVERY_NANOS) {
+      mark(nowNanos);
     }
+  }
 
-    kept.forEach(each -> heard.put(each.streamId(), each.through()));
+  /** Notes how old the drops now are. */
+  void mark(long nowNanos) {
+    markedNanos = nowNanos;
+    byBackend.forEach(
+        (backendId, kept) -> {
+          if (kept.note.length() > 0) {
+            append(backendId, kept, List.of(), nowNanos);
+          }
+        });
+  }
+
+  /** Stops keeping the drops of backends that have gone. */
+  void retainOnly(BackendTable backends) {
+    byBackend.keySet().removeIf(backendId -> backends.forDrops(backendId) == null);
+  }
+
+  private void append(long backendId, Kept kept, List<DropRun> runs, long nowNanos) {
+    if (kept.note.length() > 2 * kept.rewrittenBytes + LEAST_GROWTH_BYTES
+        || !kept.note.append(record(runs, List.of(), nowNanos))) {
+      rewrite(backendId, kept, nowNanos);
+    }
+  }
+
+  /** Where room is short it keeps fewer drops, and a server that missed those loses its entries. */
+  private void rewrite(long backendId, Kept kept, long nowNanos) {
+    boolean written = false;
+    for (int bytes = MOST_DROP_BYTES; !written && bytes > 0; bytes /= 16) {
+      written = kept.note.replace(summary(backendId, bytes, nowNanos));
+    }
+    if (!written) {
+      kept.note.clear();
+      kept.note.append(summary(backendId, 0, nowNanos));
+    }
+    kept.rewrittenBytes = kept.note.length();
+  }
+
+  /** Returns a backend's part of the log, for the next pool of this process. */
+  byte[] save(PooledBackend backend, long nowNanos) {
+    ByteBuffer summary = summary(backend.nameId, MOST_DROP_BYTES, nowNanos);
+    byte[] bytes = new byte[summary.remaining()];
+    summary.get(bytes);
+    return bytes;
+  }
+
+  /** Returns one record of all that has been heard, or no bytes if nothing has. */
+  private ByteBuffer summary(long backendId, int mostDropBytes, long nowNanos) {
+    Section section = log.section(backendId);
+    List<Retired> retired = log.retiredOf(section);
+    return section.streams.isEmpty() && retired.isEmpty()
+        ? ByteBuffer.allocate(0)
+        : record(section.latest(mostDropBytes), retired, nowNanos);
+  }
+
+  /** The result lasts until the next call. */
+  private ByteBuffer record(List<DropRun> runs, List<Retired> retired, long nowNanos) {
+    frame.begin(MessageKind.DROP).clear().putLong(nowNanos).putInt(runs.size());
+    runs.forEach(run -> run.write(frame, nowNanos));
+    frame.room(Integer.BYTES).putInt(retired.size());
+    retired.forEach(it -> frame.room(2 * Long.BYTES).putLong(it.streamId()).putLong(it.newest()));
+    return ByteBuffer.wrap(frame.array(), 0, frame.length());
+  }
+
+  /**
+   * Takes what a note or {@link #save} left, and applies the drops of the log that are not among
+   * those.
+   */
+  void load(PooledBackend backend, ByteBuffer in, long nowNanos) {
+    List<DropRun> runs = new ArrayList<>();
+    List<Retired> retired = new ArrayList<>();
+    long lastClockNanos = 0;
+    for (ByteBuffer ahead = in.duplicate(); ahead.hasRemaining(); ) {
+      lastClockNanos = ahead.getLong();
+      readRecord(ahead, backend, nowNanos, new ArrayList<>(), retired);
+    }
+    while (in.hasRemaining()) {
+      long writtenNanos = Drop.latestNanos(lastClockNanos - in.getLong(), nowNanos);
+      readRecord(in, backend, writtenNanos, runs, new ArrayList<>());
+    }
+    Map<Long, Long> heard = new HashMap<>();
+    retired.forEach(each -> heard.put(each.streamId(), each.newest()));
+    retired.forEach(log::retire);
+    runs.forEach(each -> heard.merge(each.streamId(), each.through(), Math::max));
     for (Stream stream : log.grownAfter(0)) {
       if (stream.section.backendId == backend.nameId) {
         stream.after(0).applyTo(backend.freshness, heard.getOrDefault(stream.id, 0L));
       }
     }
-
-    for (DropRun each : kept) {
+    for (DropRun each : runs) {
       each.barOldValues(backend.freshness);
       if (each.through() > log.heard(each.streamId())) {
         log.add(each, nowNanos);
       }
+    }
+  }
+
+  /** Keeps a backend's drops from now on. Its entries must have heard all that the log has. */
+  void begin(PooledBackend backend, long nowNanos) {
+    Kept kept = new Kept(backend.kept.drops());
+    byBackend.put(backend.nameId, kept);
+    rewrite(backend.nameId, kept, nowNanos);
+  }
+
+  private static void readRecord(
+      ByteBuffer in,
+      PooledBackend backend,
+      long writtenNanos,
+      List<DropRun> runs,
+      List<Retired> retired) {
+    for (int count = in.getInt(); count > 0; count--) {
+      // The downtime is not measured, so each drop counts as overdue.
+      runs.add(DropRun.read(in, Drop.MAX_HOPS, writtenNanos));
+    }
+    for (int count = in.getInt(); count > 0; count--) {
+      retired.add(new Retired(backend.nameId, in.getLong(), in.getLong()));
     }
   }
 }

@@ -109,6 +109,7 @@ final class Lifecycle {
     }
     return gatheringNanos != NOT_YET
         && nowNanos - gatheringNanos >= GATHER_NANOS
+        && backends.stream().noneMatch(backend -> backend.kept.areWithheld())
         && backends.stream().allMatch(backend -> renewsWhatItPulls(backend, nowNanos));
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.freshness.WildcardHashes;
+import io.tailblame.internal.store.Note;
 import io.tailblame.internal.store.Store;
 import io.tailblame.time.Scheduler;
 import java.nio.BufferUnderflowException;
@@ -83,7 +84,13 @@ public final class Pool implements Pooling {
     spares = new Spares(members, network);
     news = new SpotCheckNews(members, network, frame);
     drops =
-        new DropNews(members, network, frame, delay -> scheduler.schedule(delay, this::flushDrops));
+        new DropNews(
+            members,
+            network,
+            frame,
+            delay -> scheduler.schedule(delay, this::flushDrops),
+            store.note(Note.Topic.PEERS),
+            scheduler.nanos());
     server = new PeerServer(lock, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, scheduler.nanos());

@@ -14,7 +14,7 @@ import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.policy.Reach;
 import io.tailblame.time.Scheduler;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class PooledBackend implements KeyHomes {
   private static final int SMALL_COPY_BYTES = 512;
 
   /** Is kept in place of a log, if keys were dropped while the server was in no cell. */
-  private static final byte[] UNTOLD_DROPS = {1};
+  private static final ByteBuffer UNTOLD_DROPS = ByteBuffer.wrap(new byte[] {1});
 
   public final Freshness freshness;
   public final BackendRecorder recorder;
@@ -72,8 +72,7 @@ public final class PooledBackend implements KeyHomes {
   private volatile boolean savingHops;
   private volatile long reachSetNanos;
 
-  private volatile byte[] keptDrops = {};
-  volatile boolean hasDropsToTell;
+  private volatile boolean hasUntoldDrops;
 
   /** Takes what makes the backend's fetcher, which needs to know of this object in turn. */
   public PooledBackend(
@@ -184,7 +183,10 @@ public final class PooledBackend implements KeyHomes {
     freshness.drop(key);
     Pooling current = cell;
     if (current == null) {
-      keptDrops = UNTOLD_DROPS;
+      hasUntoldDrops = true;
+      if (kept.areKept() && !keptUntoldDrops()) {
+        kept.drops().replace(UNTOLD_DROPS.duplicate());
+      }
     } else if (key.length() <= Key.MAX_BYTES) {
       current.dropped(this, key);
     }
@@ -208,27 +210,21 @@ public final class PooledBackend implements KeyHomes {
   }
 
   /** Returns the drops of the pool that it has left, or else those that an earlier process kept. */
-  public byte[] keptDrops() {
+  ByteBuffer keptDrops() {
     Pooling left = cell;
-    return left == null ? keptDrops : left.saveDrops(this);
-  }
-
-  /** Returns whether {@link #keptDrops} last gave any drop, and not only the names of servers. */
-  public boolean hasDropsToTell() {
-    return hasDropsToTell;
-  }
-
-  /** Returns, once, whether it has had drops that no log holds. */
-  boolean takeUntoldDrops() {
-    boolean untold = Arrays.equals(keptDrops, UNTOLD_DROPS);
-    if (untold) {
-      keptDrops = new byte[0];
+    if (left != null) {
+      return ByteBuffer.wrap(left.saveDrops(this));
     }
-    return untold;
+    return keptUntoldDrops() ? ByteBuffer.allocate(0) : kept.drops().read();
   }
 
-  public void keepDrops(byte[] saved) {
-    keptDrops = saved;
+  /** Returns whether it has had drops that no log holds. */
+  boolean hasUntoldDrops() {
+    return cell == null && (hasUntoldDrops || keptUntoldDrops());
+  }
+
+  private boolean keptUntoldDrops() {
+    return kept.drops().length() == UNTOLD_DROPS.remaining();
   }
 
   /** Tells the cell at once of a check that has just begun, before any peer makes its own. */

@@ -4,12 +4,9 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.store.Table.Outcome;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +30,7 @@ final class ArenaPartition implements Partition {
     /** It came from an earlier process, and nobody has opened it. Its entries may be evicted. */
     INHERITED,
     OPEN,
-    /** Its entries stand still, to be saved. */
+    /** Its entries and notes stand still, for the next process. */
     KEPT,
     CLOSED
   }
@@ -42,6 +39,7 @@ final class ArenaPartition implements Partition {
   final Index index;
   final Slabs slabs;
 
+  private final Head head;
   private final Ledger ledger;
   private final Upkeep upkeep;
   private final boolean standIns;
@@ -51,14 +49,18 @@ final class ArenaPartition implements Partition {
   private final Hand hand;
 
   private volatile State state = State.OPEN;
-  private volatile byte[] note = {};
 
-  ArenaPartition(String backend, Memory memory, Ledger ledger, Upkeep upkeep, boolean standIns) {
+  /** That of the pass that is under way, which a recast entry might otherwise slip behind. */
+  private Restamper passing = Restamper.UNCHANGED;
+
+  ArenaPartition(
+      String backend, Memory memory, Head head, Ledger ledger, Upkeep upkeep, boolean standIns) {
     this.backend = backend;
+    this.head = head;
     this.ledger = ledger;
     this.upkeep = upkeep;
     this.standIns = standIns;
-    this.table = new Table(memory, ledger, accounts, standIns, upkeep::rounds);
+    this.table = new Table(memory, head, ledger, accounts, standIns, upkeep::rounds);
     this.index = table.index;
     this.slabs = table.slabs;
     this.reader = new Reader(index, slabs);
@@ -71,17 +73,12 @@ final class ArenaPartition implements Partition {
 
   @Override
   public long read(Key key, ValueSink sink) {
-    return read(key, sink, true);
+    return reader.read(key, sink, true);
   }
 
   @Override
   public long peek(Key key, ValueSink sink) {
-    return read(key, sink, false);
-  }
-
-  /** Kept entries can no longer be removed or restamped, so they must not be found. */
-  private long read(Key key, ValueSink sink, boolean isUse) {
-    return state == State.KEPT ? ABSENT : reader.read(key, sink, isUse);
+    return reader.read(key, sink, false);
   }
 
   @Override
@@ -144,7 +141,7 @@ final class ArenaPartition implements Partition {
           return false;
         }
         account = accounts[Slot.tier(index.get(position))];
-        outcome = table.recast(position, key, from, to, sizeClass);
+        outcome = table.recast(position, key, from, to, sizeClass, passing);
       }
     } while (outcome == Outcome.NO_SPACE
         && attempts++ < MAX_ATTEMPTS
@@ -318,10 +315,17 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
-  public synchronized void restampAll(LongPredicate stamps, Restamper restamper) {
+  public synchronized void restampAll(Restamper restamper) {
     if (!closed()) {
-      slabs.restampAll(stamps, restamper);
+      slabs.restampAll(restamper);
     }
+  }
+
+  @Override
+  public synchronized boolean restampNext(int entries, Restamper restamper) {
+    boolean ended = closed() || slabs.restampNext(entries, restamper);
+    passing = ended ? Restamper.UNCHANGED : restamper;
+    return ended;
   }
 
   @Override
@@ -351,9 +355,20 @@ final class ArenaPartition implements Partition {
 
   /** Gives the space back, even if its entries were being kept. */
   synchronized void discard() {
-    state = State.CLOSED;
-    table.clear();
-    ledger.close(this);
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      head.discardNotes();
+      table.clear();
+      head.release();
+      ledger.close(this);
+    }
+  }
+
+  @Override
+  public synchronized void clear() {
+    if (!closed()) {
+      table.clear();
+    }
   }
 
   private boolean closed() {
@@ -365,35 +380,46 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
-  public synchronized void keep(LongUnaryOperator restamp, Supplier<byte[]> note) {
-    if (!closed()) {
-      slabs.restampAll(restamp);
-      this.note = note.get();
+  public synchronized void keep() {
+    if (!head.outlivesProcess()) {
+      close();
+    } else if (!closed()) {
+      saveDemand();
+      head.freezeNotes();
       state = State.KEPT;
+      index.hide();
     }
   }
 
   @Override
-  public byte[] note() {
-    return note.clone();
+  public synchronized void saveDemand() {
+    if (!closed() && head.outlivesProcess()) {
+      head.get(Note.Topic.DEMAND).replace(table.ranking.save());
+    }
   }
 
-  /** Writes a kept partition's layout. Reads find nothing afterwards. */
-  synchronized void save(Layout out) {
-    out.putBytes(note);
-    table.save(out);
-    index.hide();
+  @Override
+  public Note note(Note.Topic topic) {
+    return head.get(topic);
   }
 
-  synchronized void load(Layout in, BitSet unclaimed) {
+  /** See {@link Table#recover}. */
+  synchronized boolean inherit(Claims claims, int mostUnsound) {
     state = State.INHERITED;
-    note = in.getBytes();
-    table.load(in, unclaimed);
+    return table.recover(claims, mostUnsound);
+  }
+
+  /** Keeps it from the next process, unless this one opens it. It hears of no drop meanwhile. */
+  synchronized void unlistIfUnopened() {
+    if (state == State.INHERITED) {
+      head.setListed(false);
+    }
   }
 
   /** Opens an inherited partition. */
   synchronized void adopt() {
     state = State.OPEN;
+    head.setListed(true);
   }
 
   /**

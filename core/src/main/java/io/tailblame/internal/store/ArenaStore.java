@@ -1,14 +1,11 @@
 package io.tailblame.internal.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tailblame.data.Key;
 import io.tailblame.internal.store.ArenaPartition.State;
 import io.tailblame.policy.Allocation;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * it keeps the entries with the highest expected rate of use per byte, and may decline a new one.
  * It has no thread, clock or unseeded randomness: the same calls in the same order give the same
  * results. Any thread may call any method. The memory is freed when the store is collected.
+ *
+ * <p>A store with an {@link Annex} is <em>recoverable</em>: whenever its process ends, the next can
+ * take up its entries and notes.
  */
 public final class ArenaStore implements Store {
   /** The smallest capacity. */
@@ -34,10 +34,21 @@ public final class ArenaStore implements Store {
   /** The size of the pieces that {@link #over} takes. */
   public static final int CHUNK_BYTES = 1 << Memory.FIXED_CHUNK_SHIFT;
 
+  /** A kill leaves an entry half written for each thread at most. More than this is damage. */
+  private static final int MOST_HALF_WRITTEN = 256;
+
+  /** The annex of a store of stand-ins has owners for this many segments, which is 8 GB. */
+  private static final int MOST_STAND_IN_SEGMENTS = 1 << 20;
+
+  /** Leaves room for the notes of about twenty backends, samples and all. */
+  private static final int LEAST_ANNEX_BYTES = 27 << 17;
+
   private final Memory memory;
+  private final @Nullable Annex annex;
   private final Ledger ledger;
   private final Upkeep upkeep;
   private final boolean standIns;
+  private Inheritance inheritance = Inheritance.NOTHING;
 
   /**
    * Takes {@code capacityBytes} of direct memory.
@@ -46,31 +57,72 @@ public final class ArenaStore implements Store {
    *     allows less
    */
   public ArenaStore(long capacityBytes) {
-    this(capacityBytes, false, Memory.fixed(capacityBytes, segmentShift(capacityBytes)));
+    this(capacityBytes, false, Memory.fixed(capacityBytes, segmentShift(capacityBytes)), null);
   }
 
   /**
    * Returns a store for simulations. It charges and evicts as a real one does, by {@code
    * Value.sizeBytes()}, but keeps only each key and its stand-in's token, which together must fit
-   * in 35 bytes. It takes direct memory as it fills, about 70 bytes an entry.
+   * in 39 bytes. It takes direct memory as it fills, about 80 bytes an entry.
    */
   public static ArenaStore sizesOnly(long capacityBytes) {
     int segmentShift = Math.min(segmentShift(capacityBytes), 13);
     int chunkShift = clamp(log2(capacityBytes) - 5, 16, 25);
-    return new ArenaStore(capacityBytes, true, Memory.growing(chunkShift, segmentShift));
+    return new ArenaStore(capacityBytes, true, Memory.growing(chunkShift, segmentShift), null);
+  }
+
+  /** Returns the size of the annex that a recoverable store of this capacity should have. */
+  public static long annexBytes(long capacityBytes) {
+    return LEAST_ANNEX_BYTES + capacityBytes / 1024;
   }
 
   /**
-   * Returns an empty store in memory that the caller has mapped.
+   * Returns a recoverable store in memory that the caller has mapped. Each list has {@link
+   * #CHUNK_BYTES} in every buffer but the last.
    *
-   * @param chunks at least {@code capacityBytes} in all, and {@link #CHUNK_BYTES} in each but the
-   *     last
+   * @param arena at least {@code capacityBytes} in all
+   * @param inherits whether to take up what the memory holds, and not start empty
    */
-  public static ArenaStore over(List<ByteBuffer> chunks, long capacityBytes) {
-    return new ArenaStore(capacityBytes, false, Memory.over(chunks, segmentShift(capacityBytes)));
+  public static ArenaStore over(
+      List<ByteBuffer> arena, List<ByteBuffer> annex, long capacityBytes, boolean inherits) {
+    return over(
+        capacityBytes,
+        false,
+        Memory.over(arena, segmentShift(capacityBytes)),
+        Memory.over(annex, Annex.SEGMENT_SHIFT),
+        annex.stream().mapToLong(ByteBuffer::limit).sum(),
+        inherits);
   }
 
-  private ArenaStore(long capacityBytes, boolean standIns, Memory memory) {
+  static ArenaStore over(
+      long capacityBytes,
+      boolean standIns,
+      Memory arena,
+      Memory beside,
+      long annexBytes,
+      boolean inherits) {
+    long segments = capacityBytes >>> arena.segmentShift;
+    int owned = (int) (standIns ? Math.min(segments, MOST_STAND_IN_SEGMENTS) : segments);
+    Annex annex = new Annex(beside, annexBytes, arena, owned);
+    ArenaStore store = new ArenaStore(capacityBytes, standIns, arena, annex);
+    store.start(annex, inherits);
+    return store;
+  }
+
+  /**
+   * Returns a recoverable store in this one's memory, for a test or a simulation. This one must not
+   * be used again. If it was recoverable, the result is what the next process would find if this
+   * one ended now. Otherwise the result is empty.
+   */
+  public ArenaStore successor() {
+    // A large store of stand-ins takes little memory, and has few segments to list.
+    long bytes = annexBytes(Math.min(capacityBytes(), standIns ? 16L << 30 : Long.MAX_VALUE));
+    Memory beside = annex == null ? Memory.fixed(bytes, Annex.SEGMENT_SHIFT) : annex.memory.again();
+    return over(capacityBytes(), standIns, memory.again(), beside, bytes, annex != null);
+  }
+
+  ArenaStore(long capacityBytes, boolean standIns, Memory memory, @Nullable Annex annex) {
+    this.annex = annex;
     this.standIns = standIns;
     this.ledger = new Ledger(capacityBytes, segmentShift(capacityBytes));
     this.upkeep = new Upkeep(ledger);
@@ -78,7 +130,7 @@ public final class ArenaStore implements Store {
   }
 
   /** Each slab wastes half a segment, so segments are small: 256 B to 64 KB. */
-  private static int segmentShift(long capacityBytes) {
+  static int segmentShift(long capacityBytes) {
     if (capacityBytes < MIN_CAPACITY_BYTES || capacityBytes > MAX_CAPACITY_BYTES) {
       throw new IllegalArgumentException(
           "a cache's capacity must be from 16 KB to 4 TB, not " + capacityBytes + " bytes");
@@ -99,81 +151,131 @@ public final class ArenaStore implements Store {
     return ledger.capacityBytes();
   }
 
-  @Override
-  public Partition open(String backend) {
-    return reopen(backend, note -> false);
+  /** Returns what it found in its memory. */
+  public Inheritance inheritance() {
+    return inheritance;
+  }
+
+  private void start(Annex own, boolean inherits) {
+    List<String> losses = new ArrayList<>();
+    String doubt = inherits ? own.doubt(capacityBytes()) : null;
+    if (doubt != null) {
+      losses.add("the whole cache, since " + doubt);
+    }
+    if (!inherits || doubt != null) {
+      own.format(capacityBytes());
+    }
+    boolean crashed = own.isRunning();
+    boolean harmful = own.trials() >= Annex.MOST_TRIALS;
+    if (harmful) {
+      losses.add("every entry, since the last two processes that had them soon crashed");
+    }
+    List<Head> heads = own.listedHeads();
+    own.setTrials(heads.isEmpty() ? 0 : own.trials() + 1);
+    own.setRunning(true);
+    Claims inArena = own.claimsInArena();
+    Claims inAnnex = own.ownClaims();
+    boolean damaged = !own.storeHead.recover(inArena, inAnnex);
+    if (damaged) {
+      losses.add("every entry, since the store's own notes are damaged");
+    }
+    for (Head head : heads) {
+      if (!inherit(head, inArena, inAnnex, harmful || damaged, crashed ? MOST_HALF_WRITTEN : 0)) {
+        losses.add("a backend's entries, since they are damaged");
+      }
+    }
+    if (harmful || damaged) {
+      own.storeHead.clearAllBut(Set.of());
+      own.setTrials(0);
+    }
+    inArena.freeTheRest();
+    inAnnex.freeTheRest();
+    long entries = partitions().stream().mapToLong(each -> each.slabs.entries()).sum();
+    inheritance = new Inheritance(crashed, entries, List.copyOf(losses));
+  }
+
+  /** Returns false if it is damaged. Drops are kept if they can be, since they may be untold. */
+  private boolean inherit(
+      Head head, Claims inArena, Claims inAnnex, boolean onlyDrops, int mostUnsound) {
+    if (!head.recover(inArena, inAnnex)) {
+      head.discardNotes();
+      head.release();
+      return false;
+    }
+    if (onlyDrops) {
+      head.setBuckets(0);
+      head.clearAllBut(Set.of(Note.Topic.NAME, Note.Topic.DROPS));
+    }
+    ArenaPartition partition = add(head.backend(), head);
+    boolean sound = partition.inherit(inArena, mostUnsound);
+    if (!sound) {
+      partition.clear();
+    }
+    return sound;
   }
 
   @Override
-  public synchronized Partition reopen(String backend, Predicate<byte[]> usable) {
+  public Partition open(String backend) {
+    return open(backend, /* inherits= */ false);
+  }
+
+  @Override
+  public Partition reopen(String backend) {
+    return open(backend, /* inherits= */ true);
+  }
+
+  private synchronized Partition open(String backend, boolean inherits) {
     for (ArenaPartition earlier : partitions()) {
       if (earlier.backend.equals(backend)) {
         if (earlier.state() == State.OPEN) {
           throw new IllegalStateException("backend " + backend + " already has an open partition");
         }
-        if (earlier.state() == State.INHERITED && usable.test(earlier.note())) {
+        if (earlier.state() == State.INHERITED && inherits) {
           earlier.adopt();
           return earlier;
         }
         earlier.discard();
       }
     }
-    return add(backend);
+    return add(backend, annex == null ? Head.NONE : annex.newHead(backend));
   }
 
-  private ArenaPartition add(String backend) {
-    ArenaPartition partition = new ArenaPartition(backend, memory, ledger, upkeep, standIns);
+  private ArenaPartition add(String backend, Head head) {
+    ArenaPartition partition = new ArenaPartition(backend, memory, head, ledger, upkeep, standIns);
     ledger.open(partition.accounts());
     return partition;
   }
 
-  /**
-   * Ends the store, and returns the layout that {@link #restore} needs to find the partitions that
-   * were {@linkplain Partition#keep kept}, or null if there is none. Others are discarded. One with
-   * no entry still has its note.
-   */
-  public synchronized byte @Nullable [] save() {
-    partitions().stream()
-        .filter(each -> each.state() != State.KEPT)
-        .forEach(ArenaPartition::discard);
-    if (partitions().isEmpty()) {
-      return null;
+  @Override
+  public Note note(Note.Topic topic) {
+    return annex == null ? Note.NONE : annex.storeHead.get(topic);
+  }
+
+  @Override
+  public void passTrial() {
+    if (annex != null) {
+      partitions().forEach(ArenaPartition::unlistIfUnopened);
+      annex.setTrials(0);
     }
-    Layout tables = new Layout();
-    for (ArenaPartition kept : partitions()) {
-      tables.putBytes(kept.backend.getBytes(UTF_8));
-      kept.save(tables);
-    }
-    // The checksum comes after the readers have been turned away, since they count their uses.
-    Layout out = new Layout();
-    out.putLong(capacityBytes());
-    memory.save(out);
-    out.putBytes(tables.written());
-    return out.written();
   }
 
   /**
-   * Returns a store in this one's memory, with the partitions of a saved layout waiting to be
-   * {@linkplain #reopen reopened}. This store must not be used again, unless that fails.
-   *
-   * @throws IllegalArgumentException if the layout is not that of the memory as it now is
+   * Ends the store cleanly, and discards the partitions that were not {@linkplain Partition#keep
+   * kept}. Returns whether the next process could use any of the others: they have a proof, or
+   * drops.
    */
-  public ArenaStore restore(byte[] layout) {
-    Layout in = new Layout(layout);
-    if (in.getLong() != capacityBytes()) {
-      throw new IllegalArgumentException("it has another capacity");
+  public synchronized boolean close() {
+    partitions().stream()
+        .filter(each -> each.state() != State.KEPT)
+        .forEach(ArenaPartition::discard);
+    if (annex != null) {
+      annex.storeHead.freezeNotes();
+      annex.setTrials(0);
+      annex.setRunning(false);
     }
-    ArenaStore restored = new ArenaStore(capacityBytes(), standIns, memory.again());
-    BitSet unclaimed = restored.memory.load(in);
-    Layout tables = new Layout(in.getBytes());
-    Set<String> backends = new HashSet<>();
-    while (!tables.atEnd()) {
-      String backend = new String(tables.getBytes(), UTF_8);
-      Layout.require(backends.add(backend));
-      restored.add(backend).load(tables, unclaimed);
-    }
-    Layout.require(in.atEnd() && unclaimed.isEmpty());
-    return restored;
+    return partitions().stream()
+        .anyMatch(
+            it -> it.note(Note.Topic.PROOF).length() + it.note(Note.Topic.DROPS).length() > 0);
   }
 
   @Override

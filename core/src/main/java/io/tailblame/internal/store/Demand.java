@@ -1,5 +1,7 @@
 package io.tailblame.internal.store;
 
+import java.nio.FloatBuffer;
+
 /**
  * Learns how often keys of each kind (see {@link History}) are asked for, in one backend and tier.
  *
@@ -11,6 +13,8 @@ package io.tailblame.internal.store;
  * <p>The partition's lock guards it.
  */
 final class Demand {
+  static final int SAVED_BYTES = 2 * History.KINDS * Float.BYTES;
+
   /** How many uses of evidence the guess from a neighbouring kind is worth. */
   private static final float PRIOR_USES = 8;
 
@@ -81,14 +85,12 @@ final class Demand {
     }
   }
 
-  void save(Layout out) {
-    out.putFloats(uses);
-    out.putFloats(watchedRounds);
+  void save(FloatBuffer out) {
+    out.put(uses).put(watchedRounds);
   }
 
-  void load(Layout in) {
-    in.getFloats(uses);
-    in.getFloats(watchedRounds);
+  void load(FloatBuffer in) {
+    in.get(uses).get(watchedRounds);
     learn(1);
   }
 

@@ -5,7 +5,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -36,13 +35,15 @@ final class Index extends Region {
   private final AtomicIntegerArray replacing = new AtomicIntegerArray(STRIPES * INTS_A_CACHE_LINE);
 
   private final int[] versions = new int[VERSIONS];
+  private final Head head;
   private final Slabs slabs;
 
   /** The number of resizing steps so far, above the number of buckets. */
   private volatile long layout;
 
-  Index(Memory memory, Slabs slabs) {
-    super(memory);
+  Index(Memory memory, Head head, Slabs slabs) {
+    super(memory, head.ownerOfIndex());
+    this.head = head;
     this.slabs = slabs;
   }
 
@@ -243,6 +244,7 @@ final class Index extends Region {
       }
       set(start(added) + (long) i * Long.BYTES, (moved >>> i) == 0 ? Slot.EMPTY : slot);
     }
+    head.setBuckets(added + 1);
     setBuckets(added + 1);
     for (; moved != 0; moved &= moved - 1) {
       set(lowest(parent, moved), Slot.EMPTY);
@@ -251,6 +253,7 @@ final class Index extends Region {
 
   /** Drops the buckets from {@code buckets} on, whose live slots must have been copied or freed. */
   void truncate(int buckets) {
+    head.setBuckets(buckets);
     setBuckets(buckets);
     awaitReplacements();
     setLength(start(buckets));
@@ -270,15 +273,10 @@ final class Index extends Region {
     }
   }
 
-  void save(Layout out) {
-    out.putInt(buckets());
-    saveSegments(out);
-  }
-
-  void load(Layout in, BitSet unclaimed) {
-    int buckets = in.getCount(MAX_BUCKETS);
-    loadSegments(in, start(buckets), unclaimed);
-    setBuckets(buckets);
+  /** Takes up the buckets that the last process left. */
+  void recover(Claims claims) {
+    long heldBuckets = Math.min(MAX_BUCKETS, adopt(claims) / BUCKET_BYTES);
+    truncate((int) Math.max(0, Math.min(head.buckets(), heldBuckets)));
   }
 
   private void setBuckets(int buckets) {

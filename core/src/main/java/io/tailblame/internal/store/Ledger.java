@@ -70,7 +70,9 @@ final class Ledger {
     allocate(allocation);
   }
 
+  /** The partition must have given back every segment. */
   synchronized void close(ArenaPartition partition) {
+    Arrays.stream(partition.accounts()).forEach(account -> charge(account, -account.heldBytes));
     accounts =
         Arrays.stream(accounts).filter(a -> a.partition != partition).toArray(Account[]::new);
   }

@@ -10,20 +10,17 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap memory, handed out in equal segments. An address is a segment's number times its size,
  * plus an offset. Memory is never unmapped while the store is reachable, so a reader that follows a
  * stale address gets wrong bytes, which it detects, and never a fault. Any thread may call.
  */
-final class Memory {
+class Memory {
   private static final VarHandle WORD =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int CHECKSUM_PIECE_BYTES = 4 << 20;
 
   static final int FIXED_CHUNK_SHIFT = 28;
 
@@ -35,7 +32,10 @@ final class Memory {
   private int returnedCount;
   private int neverUsed;
 
-  private Memory(int segmentShift, int chunkShift, ByteBuffer[] chunks) {
+  /** Is kept up to date, if the memory is to outlive the process. */
+  private @Nullable Owners owners;
+
+  Memory(int segmentShift, int chunkShift, ByteBuffer[] chunks) {
     this.segmentShift = segmentShift;
     this.chunkShift = chunkShift;
     this.chunks = chunks;
@@ -94,10 +94,33 @@ final class Memory {
         .order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** Puts the numbers of unused segments in {@code segments[from..to)}. */
-  synchronized void take(int[] segments, int from, int to) {
+  /**
+   * Goes on from a table in which these segments are held, and those before the first are not its.
+   */
+  synchronized void resume(Owners table, int first, BitSet held) {
+    neverUsed = Math.max(first, held.length());
+    int[] free = IntStream.range(first, neverUsed).filter(each -> !held.get(each)).toArray();
+    giveBack(free, 0, free.length);
+    owners = table;
+  }
+
+  /**
+   * Returns whether so many segments could be taken, and leave so many sixteenths of all unused.
+   */
+  synchronized boolean canSpare(int segments, int sixteenths) {
+    return owners == null
+        || segments == 0
+        || owners.segments() - neverUsed + returnedCount - segments
+            >= owners.segments() / 16 * sixteenths;
+  }
+
+  /** Puts the numbers of unused segments in {@code segments[from..to)}, a region's table. */
+  synchronized void take(int[] segments, int from, int to, int owner) {
     for (int i = from; i < to; i++) {
       segments[i] = returnedCount > 0 ? returned[--returnedCount] : neverUsed++;
+      if (owners != null) {
+        owners.set(segments[i], owner, i);
+      }
     }
     while ((long) neverUsed << segmentShift > (long) chunks.length << chunkShift) {
       ByteBuffer[] more = Arrays.copyOf(chunks, chunks.length + 1);
@@ -112,58 +135,13 @@ final class Memory {
     }
     for (int i = to - 1; i >= from; i--) {
       returned[returnedCount++] = segments[i];
+      if (owners != null) {
+        owners.set(segments[i], 0, 0);
+      }
     }
   }
 
-  /** Writes which segments are unused, and a checksum of all that have ever been used. */
-  synchronized void save(Layout out) {
-    out.putInt(neverUsed);
-    out.putInt(returnedCount);
-    for (int i = 0; i < returnedCount; i++) {
-      out.putInt(returned[i]);
-    }
-    out.putLong(checksum());
-  }
-
-  /** Reads that, and returns the segments in use, each of which some region must then claim. */
-  synchronized BitSet load(Layout in) {
-    neverUsed = in.getCount(Stream.of(chunks).mapToLong(ByteBuffer::limit).sum() >>> segmentShift);
-    returnedCount = in.getCount(neverUsed);
-    returned = new int[returnedCount];
-    BitSet unclaimed = new BitSet();
-    unclaimed.set(0, neverUsed);
-    Arrays.setAll(returned, i -> claim(in, unclaimed));
-    if (in.getLong() != checksum()) {
-      throw new IllegalArgumentException("its contents have changed since it was saved");
-    }
-    return unclaimed;
-  }
-
-  /** Reads a segment's number, and strikes it off. */
-  static int claim(Layout in, BitSet unclaimed) {
-    int segment = in.getCount(Integer.MAX_VALUE);
-    Layout.require(unclaimed.get(segment));
-    unclaimed.clear(segment);
-    return segment;
-  }
-
-  /** Sums the CRCs of pieces, each weighted by its place, so that all cores can share the work. */
-  private long checksum() {
-    long usedBytes = (long) neverUsed << segmentShift;
-    int pieceBytes = Math.min(CHECKSUM_PIECE_BYTES, 1 << chunkShift);
-    return LongStream.range(0, (usedBytes + pieceBytes - 1) / pieceBytes)
-        .parallel()
-        .map(
-            piece -> {
-              long start = piece * pieceBytes;
-              int length = (int) Math.min(pieceBytes, usedBytes - start);
-              CRC32C crc = new CRC32C();
-              crc.update(chunk(start).slice(offset(start), length));
-              return crc.getValue() * (2 * piece + 1);
-            })
-        .sum();
-  }
-
+  /** Every access passes here, so a test can stop a writer between any two. */
   ByteBuffer chunk(long address) {
     return chunks[(int) (address >>> chunkShift)];
   }

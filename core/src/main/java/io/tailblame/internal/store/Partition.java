@@ -5,7 +5,6 @@ import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -120,14 +119,22 @@ public interface Partition {
   /** Gives an entry its next stamp. */
   @FunctionalInterface
   interface Restamper {
-    long next(Key key, long stamp);
+    Restamper UNCHANGED = (stamp, key) -> stamp;
+
+    /** The key is read only if it is asked for, and lasts only for this call. */
+    long next(long stamp, Supplier<Key> key);
   }
 
+  /** Replaces every stamp, from several threads. A store that keeps notes must support it. */
+  default void restampAll(Restamper restamper) {}
+
   /**
-   * Replaces each stamp that is accepted, from several threads. A key lasts only for its call. A
-   * store that can {@link #keep} its entries must support it.
+   * Goes on with a pass of that kind for so many entries, or begins one, and returns whether the
+   * pass has ended. A pass meets every entry that was written before it began, and is still there.
    */
-  default void restampAll(LongPredicate stamps, Restamper restamper) {}
+  default boolean restampNext(int entries, Restamper restamper) {
+    return true;
+  }
 
   /** Returns the stamp of the key's entry, or {@link #ABSENT}. This is not a use of the key. */
   default long stamp(Key key) {
@@ -141,18 +148,22 @@ public interface Partition {
   /** Gives the space back. Later writes are ignored, and no other partition sees these entries. */
   void close();
 
+  /** Removes every entry, and the dictionary. Its other notes stay. */
+  default void clear() {}
+
   /**
-   * Closes it, but leaves its entries for the next process if the store's memory outlives this one.
-   *
-   * @param restamp gives each entry's stamp in the next process. Several threads call it.
-   * @param note is called afterwards, for what that process will get from {@link #note}
+   * Closes it, but leaves its entries and notes for the next process, as a kill would, if the
+   * store's memory outlives this one.
    */
-  default void keep(LongUnaryOperator restamp, Supplier<byte[]> note) {
+  default void keep() {
     close();
   }
 
-  /** Returns the note that came with its entries from an earlier process, or no bytes if none. */
-  default byte[] note() {
-    return new byte[0];
+  /** Keeps what eviction has learned so far for the next process. */
+  default void saveDemand() {}
+
+  /** Returns its note on a topic, which starts as the last process left it. */
+  default Note note(Note.Topic topic) {
+    return Note.NONE;
   }
 }

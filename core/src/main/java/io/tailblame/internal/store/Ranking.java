@@ -1,6 +1,7 @@
 package io.tailblame.internal.store;
 
 import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
@@ -92,14 +93,21 @@ final class Ranking {
     return rates;
   }
 
-  void save(Layout out) {
-    out.putInt(sweepBucket);
-    Arrays.stream(demands).forEach(demand -> demand.save(out));
+  /** Returns what it has learned. */
+  ByteBuffer save() {
+    ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + demands.length * Demand.SAVED_BYTES);
+    FloatBuffer floats = out.putInt(sweepBucket).asFloatBuffer();
+    Arrays.stream(demands).forEach(demand -> demand.save(floats));
+    return out.clear();
   }
 
-  void load(Layout in) {
-    sweepBucket = in.getCount(Index.MAX_BUCKETS);
-    Arrays.stream(demands).forEach(demand -> demand.load(in));
+  /** Goes on from that, or from no bytes. */
+  void load(ByteBuffer in) {
+    if (in.hasRemaining()) {
+      sweepBucket = in.getInt();
+      FloatBuffer floats = in.asFloatBuffer();
+      Arrays.stream(demands).forEach(demand -> demand.load(floats));
+    }
   }
 
   /** Takes note that a slot which is not live is about to be overwritten. */

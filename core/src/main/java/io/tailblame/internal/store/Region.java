@@ -6,7 +6,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * A run of bytes that grows and shrinks at its end, laid over segments that need not be adjacent.
@@ -21,12 +20,16 @@ class Region {
   final Memory memory;
   private final int segmentShift;
 
+  /** Its name among the {@link Owners}, or 0 if it will not outlive the process. */
+  private final int owner;
+
   /** Its length is a power of two, so that a mask keeps any position within it. */
   private volatile int[] segments = new int[1];
 
   private int segmentCount;
 
-  Region(Memory memory) {
+  Region(Memory memory, int owner) {
+    this.owner = owner;
     this.memory = memory;
     this.segmentShift = memory.segmentShift;
   }
@@ -37,7 +40,7 @@ class Region {
       if (wanted > segments.length) {
         segments = Arrays.copyOf(segments, Integer.highestOneBit(wanted - 1) * 2);
       }
-      memory.take(segments, segmentCount, wanted);
+      memory.take(segments, segmentCount, wanted, owner);
     } else if (wanted < segmentCount) {
       memory.giveBack(segments, wanted, segmentCount);
       if (wanted < segments.length / 8) {
@@ -51,21 +54,25 @@ class Region {
     return (bytes + (1 << segmentShift) - 1) >>> segmentShift;
   }
 
-  final void saveSegments(Layout out) {
-    for (int i = 0; i < segmentCount; i++) {
-      out.putInt(segments[i]);
+  /** Makes it so long, unless that would leave under so many sixteenths of the memory unused. */
+  final boolean tryExtend(long bytes, int sixteenths) {
+    synchronized (memory) {
+      boolean fits = memory.canSpare((int) segmentsFor(bytes) - segmentCount, sixteenths);
+      if (fits) {
+        setLength(bytes);
+      }
+      return fits;
     }
   }
 
-  /** Takes up the segments that were saved for so many bytes. */
-  final void loadSegments(Layout in, long bytes, BitSet unclaimed) {
-    Layout.require(segmentsFor(bytes) <= unclaimed.length());
-    segmentCount = (int) segmentsFor(bytes);
-    int[] table = new int[Integer.highestOneBit(Math.max(1, 2 * segmentCount - 1))];
-    for (int i = 0; i < segmentCount; i++) {
-      table[i] = Memory.claim(in, unclaimed);
-    }
-    segments = table;
+  /**
+   * Takes up the segments that it had in the last process, and returns how many bytes they hold.
+   */
+  final long adopt(Claims claims) {
+    int[] table = claims.take(owner);
+    segmentCount = table.length;
+    segments = Arrays.copyOf(table, Integer.highestOneBit(Math.max(1, 2 * segmentCount - 1)));
+    return (long) segmentCount << segmentShift;
   }
 
   /** Loads the head of the table that {@link #address} uses. */

@@ -4,7 +4,8 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of one backend, tier and size class, packed with no gaps: the last entry moves into
@@ -12,10 +13,13 @@ import java.util.BitSet;
  * garbage to collect. An entry may span segments. It is laid out as
  *
  * <pre>
- * has a tag 1 bit, stamp 63 bits | key length 11 bits, size 21 bits | key | {@link ValueTag} | value
+ * has a tag 1 bit, stamp 63 bits | key length 11 bits, size 21 bits | checksum 32 bits
+ *   | key | {@link ValueTag} | value
  * </pre>
  *
- * <p>The size is that of the tag and the value.
+ * <p>The size is that of the tag and the value. The checksum is for the next process, and is 0 if
+ * there can be none. It is a CRC-32C of what follows it, mixed with what comes before, so that a
+ * new stamp needs no pass over the value.
  *
  * <p>A slab of stand-ins is charged the same, but keeps a length byte and a token for the value.
  *
@@ -23,15 +27,16 @@ import java.util.BitSet;
  * must then check with the {@link Index} that what they read was not moving.
  */
 final class Slab extends Region {
-  static final int HEADER_BYTES = 12;
+  static final int HEADER_BYTES = 16;
   static final int MAX_VALUE_BYTES = 2_000_000;
 
-  private static final int STAND_IN_STRIDE_BYTES = 48;
+  private static final int STAND_IN_STRIDE_BYTES = 56;
   static final int MAX_STAND_IN_BYTES = STAND_IN_STRIDE_BYTES - HEADER_BYTES - 1;
 
   private static final long TAGGED = Long.MIN_VALUE;
   private static final int SIZE_BITS = 21;
   private static final int NOT_FOUND = (1 << SIZE_BITS) - 1;
+  private static final int CHECKSUM_OFFSET = 12;
 
   /** What each entry counts against capacity. */
   final int entryBytes;
@@ -40,10 +45,12 @@ final class Slab extends Region {
   final int strideBytes;
 
   private final boolean standIns;
+  private final @Nullable CRC32C crc;
   private int count;
 
-  Slab(Memory memory, int sizeClass, boolean standIns) {
-    super(memory);
+  Slab(Memory memory, int owner, int sizeClass, boolean standIns) {
+    super(memory, owner);
+    this.crc = owner == 0 ? null : new CRC32C();
     this.entryBytes = SizeClass.bytes(sizeClass);
     this.strideBytes = standIns ? STAND_IN_STRIDE_BYTES : entryBytes;
     this.standIns = standIns;
@@ -62,35 +69,94 @@ final class Slab extends Region {
     long start = start(count);
     setLength(start + strideBytes);
     byte[] bytes = value.bytes();
-    int size = value.found() ? sizeBytes(value, standIns) : NOT_FOUND;
     int tagBytes = ValueTag.lengthOf(value);
-    memory.setWord(address(start), tagBytes == 0 ? stamp : stamp | TAGGED);
-    long lengths = address(start + Long.BYTES);
-    memory.chunk(lengths).putInt(memory.offset(lengths), key.length() << SIZE_BITS | size);
-    put(start + HEADER_BYTES, key.array(), key.offset(), key.length());
-    long valueStart = start + HEADER_BYTES + key.length();
+    long position = putSummed(start + HEADER_BYTES, key.array(), key.offset(), key.length());
     if (tagBytes > 0) {
       ByteBuffer tag =
           new ValueTag(value.encoding(), value.version()).write(ByteBuffer.allocate(tagBytes));
-      put(valueStart, tag.array(), 0, tagBytes);
-      valueStart += tagBytes;
+      position = putSummed(position, tag.array(), 0, tagBytes);
     }
     if (standIns) {
-      long tokenLength = address(valueStart++);
-      memory.chunk(tokenLength).put(memory.offset(tokenLength), (byte) bytes.length);
+      position = putSummed(position, new byte[] {(byte) bytes.length}, 0, 1);
     }
-    put(valueStart, bytes, 0, bytes.length);
+    putSummed(position, bytes, 0, bytes.length);
+    long stampWord = tagBytes == 0 ? stamp : stamp | TAGGED;
+    int lengths =
+        key.length() << SIZE_BITS | (value.found() ? sizeBytes(value, standIns) : NOT_FOUND);
+    long checksum = crc == null ? 0 : finish(crc, stampWord, lengths);
+    memory.setWord(address(start), stampWord);
+    memory.setWord(
+        address(start + Long.BYTES), checksum << Integer.SIZE | Integer.toUnsignedLong(lengths));
     return count++;
   }
 
-  void save(Layout out) {
-    out.putInt(count);
-    saveSegments(out);
+  /** Returns the position after the bytes. */
+  private long putSummed(long position, byte[] bytes, int offset, int length) {
+    put(position, bytes, offset, length);
+    if (crc != null) {
+      crc.update(bytes, offset, length);
+    }
+    return position + length;
   }
 
-  void load(Layout in, BitSet unclaimed) {
-    count = in.getCount(Slot.MAX_ORDINAL);
-    loadSegments(in, start(count), unclaimed);
+  /** Returns an entry's checksum, and readies the CRC for the next. */
+  private static int finish(CRC32C ofBody, long stampWord, int lengths) {
+    int checksum = (int) ofBody.getValue() ^ mix(stampWord) ^ lengths;
+    ofBody.reset();
+    return checksum;
+  }
+
+  private static int mix(long stampWord) {
+    return (int) (((stampWord ^ stampWord >>> 29) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+  }
+
+  /** Checks entries whose bytes may be anything at all. Each thread needs its own. */
+  final class Checker {
+    private static final int PIECE_BYTES = 16 << 10;
+
+    private final CRC32C sum = new CRC32C();
+    private final byte[] first = new byte[Math.min(strideBytes, PIECE_BYTES)];
+    private final byte[] rest = new byte[strideBytes > PIECE_BYTES ? PIECE_BYTES : 0];
+
+    /** Returns the entry's key, which lasts until the next call, or null if it is not whole. */
+    @Nullable Key keyIfWhole(int ordinal) {
+      long start = start(ordinal);
+      int lengths = lengths(start);
+      int keyLength = lengths >>> SIZE_BITS;
+      int bodyBytes = standIns ? standInBodyBytes(start, keyLength) : liveBytes(ordinal);
+      if (keyLength > Key.MAX_BYTES || HEADER_BYTES + bodyBytes > strideBytes) {
+        return null;
+      }
+      for (int done = 0; done < bodyBytes; done += PIECE_BYTES) {
+        byte[] piece = done == 0 ? first : rest;
+        int length = Math.min(PIECE_BYTES, bodyBytes - done);
+        get(start + HEADER_BYTES + done, piece, length);
+        sum.update(piece, 0, length);
+      }
+      return finish(sum, memory.peek(address(start)), lengths) == intAt(start + CHECKSUM_OFFSET)
+          ? Key.wrap(first, 0, keyLength)
+          : null;
+    }
+
+    private int standInBodyBytes(long start, int keyLength) {
+      long afterKey = start + HEADER_BYTES + keyLength;
+      int tagBytes = memory.peek(address(start)) < 0 ? ValueTag.lengthFrom(byteAt(afterKey)) : 0;
+      return keyLength + tagBytes + 1 + lengthOf(afterKey + tagBytes, 0);
+    }
+  }
+
+  /** Takes up as many of so many entries as the last process left room for. */
+  void recover(Claims claims, int entries) {
+    truncate((int) Math.min(entries, adopt(claims) / strideBytes));
+  }
+
+  /**
+   * Spoils the last entry, which is about to go, so that not even a damaged slot could revive it.
+   */
+  void spoilLast() {
+    if (crc != null) {
+      memory.setWord(address(start(count - 1) + Long.BYTES), 0);
+    }
   }
 
   void copyLastTo(int ordinal) {
@@ -160,9 +226,17 @@ final class Slab extends Region {
     return memory.word(address(start(ordinal))) & ~TAGGED;
   }
 
+  /** A kill between its two writes costs the entry. */
   void setStamp(int ordinal, long stamp) {
     long address = address(start(ordinal));
-    memory.setWord(address, stamp | (memory.peek(address) & TAGGED));
+    long before = memory.peek(address);
+    long after = stamp | (before & TAGGED);
+    memory.setWord(address, after);
+    if (crc != null) {
+      long second = address(start(ordinal) + Long.BYTES);
+      memory.setWord(
+          second, memory.peek(second) ^ (long) (mix(before) ^ mix(after)) << Integer.SIZE);
+    }
   }
 
   long keyHash(int ordinal, byte[] scratch) {
@@ -204,7 +278,11 @@ final class Slab extends Region {
   }
 
   private int lengths(long start) {
-    long address = address(start + Long.BYTES);
+    return intAt(start + Long.BYTES);
+  }
+
+  private int intAt(long position) {
+    long address = address(position);
     return memory.chunk(address).getInt(memory.offset(address));
   }
 }

@@ -4,11 +4,9 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +15,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class Slabs {
   private static final int ENTRIES_A_RUN = 1 << 14;
+  private static final int BYTES_A_RUN = 16 << 20;
 
   private final @Nullable Slab[] slabs = new Slab[Slot.SLABS];
   private final byte[] keyScratch = new byte[Key.MAX_BYTES];
   private final long[] entriesByTier = new long[2];
   private final Memory memory;
+  private final Head head;
   private final Ledger ledger;
   private final Account[] accounts;
   private final boolean standIns;
   private long liveBytes;
 
-  Slabs(Memory memory, Ledger ledger, Account[] accounts, boolean standIns) {
+  // The pass of restampNext has done the slabs before this one, and this one from this ordinal on.
+  private int passSlab;
+  private int passOrdinal = Integer.MAX_VALUE;
+
+  Slabs(Memory memory, Head head, Ledger ledger, Account[] accounts, boolean standIns) {
+    this.head = head;
     this.memory = memory;
     this.ledger = ledger;
     this.accounts = accounts;
@@ -61,7 +66,7 @@ final class Slabs {
     int id = Slot.slab(tier, sizeClass);
     Slab slab = slabs[id];
     if (slab == null) {
-      slab = new Slab(memory, sizeClass, standIns);
+      slab = new Slab(memory, head.ownerOfSlab(id), sizeClass, standIns);
       slabs[id] = slab;
     }
     long bytes = (long) slab.count() * slab.entryBytes;
@@ -98,75 +103,90 @@ final class Slabs {
       slab.copyLastTo(ordinal);
       index.replace(position, Slot.withOrdinal(index.get(position), ordinal));
     }
+    slab.spoilLast();
     truncate(slab, Slot.tier(slot), last);
   }
 
-  /** Replaces the stamp of every entry. Several threads share the work. */
-  void restampAll(LongUnaryOperator change) {
+  /** Gives every entry its next stamp. Several threads share the work. */
+  void restampAll(Partition.Restamper restamper) {
     forEachRun(
-        (slab, from, to) -> {
-          for (int ordinal = from; ordinal < to; ordinal++) {
-            slab.setStamp(ordinal, change.applyAsLong(slab.stamp(ordinal)));
-          }
-        });
-  }
-
-  /** Does the same for the entries whose stamps are accepted, and gives their keys. */
-  void restampAll(LongPredicate stamps, Partition.Restamper restamper) {
-    forEachRun(
-        (slab, from, to) -> {
+        (id, slab, from, to) -> {
           byte[] scratch = new byte[Key.MAX_BYTES];
           for (int ordinal = from; ordinal < to; ordinal++) {
-            long stamp = slab.stamp(ordinal);
-            long next =
-                stamps.test(stamp) ? restamper.next(slab.key(ordinal, scratch), stamp) : stamp;
-            if (next != stamp) {
-              slab.setStamp(ordinal, next);
-            }
+            restamp(slab, ordinal, restamper, scratch);
           }
         });
   }
 
-  private interface RunAction {
-    void accept(Slab slab, int fromOrdinal, int toOrdinal);
+  /**
+   * Goes on with a pass over every entry, and returns whether it has ended. It goes down each slab,
+   * since entries only ever move down.
+   */
+  boolean restampNext(int entries, Partition.Restamper restamper) {
+    for (int left = entries; passSlab < slabs.length; passSlab++) {
+      Slab slab = slabs[passSlab];
+      passOrdinal = slab == null ? 0 : Math.min(passOrdinal, slab.count());
+      while (slab != null && passOrdinal > 0) {
+        if (left-- == 0) {
+          return false;
+        }
+        restamp(slab, --passOrdinal, restamper, keyScratch);
+      }
+      passOrdinal = Integer.MAX_VALUE;
+    }
+    passSlab = 0;
+    return true;
+  }
+
+  private static void restamp(
+      Slab slab, int ordinal, Partition.Restamper restamper, byte[] scratch) {
+    long stamp = slab.stamp(ordinal);
+    long next = restamper.next(stamp, () -> slab.key(ordinal, scratch));
+    if (next != stamp) {
+      slab.setStamp(ordinal, next);
+    }
+  }
+
+  interface RunAction {
+    void accept(int id, Slab slab, int fromOrdinal, int toOrdinal);
   }
 
   /** Shares the entries among threads in runs, since one slab may hold nearly all of them. */
-  private void forEachRun(RunAction action) {
+  void forEachRun(RunAction action) {
     List<Runnable> runs = new ArrayList<>();
-    for (Slab slab : slabs) {
-      for (int next = 0; slab != null && next < slab.count(); next += ENTRIES_A_RUN) {
+    for (int each = 0; each < slabs.length; each++) {
+      int id = each;
+      Slab slab = slabs[id];
+      int step = slab == null ? 0 : Math.min(ENTRIES_A_RUN, BYTES_A_RUN / slab.strideBytes);
+      for (int next = 0; slab != null && next < slab.count(); next += step) {
         int from = next;
-        int to = Math.min(slab.count(), from + ENTRIES_A_RUN);
-        runs.add(() -> action.accept(slab, from, to));
+        int to = Math.min(slab.count(), from + step);
+        runs.add(() -> action.accept(id, slab, from, to));
       }
     }
     runs.parallelStream().forEach(Runnable::run);
   }
 
-  void save(Layout out) {
-    out.putLong(liveBytes);
+  /** Takes up so many entries of each slab, and returns false if they cannot be charged for. */
+  boolean adopt(Claims claims, AtomicIntegerArray counts) {
     for (int id = 0; id < slabs.length; id++) {
-      Slab slab = slabs[id];
-      if (slab != null) {
-        out.putInt(id);
-        slab.save(out);
+      if (counts.get(id) > 0) {
+        int tier = id / SizeClass.COUNT;
+        Slab slab = new Slab(memory, head.ownerOfSlab(id), id % SizeClass.COUNT, standIns);
+        slab.recover(claims, counts.get(id));
+        if (!ledger.tryGrow(accounts[tier], 0, (long) slab.count() * slab.entryBytes)) {
+          slab.truncate(0);
+          return false;
+        }
+        slabs[id] = slab;
+        entriesByTier[tier] += slab.count();
       }
     }
-    out.putInt(slabs.length);
+    return true;
   }
 
-  void load(Layout in, BitSet unclaimed) {
-    liveBytes = in.getLong();
-    for (int id = in.getCount(slabs.length); id < slabs.length; id = in.getCount(slabs.length)) {
-      int tier = id / SizeClass.COUNT;
-      Layout.require(slabs[id] == null && id % SizeClass.COUNT != 0);
-      Slab slab = new Slab(memory, id % SizeClass.COUNT, standIns);
-      slab.load(in, unclaimed);
-      Layout.require(ledger.tryGrow(accounts[tier], 0, (long) slab.count() * slab.entryBytes));
-      slabs[id] = slab;
-      entriesByTier[tier] += slab.count();
-    }
+  void setLiveBytes(long bytes) {
+    liveBytes = bytes;
   }
 
   void clear() {

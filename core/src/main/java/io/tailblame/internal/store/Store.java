@@ -16,12 +16,20 @@ public interface Store {
   Partition open(String backend);
 
   /**
-   * Opens a backend's partition with the entries that an earlier process {@linkplain Partition#keep
-   * kept}, if there are any and {@code usable} accepts their note. Otherwise it is empty.
+   * Opens a backend's partition with the entries and notes that the last process left, if there are
+   * any. Their stamps mean what they did in that process.
    */
-  default Partition reopen(String backend, Predicate<byte[]> usable) {
+  default Partition reopen(String backend) {
     return open(backend);
   }
+
+  /** Returns the whole store's note on a topic, which starts as the last process left it. */
+  default Note note(Note.Topic topic) {
+    return Note.NONE;
+  }
+
+  /** Says that the process has run for so long that a crash would not be its cache's doing. */
+  default void passTrial() {}
 
   /** Replaces the split, which starts as {@link Allocation#SHARED}. It also binds later opens. */
   void allocate(Allocation allocation);

@@ -3,8 +3,9 @@ package io.tailblame.internal.store;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.store.Note.Topic;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -12,7 +13,7 @@ import java.util.function.DoubleSupplier;
  * keeps the index at the right size. The partition's lock guards it.
  */
 final class Table {
-  /** A dictionary, with the tables that zstd makes of it. That much of the arena is left unused. */
+  /** A dictionary, with the tables that zstd makes of it. Most of that is left unused. */
   static final int DICTIONARY_CHARGE_BYTES = 128 << 10;
 
   private static final double MAX_LOAD = 0.86;
@@ -37,6 +38,7 @@ final class Table {
   final Index index;
   final Ranking ranking;
 
+  private final Head head;
   private final Ledger ledger;
   private final Account[] accounts;
   private final Victims[] victims = {new Victims(), new Victims()};
@@ -46,11 +48,18 @@ final class Table {
   private long evictions;
   private int writes;
 
-  Table(Memory memory, Ledger ledger, Account[] accounts, boolean standIns, DoubleSupplier rounds) {
+  Table(
+      Memory memory,
+      Head head,
+      Ledger ledger,
+      Account[] accounts,
+      boolean standIns,
+      DoubleSupplier rounds) {
+    this.head = head;
     this.ledger = ledger;
     this.accounts = accounts;
-    this.slabs = new Slabs(memory, ledger, accounts, standIns);
-    this.index = new Index(memory, slabs);
+    this.slabs = new Slabs(memory, head, ledger, accounts, standIns);
+    this.index = new Index(memory, head, slabs);
     this.ranking = new Ranking(index, slabs, rounds);
   }
 
@@ -97,7 +106,8 @@ final class Table {
   }
 
   /** See {@link Partition#recast}. */
-  Outcome recast(long position, Key key, Value from, Value to, int sizeClass) {
+  Outcome recast(
+      long position, Key key, Value from, Value to, int sizeClass, Partition.Restamper restamper) {
     long slot = index.get(position);
     HeapSink sink = new HeapSink();
     long stamp = slabs.of(slot).read(Slot.ordinal(slot), key.length(), sink);
@@ -106,7 +116,9 @@ final class Table {
         held.encoding() == from.encoding()
             && held.version() == from.version()
             && Arrays.equals(held.bytes(), from.bytes());
-    return unchanged ? offer(key, to, stamp, Slot.tier(slot), sizeClass, 0) : Outcome.DECLINED;
+    return unchanged
+        ? offer(key, to, restamper.next(stamp, () -> key), Slot.tier(slot), sizeClass, 0)
+        : Outcome.DECLINED;
   }
 
   /** Gives a key at least the count of this history, and returns the history that it then has. */
@@ -346,37 +358,48 @@ final class Table {
 
   /** Charges for a dictionary and takes it, unless there is no free space. */
   boolean holdDictionary(byte[] bytes) {
-    boolean fits = bytes.length == 0 || ledger.tryGrow(accounts[0], 0, DICTIONARY_CHARGE_BYTES);
-    if (fits) {
-      dictionary = bytes.clone();
+    if (!ledger.tryGrow(accounts[0], 0, DICTIONARY_CHARGE_BYTES)) {
+      return false;
     }
-    return fits;
+    if (!head.get(Topic.DICTIONARY).replace(ByteBuffer.wrap(bytes))) {
+      ledger.shrink(accounts[0], DICTIONARY_CHARGE_BYTES, 0);
+      return false;
+    }
+    dictionary = bytes.clone();
+    return true;
   }
 
+  /** The index goes first, so that a kill leaves no entry without its dictionary. */
   void clear() {
-    ledger.shrink(accounts[0], dictionary.length == 0 ? 0 : DICTIONARY_CHARGE_BYTES, 0);
-    dictionary = new byte[0];
     long indexBytes = Index.start(index.buckets());
     index.clear();
+    targetBuckets = 0;
     ledger.shrink(accounts[0], indexBytes, 0);
     slabs.clear();
+    head.get(Topic.DICTIONARY).clear();
+    ledger.shrink(accounts[0], dictionary.length == 0 ? 0 : DICTIONARY_CHARGE_BYTES, 0);
+    dictionary = new byte[0];
   }
 
-  void save(Layout out) {
-    out.putInt(targetBuckets);
-    index.save(out);
-    slabs.save(out);
-    ranking.save(out);
-    out.putBytes(dictionary);
-  }
-
-  void load(Layout in, BitSet unclaimed) {
-    targetBuckets = in.getCount(Index.MAX_BUCKETS);
-    index.load(in, unclaimed);
-    Layout.require(ledger.tryGrow(accounts[0], 0, Index.start(index.buckets())));
-    slabs.load(in, unclaimed);
-    ranking.load(in);
-    Layout.require(holdDictionary(in.getBytes()));
+  /**
+   * Takes up what the last process left, and returns false if it must be cleared.
+   *
+   * @param mostUnsound see {@link TableRepair#run}
+   */
+  boolean recover(Claims claims, int mostUnsound) {
+    index.recover(claims);
+    if (!ledger.tryGrow(accounts[0], 0, Index.start(index.buckets()))) {
+      index.clear();
+      return false;
+    }
+    targetBuckets = index.buckets() == 0 ? 0 : Integer.highestOneBit(2 * index.buckets() - 1);
+    ranking.load(head.get(Topic.DEMAND).read());
+    byte[] inherited = head.get(Topic.DICTIONARY).read().array();
+    if (inherited.length > 0 && !ledger.tryGrow(accounts[0], 0, DICTIONARY_CHARGE_BYTES)) {
+      return false;
+    }
+    dictionary = inherited;
+    return new TableRepair(index, slabs).run(claims, mostUnsound);
   }
 
   /** Returns the writes so far. The count is here to be off the cache lines that readers need. */

@@ -12,7 +12,6 @@ import io.tailblame.policy.Share;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -67,20 +66,13 @@ class ArenaStoreTest {
   }
 
   @Test
-  void restampingReadsOnlyTheKeysOfTheStampsThatAreAccepted() {
+  void restampingGivesEachEntrysOwnKey() {
     for (int number = 0; number < 40_000; number++) {
       a.write(key(number), Value.standIn(TOKEN, TOKEN.length), number % 2, Tier.HOME);
     }
-    LongAdder keysRead = new LongAdder();
 
-    a.restampAll(
-        stamp -> stamp == 1,
-        (key, stamp) -> {
-          keysRead.increment();
-          return key.hash() >>> 2;
-        });
+    a.restampAll((stamp, key) -> stamp == 1 ? key.get().hash() >>> 2 : stamp);
 
-    assertThat(keysRead).hasValue(20_000);
     for (int number = 0; number < 40_000; number++) {
       assertThat(a.stamp(key(number))).isEqualTo(number % 2 * (key(number).hash() >>> 2));
     }

@@ -55,8 +55,7 @@ public class ReaderInterleavingTest {
 
   /** A partition with so many keys, and the one among them that is read. */
   public abstract static class Race {
-    final Store store =
-        ArenaStore.over(List.of(ByteBuffer.allocateDirect(CAPACITY_BYTES)), CAPACITY_BYTES);
+    final Store store = Samples.storeIn(ByteBuffer.allocateDirect(CAPACITY_BYTES));
     final ArenaPartition partition;
     private final Key read;
 
@@ -69,7 +68,7 @@ public class ReaderInterleavingTest {
     }
 
     final void write(int key, long stamp) {
-      byte[] bytes = new byte[12];
+      byte[] bytes = new byte[8];
       Arrays.fill(bytes, (byte) stamp);
       partition.write(KEYS.get(key), Value.wrap(bytes), stamp, Tier.HOME);
     }
@@ -176,7 +175,7 @@ public class ReaderInterleavingTest {
     @Override
     void change() {
       partition.close();
-      other.write(KEYS.get(0), Value.wrap(new byte[12]), 99, Tier.HOME);
+      other.write(KEYS.get(0), Value.wrap(new byte[8]), 99, Tier.HOME);
     }
   }
 }

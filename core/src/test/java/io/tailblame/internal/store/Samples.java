@@ -8,6 +8,7 @@ import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Allocation.Mode;
 import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,11 @@ import java.util.SplittableRandom;
 /** Keys, values and allocations that follow from a number, so that tests can check any answer. */
 final class Samples {
   private Samples() {}
+
+  static Store storeIn(ByteBuffer arena) {
+    Memory memory = Memory.over(List.of(arena), ArenaStore.segmentShift(arena.capacity()));
+    return new ArenaStore(arena.capacity(), false, memory, null);
+  }
 
   static String backend(int number) {
     return "backend" + number;

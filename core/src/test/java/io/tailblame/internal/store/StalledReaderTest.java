@@ -23,7 +23,7 @@ class StalledReaderTest {
 
   private final ByteBuffer arena =
       ByteBuffer.allocateDirect(CAPACITY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-  private final Store store = ArenaStore.over(List.of(arena), CAPACITY_BYTES);
+  private final Store store = Samples.storeIn(arena);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})

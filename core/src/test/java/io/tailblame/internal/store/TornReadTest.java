@@ -17,7 +17,7 @@ class TornReadTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({"its tag, 13, 1", "its size, 8, 1", "all of it, 0, 64"})
   void anEntryCanBeReadWhileItIsOverwritten(String part, int from, int length) throws Exception {
-    Slab slab = new Slab(Memory.fixed(1 << 20, 8), SizeClass.of(64), false);
+    Slab slab = new Slab(Memory.fixed(1 << 20, 8), 0, SizeClass.of(64), false);
     slab.append(KEY, Value.wrap(new byte[40]).withEncoding(1), 1);
     AtomicBoolean done = new AtomicBoolean();
     Thread writer =

@@ -1,13 +1,21 @@
 package io.tailblame.lab.chaos;
 
+import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tailblame.lab.fleet.Fleet;
 import io.tailblame.lab.fleet.Node;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -20,14 +28,16 @@ final class CacheFiles {
     KEPT,
     /** It goes back to the first that this server left, which has missed many writes. */
     OLD,
-    /** It is cut short, or a bit is flipped near its end, where it says what it holds. */
+    /** It is cut short, or a bit is flipped in a part that is in use. */
     DAMAGED,
     /** It is replaced by the first that another server left. */
     SWAPPED
   }
 
-  private static final int END_BYTES = 256;
-  private static final int SEAL_BYTES = 12;
+  /** The seal has the time of the file's last change this far from the end. */
+  private static final int TIME_FROM_END = 16;
+
+  private static final int TRIES_FOR_A_USED_BYTE = 10_000;
 
   private final Fleet fleet;
   private final RandomGenerator random;
@@ -70,32 +80,34 @@ final class CacheFiles {
     suffered.merge(Faults.lower(met), 1, Integer::sum);
   }
 
-  /** Reseals the file too, unless that would undo the damage. */
+  /** Reseals the file too. The time in the seal is spared, or that would undo the damage. */
   static void damage(Path path, RandomGenerator random) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      if (file.length() < END_BYTES || random.nextBoolean()) {
-        file.setLength(random.nextLong(file.length() + 1));
+      if (file.length() <= TIME_FROM_END || random.nextBoolean()) {
+        file.setLength(random.nextLong(Math.max(1, file.length())));
       } else {
-        long at = file.length() - 1 - random.nextInt(END_BYTES);
-        file.seek(at);
-        int flipped = file.read() ^ (1 << random.nextInt(Byte.SIZE));
-        file.seek(at);
-        file.write(flipped);
-        long timeAt = file.length() - SEAL_BYTES;
-        if (at >= timeAt && at < timeAt + Long.BYTES) {
-          return;
+        int found = 0;
+        for (int tries = 0; found == 0 && tries < TRIES_FOR_A_USED_BYTE; tries++) {
+          file.seek(random.nextLong(file.length() - TIME_FROM_END));
+          found = file.read();
         }
+        file.seek(file.getFilePointer() - 1);
+        file.write(found ^ (1 << random.nextInt(Byte.SIZE)));
       }
     }
     reseal(path);
   }
 
-  /** A server refuses a file that changed after the time in its seal, whatever the file holds. */
+  /**
+   * A server refuses a file whose last change was not at the time in its seal, whatever the file
+   * holds. Only the first write to a mapped page counts as a change.
+   */
   private static void reseal(Path path) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      if (file.length() >= SEAL_BYTES) {
-        file.seek(file.length() - SEAL_BYTES);
-        file.writeLong(System.currentTimeMillis());
+    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+      if (file.size() >= TIME_FROM_END) {
+        ByteBuffer time =
+            file.map(READ_WRITE, file.size() - TIME_FROM_END, Long.BYTES).putLong(0, 0);
+        time.putLong(0, ((FileTime) Files.getAttribute(path, "unix:ctime")).to(NANOSECONDS));
       }
     }
   }

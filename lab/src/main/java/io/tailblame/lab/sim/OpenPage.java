@@ -66,7 +66,7 @@ final class OpenPage extends Task implements ValueSink {
     if (retries.timesOut()) {
       host.schedule(retries.timeoutNanos(), () -> settle(request.lookups()));
     }
-    SimServer.Run run = server.run();
+    SimServer.Run run = server.listeningRun();
     if (run == null) {
       abandon();
     } else {

@@ -75,6 +75,7 @@ final class SimServer {
   private Policy saved = Policy.INITIAL;
 
   private int starts;
+  private boolean listening;
   private @Nullable Run run;
 
   /** The deploy that is under way, from its signal until the server is ready again. */
@@ -95,7 +96,7 @@ final class SimServer {
     this.feeds = feeds;
     this.cell = cell;
     this.control = control;
-    memory = new SharedMemory(world);
+    memory = new SharedMemory(world, index);
     name = "server-" + index;
     versions = backends.stream().map(backend -> backend.writes.versions).toArray(Versions[]::new);
     tally = new Tally(backends.size());
@@ -138,6 +139,14 @@ final class SimServer {
     return run;
   }
 
+  /** Does the same, but a real server opens its port only once its kept entries have caught up. */
+  @Nullable Run listeningRun() {
+    if (run != null && !listening) {
+      listening = !run.engine().isReplaying() && !run.engine().mayHaveMissedDrops();
+    }
+    return listening ? run : null;
+  }
+
   /** Hands a message that has reached this machine to its process, if one is alive. */
   void receive(Consumer<Run> message) {
     Run current = run;
@@ -178,6 +187,7 @@ final class SimServer {
     Pool pool = world.setup.allocator().pooling() ? cell.join(this, engine) : null;
     Address peerAddress = pool == null ? null : new Address(name, 0);
     Reporter reporter = new Reporter(new ServerId(name, incarnation, cell.name, peerAddress));
+    listening = false;
     run = new Run(host, engine, added, reporter, pool);
     control.startReports(this, run, incarnation);
     audit();
@@ -238,7 +248,7 @@ final class SimServer {
   /** Ends the process cleanly. */
   private void exit(Run current) {
     current.engine().close();
-    memory.save();
+    memory.close();
     kill();
   }
 

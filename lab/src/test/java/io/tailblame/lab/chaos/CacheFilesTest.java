@@ -13,8 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CacheFilesTest {
   @Test
   void resealingNeverUndoesAFlippedBit(@TempDir Path directory) throws IOException {
-    byte[] healthy = new byte[1 << 16];
-    int timeAt = healthy.length - 12;
+    byte[] healthy = new byte[64];
+    int timeAt = healthy.length - 16;
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 500; round++) {
       Path file = Files.write(directory.resolve("cache"), healthy);

@@ -44,6 +44,15 @@ class LargeFailuresTest {
   }
 
   @Test
+  void aFleetThatCrashesComesBackWithItsEntriesButNotOneThatLosesPower() {
+    Summary crashed = run(with(ONLY_PRICES, "at: 8s, for: 1s, crash_servers: 4"));
+    Summary rebooted = run(with(ONLY_PRICES, "at: 8s, for: 1s, restart_servers: 4"));
+
+    assertThat(crashed.verdict().evidence()).isEmpty();
+    assertThat(crashed.missRatio()).isLessThan(0.8 * rebooted.missRatio());
+  }
+
+  @Test
   void aSilentFeedCostsFetchesButFailsNoPage() {
     Summary calm = run(Scenarios.parse(ONLY_PRICES));
     Summary silent = run(with(ONLY_PRICES, "at: 6s, for: 8s, feed_down: true, backends: [price]"));
@@ -112,7 +121,7 @@ class LargeFailuresTest {
         run(
             with(
                 Scenarios.SMALL,
-                "at: 2s, for: 4s, crash_servers: 4",
+                "at: 2s, for: 4s, restart_servers: 4",
                 "at: 5s, for: 3s, pause_servers: 4"));
 
     // The fourth window's pages waited for the pause to end, where a refusal would count as 500 ms.

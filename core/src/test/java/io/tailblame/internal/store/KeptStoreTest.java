@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Value;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SavedStoreTest {
+class KeptStoreTest {
   private static final int KEYS = 3000;
   private static final int MAX_SIZE_SHIFT = 12;
 
   private final HeapSink sink = new HeapSink();
 
   private static List<Partition> reopen(Store store) {
-    return IntStream.range(0, 3)
-        .mapToObj(i -> store.reopen(Samples.backend(i), n -> true))
-        .toList();
+    return IntStream.range(0, 3).mapToObj(i -> store.reopen(Samples.backend(i))).toList();
   }
 
   /** Returns each entry's stamp, having checked that its value follows from it. */
@@ -44,7 +43,7 @@ class SavedStoreTest {
   @ValueSource(ints = {64 << 10, 1 << 20, 8 << 20})
   void aStoreGoesOnWhereItStoppedAgainAndAgain(int capacityBytes) {
     SplittableRandom random = new SplittableRandom(capacityBytes);
-    ArenaStore store = new ArenaStore(capacityBytes);
+    ArenaStore store = new ArenaStore(capacityBytes).successor();
     List<Partition> partitions = reopen(store);
     for (int restart = 0; restart < 8; restart++) {
       store.allocate(Samples.allocation(random, partitions.size()));
@@ -60,12 +59,15 @@ class SavedStoreTest {
       }
       Map<List<Integer>, Long> before = contents(partitions);
       long heldBytes = store.usage().values().stream().mapToLong(Usage::heldBytes).sum();
-      partitions.forEach(partition -> partition.keep(stamp -> stamp, () -> new byte[] {7}));
-      store = store.restore(store.save());
+      partitions.get(0).note(Note.Topic.PROOF).replace(ByteBuffer.wrap(new byte[] {7}));
+      partitions.forEach(Partition::keep);
+      store.close();
+      store = store.successor();
       assertThat(contents(partitions)).isEmpty();
       partitions = reopen(store);
       assertThat(contents(partitions)).isNotEmpty().isEqualTo(before);
-      assertThat(partitions.get(0).note()).containsExactly(7);
+      assertThat(partitions.get(0).note(Note.Topic.PROOF).read())
+          .isEqualTo(ByteBuffer.wrap(new byte[] {7}));
       assertThat(store.usage().values().stream().mapToLong(Usage::heldBytes).sum())
           .isEqualTo(heldBytes);
     }
@@ -73,11 +75,11 @@ class SavedStoreTest {
 
   @Test
   void entriesThatNobodyReopensGiveWay() {
-    ArenaStore first = new ArenaStore(1 << 20);
+    ArenaStore first = new ArenaStore(1 << 20).successor();
     Partition gone = first.open("gone");
     fill(gone, 2000);
-    gone.keep(stamp -> stamp, () -> new byte[0]);
-    ArenaStore next = first.restore(first.save());
+    gone.keep();
+    ArenaStore next = first.successor();
     Partition added = next.open("added");
     for (int round = 0; round < 30; round++) {
       fill(added, 800);

@@ -1,0 +1,139 @@
+package io.tailblame.internal.store;
+
+import io.tailblame.data.Key;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Brings the index and slabs that a killed process left back into step. An entry is <em>sound</em>
+ * if it matches its checksum and the index names it. Every other entry goes, and so does every slot
+ * that is not the one by which a sound entry is found.
+ *
+ * <p>It only makes changes that a running table makes, so it may be killed too. All cores share the
+ * work, and the caller holds the partition's lock.
+ */
+final class TableRepair {
+  private static final int BUCKETS_A_RUN = 1 << 14;
+
+  private final Index index;
+  private final Slabs slabs;
+
+  /** As slots with no tag or history. */
+  private final Set<Long> unsound = ConcurrentHashMap.newKeySet();
+
+  private final LongAdder liveSlots = new LongAdder();
+
+  TableRepair(Index index, Slabs slabs) {
+    this.index = index;
+    this.slabs = slabs;
+  }
+
+  /** Returns false, with the repair undone, if more entries than this are unsound. */
+  boolean run(Claims claims, int mostUnsound) {
+    if (!slabs.adopt(claims, countEntries())) {
+      return false;
+    }
+    long soundBytes = findUnsound(mostUnsound);
+    if (unsound.size() > mostUnsound) {
+      return false;
+    }
+    if (liveSlots.sum() != slabs.entries() - unsound.size()) {
+      clearStraySlots();
+    }
+    // From the last, so that only a sound entry ever moves into a gap.
+    unsound.stream().sorted(Comparator.reverseOrder()).forEach(slot -> slabs.free(slot, index));
+    slabs.setLiveBytes(soundBytes);
+    return true;
+  }
+
+  /** Returns how far the index reaches into each slab. */
+  private AtomicIntegerArray countEntries() {
+    AtomicIntegerArray counts = new AtomicIntegerArray(Slot.SLABS);
+    runs()
+        .forEach(
+            run -> {
+              int[] found = new int[Slot.SLABS];
+              liveSlots.add(
+                  forEachLivePosition(
+                      run,
+                      position -> {
+                        long slot = index.get(position);
+                        int slab = Slot.slab(slot);
+                        found[slab] = Math.max(found[slab], Slot.ordinal(slot) + 1);
+                      }));
+              for (int slab = 0; slab < found.length; slab++) {
+                counts.accumulateAndGet(slab, found[slab], Math::max);
+              }
+            });
+    return counts;
+  }
+
+  /** Returns the size of the sound entries' keys and values. */
+  private long findUnsound(int most) {
+    LongAdder soundBytes = new LongAdder();
+    slabs.forEachRun(
+        (id, slab, from, to) -> {
+          Slab.Checker checker = slab.new Checker();
+          long bytes = 0;
+          for (int ordinal = from; ordinal < to; ordinal++) {
+            Key key = checker.keyIfWhole(ordinal);
+            if (key != null && index.locate(key.hash(), id, ordinal) != Index.NONE) {
+              bytes += slab.liveBytes(ordinal);
+            } else if (unsound.add(Slot.of(0, id, ordinal, 0)) && unsound.size() > most) {
+              return;
+            }
+          }
+          soundBytes.add(bytes);
+        });
+    return soundBytes.sum();
+  }
+
+  /** A slot that was on its way to another bucket is in both. */
+  private void clearStraySlots() {
+    runs()
+        .forEach(
+            run -> {
+              byte[] scratch = new byte[Key.MAX_BYTES];
+              forEachLivePosition(
+                  run,
+                  position -> {
+                    if (!findsSoundEntry(position, scratch)) {
+                      index.set(position, Slot.EMPTY);
+                    }
+                  });
+            });
+  }
+
+  private boolean findsSoundEntry(long position, byte[] scratch) {
+    long slot = index.get(position);
+    int id = Slot.slab(slot);
+    int ordinal = Slot.ordinal(slot);
+    Slab slab = slabs.find(slot);
+    return slab != null
+        && ordinal < slab.count()
+        && !unsound.contains(Slot.of(0, id, ordinal, 0))
+        && index.locate(slab.keyHash(ordinal, scratch), id, ordinal) == position;
+  }
+
+  private IntStream runs() {
+    return IntStream.range(0, (index.buckets() + BUCKETS_A_RUN - 1) / BUCKETS_A_RUN).parallel();
+  }
+
+  /** Returns how many there were. */
+  private int forEachLivePosition(int run, LongConsumer action) {
+    long end = Index.start(Math.min(index.buckets(), (run + 1) * BUCKETS_A_RUN));
+    int live = 0;
+    for (long position = Index.start(run * BUCKETS_A_RUN); position < end; position += Long.BYTES) {
+      if (Slot.isLive(index.get(position))) {
+        action.accept(position);
+        live++;
+      }
+    }
+    return live;
+  }
+}

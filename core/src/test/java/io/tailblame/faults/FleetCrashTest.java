@@ -1,0 +1,164 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.internal.store.ArenaStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers that are killed together, and come back with their memory one by one. */
+class FleetCrashTest {
+  private static final List<String> NAMES = List.of("a", "b", "c");
+  private static final String KEY = "{g}dropped";
+  private static final String[] OTHERS =
+      IntStream.range(0, 30).mapToObj(rank -> "k" + rank).toArray(String[]::new);
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+  private final Map<String, ArenaStore> memories = new HashMap<>();
+
+  @BeforeEach
+  void fillEveryServer() {
+    NAMES.forEach(name -> cell.start(name, settings -> settings));
+    cell.join();
+    time.pass(5 * SECOND);
+    for (Server server : cell.servers.values()) {
+      server.send(origin, OTHERS);
+      server.read(origin, KEY);
+      time.pass(SECOND);
+    }
+  }
+
+  private Server server(String name) {
+    return cell.servers.get(name);
+  }
+
+  private void crash(List<String> names) {
+    names.forEach(name -> memories.put(name, cell.servers.remove(name).crash()));
+  }
+
+  /** Every server is killed as the drop is confirmed, with its frames still on the wire. */
+  private void dropAndCrashAll(String dropped) {
+    origin.writeUnannounced(KEY);
+    server("a").drop(origin, dropped);
+    server("a").engine.afterDropsLeave(() -> crash(NAMES));
+    time.pass(3 * SECOND);
+  }
+
+  private void restart(String... names) {
+    for (String name : names) {
+      cell.start(name, 1, memories.remove(name), settings -> settings).pool.setMembers(NAMES);
+    }
+  }
+
+  /** Any old value would also break the cell's invariants. */
+  private void assertNobodyServesTheOldValueFor(long nanos) {
+    for (long end = time.now() + nanos; time.now() < end; time.pass(100 * MS)) {
+      cell.servers.values().forEach(it -> assertThat(it.peek(origin, KEY)).doesNotContain("v0"));
+    }
+  }
+
+  private int hitsAt(String name) {
+    return server(name).peek(origin, OTHERS).size();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "{g}*"})
+  void aConfirmedDropOutlivesACrashOfEveryServer(String dropped) {
+    dropAndCrashAll(dropped);
+
+    restart("a", "b", "c");
+
+    assertNobodyServesTheOldValueFor(1500 * MS);
+    assertThat(NAMES).allMatch(name -> hitsAt(name) == OTHERS.length);
+    assertThat(server("c").read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void theOthersWithholdTheirEntriesUntilTheDroppingServerIsBack() {
+    dropAndCrashAll(KEY);
+    restart("b", "c");
+    assertNobodyServesTheOldValueFor(20 * SECOND);
+    assertThat(server("b").pool.isStarting()).as("it takes pages meanwhile").isFalse();
+
+    restart("a");
+
+    assertNobodyServesTheOldValueFor(2 * SECOND);
+    assertThat(NAMES).allMatch(name -> hitsAt(name) == OTHERS.length);
+  }
+
+  @Test
+  void aChangeThatTheFeedNamesGivesAWithheldEntryNoLease() {
+    dropAndCrashAll(KEY);
+    restart("b", "c");
+    time.pass(2 * SECOND);
+
+    origin.write(KEY);
+
+    assertNobodyServesTheOldValueFor(2 * SECOND);
+  }
+
+  @Test
+  void theWaitGoesOnThroughAnotherRestart() {
+    dropAndCrashAll(KEY);
+    restart("b", "c");
+    time.pass(2 * SECOND);
+
+    crash(List.of("b"));
+    memories.put("c", cell.servers.remove("c").stop());
+    restart("b", "c");
+
+    assertNobodyServesTheOldValueFor(10 * SECOND);
+  }
+
+  @Test
+  void aServerThatNeverReturnsCostsTheOthersTheirEntriesOnlyOnce() {
+    dropAndCrashAll(KEY);
+    restart("b", "c");
+    assertNobodyServesTheOldValueFor(70 * SECOND);
+    server("b").send(origin, OTHERS);
+    time.pass(SECOND);
+
+    crash(List.of("b", "c"));
+    restart("b", "c");
+
+    assertNobodyServesTheOldValueFor(2 * SECOND);
+    assertThat(hitsAt("b")).isEqualTo(OTHERS.length);
+  }
+
+  @Test
+  void onePeerThatLivedOnIsEnough() {
+    crash(List.of("a", "b"));
+    origin.writeUnannounced(KEY);
+    server("c").drop(origin, KEY);
+    time.pass(3 * SECOND);
+
+    restart("b");
+
+    assertNobodyServesTheOldValueFor(1500 * MS);
+    assertThat(hitsAt("b")).isEqualTo(OTHERS.length);
+  }
+
+  @Test
+  void aVerdictThatOneServerHeardOutlivesTheCrash() {
+    origin.writeUnannounced(KEY);
+    server("a").tellsNoVerdicts = true;
+    server("a").accusesFeeds = true;
+    time.pass(300 * MS);
+    crash(NAMES);
+    time.pass(3 * SECOND);
+
+    restart("a", "b", "c");
+
+    assertNobodyServesTheOldValueFor(20 * SECOND);
+  }
+}
