@@ -33,9 +33,9 @@ import redis.clients.jedis.exceptions.JedisDataException;
  * One Jedis connection, which is dialled again after it breaks, or once the audit has replaced the
  * process that it led to. Any other broken connection is the server's doing. For one thread.
  */
-public final class Client implements PageReader, AutoCloseable {
+public final class Client implements PageReader {
   /** Longer than any pause, so that a write is never both given up and applied later. */
-  private static final int TIMEOUT_MS = 20_000;
+  static final int TIMEOUT_MS = 20_000;
 
   private static final Pattern USE = Pattern.compile("backend_(\\w+):(.*)");
 

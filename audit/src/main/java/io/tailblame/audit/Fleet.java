@@ -163,6 +163,11 @@ public abstract class Fleet {
     return servers.stream().filter(server -> !server.embedded()).toList();
   }
 
+  /** The release that an upgrade starts on does not. */
+  public boolean servesHttpPages(Server server) {
+    return !server.embedded() && !choices.upgrading();
+  }
+
   public void checkPooled(List<Server> among) {
     leaks.checkPooled(among.stream().map(server -> server.child().name).toList());
   }

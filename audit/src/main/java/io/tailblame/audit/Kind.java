@@ -14,9 +14,14 @@ public enum Kind {
   PRODUCT(1, PageJudge.DEADLINE_MS, Map.of(Backend.RATES, 80, Backend.PRICES, 150)),
   SEARCH(1, 250, Map.of(Backend.CATALOG, 60, Backend.ORDERS, 120)),
   CHECKOUT(2, 1000, Map.of()),
-  CRAWLER(0, PageJudge.DEADLINE_MS, Map.of());
+  CRAWLER(0, PageJudge.DEADLINE_MS, Map.of()),
+  /** A request over HTTP that names no kind, and gives a deadline of its own. */
+  HURRIED(1, 400, PRODUCT.waitsMs);
 
-  public static final List<Kind> NAMED = List.of(PRODUCT, SEARCH, CHECKOUT, CRAWLER);
+  /** What any client can ask for. */
+  public static final List<Kind> ASKED = List.of(UNNAMED, PRODUCT, SEARCH, CHECKOUT, CRAWLER);
+
+  private static final List<Kind> NAMED = List.of(PRODUCT, SEARCH, CHECKOUT, CRAWLER);
 
   /** One of each priority, the least important first. */
   public static final List<Kind> RANKED = List.of(CRAWLER, PRODUCT, CHECKOUT);

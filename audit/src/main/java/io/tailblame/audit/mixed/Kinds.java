@@ -115,7 +115,7 @@ final class Kinds {
   }
 
   private void readEachKind() throws Exception {
-    read(List.of(Kind.values()));
+    read(Kind.ASKED);
   }
 
   /** Each page also needs a backend that is well. */

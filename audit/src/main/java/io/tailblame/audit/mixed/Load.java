@@ -9,6 +9,7 @@ import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History;
 import io.tailblame.audit.History.Budget;
 import io.tailblame.audit.History.Read;
+import io.tailblame.audit.HttpPages;
 import io.tailblame.audit.Key;
 import io.tailblame.audit.Kind;
 import io.tailblame.audit.PageReader;
@@ -119,13 +120,18 @@ final class Load extends Callers {
   }
 
   List<PageReader> readersOfEachSort(Server server) {
-    return server.embedded()
-        ? List.of(fleet.client(server))
-        : List.of(fleet.client(server), fleet.client(server).withWholeErrors());
+    List<PageReader> readers = new ArrayList<>(List.of(fleet.client(server)));
+    if (!server.embedded()) {
+      readers.add(fleet.client(server).withWholeErrors());
+    }
+    if (fleet.servesHttpPages(server)) {
+      readers.add(new HttpPages(server));
+    }
+    return readers;
   }
 
   private void readKinds(PageReader reader, boolean mayReadFresh, SplittableRandom random) {
-    List<Kind> kinds = fleet.hasKinds() ? List.of(Kind.values()) : List.of(Kind.UNNAMED);
+    List<Kind> kinds = fleet.hasKinds() ? Kind.ASKED : List.of(Kind.UNNAMED);
     while (running()) {
       Read read = mayReadFresh && random.nextInt(20) == 0 ? Read.SKIPPING : Read.PLAIN;
       history.pages.add(reader.read(read, kinds.get(random.nextInt(kinds.size())), page(random)));

@@ -9,11 +9,13 @@ import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Shortage;
+import io.tailblame.audit.HttpPages;
 import io.tailblame.audit.HttpService;
 import io.tailblame.audit.HttpService.Manner;
 import io.tailblame.audit.Key;
 import io.tailblame.audit.Kind;
 import io.tailblame.audit.PageJudge;
+import io.tailblame.audit.PageReader;
 import io.tailblame.audit.Striker;
 import io.tailblame.audit.Threads;
 import io.tailblame.audit.Threads.Task;
@@ -24,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * Asks one server for more than it can give, while the steady load goes on. No other fault is in
@@ -50,7 +53,7 @@ final class Overload {
   static void run(MixedFleet fleet, History history, SplittableRandom random) throws Exception {
     var overload = new Overload(fleet, history, random);
     makeRoom();
-    overload.surge(overload.striker.pick(fleet.sidecars()), List.of(Kind.UNNAMED));
+    overload.surge(overload.striker.pick(fleet.sidecars()), List.of(Kind.UNNAMED), fleet::client);
     makeRoom();
     overload.largeValues(overload.striker.pick(fleet.sidecars()));
   }
@@ -58,9 +61,13 @@ final class Overload {
   /** The same surge, with a third of its clients for each priority. */
   static void ofKinds(MixedFleet fleet, History history, SplittableRandom random) throws Exception {
     var overload = new Overload(fleet, history, random);
+    Server server = overload.striker.pick(fleet.sidecars());
     makeRoom();
-    Collection<Page> pages = overload.surge(overload.striker.pick(fleet.sidecars()), Kind.RANKED);
-    history.shortages.add(new Shortage("a surge", pages));
+    history.shortages.add(
+        new Shortage("a surge", overload.surge(server, Kind.RANKED, fleet::client)));
+    makeRoom();
+    history.shortages.add(
+        new Shortage("a surge over HTTP", overload.surge(server, Kind.RANKED, HttpPages::new)));
   }
 
   /** Lets the last fault's excuse run out, and empties this process's heap for a burst. */
@@ -74,7 +81,8 @@ final class Overload {
    * held to one core and the misses go to Redis, so that the server runs out of time well before
    * this process does.
    */
-  private Collection<Page> surge(Server server, List<Kind> kinds) throws Exception {
+  private Collection<Page> surge(Server server, List<Kind> kinds, Function<Server, PageReader> dial)
+      throws Exception {
     Collection<Page> pages = new ConcurrentLinkedQueue<>();
     var pageKeys = new AtomicInteger(FIRST_KEYS);
     var surging = new AtomicBoolean(true);
@@ -91,7 +99,7 @@ final class Overload {
       clients.add(
           () -> {
             Threads.sleep(random.nextDouble(1000));
-            try (Client client = fleet.client(server)) {
+            try (PageReader client = dial.apply(server)) {
               while (surging.get()) {
                 var ranks = random.ints(pageKeys.get(), 1, Backend.STOCK.keys + 1);
                 List<Key> keys = ranks.mapToObj(rank -> new Key(Backend.STOCK, rank)).toList();

@@ -7,7 +7,10 @@ import io.tailblame.audit.Client;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History;
 import io.tailblame.audit.History.Read;
+import io.tailblame.audit.HttpPages;
 import io.tailblame.audit.Key;
+import io.tailblame.audit.Kind;
+import io.tailblame.audit.PageReader;
 import io.tailblame.audit.Threads;
 import io.tailblame.audit.Writer;
 import java.util.Arrays;
@@ -76,6 +79,9 @@ final class TrialLoad extends Callers {
     List<Chaser> chasers = fleet.servers.stream().map(fleet::client).map(Chaser::new).toList();
     chasers.forEach(chaser -> begin(() -> chase(chaser)));
     fleet.servers.forEach(server -> begin(() -> sweep(fleet.client(server))));
+    fleet.servers.stream()
+        .filter(fleet::servesHttpPages)
+        .forEach(server -> begin(() -> sweep(new HttpPages(server))));
     startWriting(
         seeds,
         random ->
@@ -144,11 +150,11 @@ final class TrialLoad extends Callers {
         });
   }
 
-  private void sweep(Client client) {
+  private void sweep(PageReader client) {
     for (int at = 0; running(); at = (at + SWEEP_KEYS) % WATCHED_KEYS) {
       int first = backend == Backend.IMMUTABLE ? lastMade.get() - WRITTEN_KEYS : 1;
-      history.pages.addAll(
-          client.read(Read.PLAIN, List.of(Key.range(backend, first + at, SWEEP_KEYS))));
+      history.pages.add(
+          client.read(Read.PLAIN, Kind.UNNAMED, Key.range(backend, first + at, SWEEP_KEYS)));
       Threads.sleep(SWEEP_PERIOD_MS);
     }
   }
