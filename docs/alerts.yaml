@@ -59,6 +59,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Some servers cannot reach each other, so they share neither values nor drops. Check the firewall and --advertise.
+      - alert: TailblameNoRelay
+        expr: max(tailblame_fleet_condition_servers{condition="no_relay"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Servers are standing in for the relays. Check the relays.
       - alert: TailblameNoLeader
         expr: (sum(tailblame_fleet_leading) or vector(0)) == 0
         for: 1m

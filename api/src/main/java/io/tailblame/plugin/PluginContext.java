@@ -11,6 +11,14 @@ public interface PluginContext {
   /** Returns the id of this server or relay, which stays the same across restarts. */
   String processId();
 
+  /**
+   * Returns whether a server is opening this feed to stand in for the relays. Any server may do so
+   * for a while, so the feed must leave nothing behind at its backend.
+   */
+  default boolean standsIn() {
+    return false;
+  }
+
   Scheduler scheduler();
 
   /** Returns {@code resource}, which is closed when the backend is removed or the process stops. */

@@ -225,6 +225,16 @@ public final class Backend {
     hasChangeTable = true;
   }
 
+  /** Shows the operator a condition with this reason or, given null, ends that condition. */
+  @SuppressWarnings("exports") // It is for the server module.
+  public void note(Condition condition, @Nullable String reason) {
+    if (reason == null) {
+      recorder.end(condition);
+    } else {
+      recorder.begin(condition, reason);
+    }
+  }
+
   private void tickFeed() {
     if (hasChangeTable && (follower == null || feedAgeNanos() > Lease.USUAL_BOUND_NANOS)) {
       recorder.begin(

@@ -1,11 +1,11 @@
 package io.tailblame.server;
 
 import io.tailblame.BackendOpener;
-import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.server.OpenBackends.Plan;
+import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens the file's backends in a server's engine. */
-record EngineOpener(Engine engine, BackendOpener opener, @Nullable FeedClient relays)
+record EngineOpener(Engine engine, BackendOpener opener, @Nullable RelayedFeeds relays)
     implements OpenBackends.Opener {
   private static final Logger LOG = LoggerFactory.getLogger(EngineOpener.class);
 
@@ -39,12 +39,15 @@ record EngineOpener(Engine engine, BackendOpener opener, @Nullable FeedClient re
     ChangeFeed feed =
         switch (plan.route()) {
           case NONE -> null;
-          case RELAY -> Objects.requireNonNull(relays).feed(name).of(plan.connector().dataset());
+          case RELAY -> Objects.requireNonNull(relays).feed(plan);
           case DIRECT -> plan.connector().openFeed(wiring);
         };
     var ready = wiring.own(opener.open(plan.config().settings(source).withFeed(feed)));
     Backend backend = add.apply(ready.settings());
     wiring.own(() -> removeUnlessReplaced(backend));
+    if (relays != null && plan.route() == FeedRoute.RELAY) {
+      relays.allowStandIns(plan, wiring, backend);
+    }
     if (plan.connector().feedGrowsUnread()) {
       backend.noteChangeTable();
     }

@@ -3,7 +3,6 @@ package io.tailblame.server;
 import io.tailblame.BackendOpener;
 import io.tailblame.cluster.FleetMember;
 import io.tailblame.cluster.FleetSettings;
-import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.memory.CacheMemory;
 import io.tailblame.cluster.peer.Cell;
 import io.tailblame.engine.Backend;
@@ -54,9 +53,8 @@ final class FleetServer {
     engine = newEngine.apply(memory.store());
     engine.setPageKinds(fleet.pages());
     membership.identify(node.network());
-    FeedClient relays =
-        fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
     BackendOpener opener = node.own(new BackendOpener(engine.scheduler()));
+    RelayedFeeds relays = fleet.relays().isEmpty() ? null : new RelayedFeeds(node, opener);
     backends = node.own(new OpenBackends(node, new EngineOpener(engine, opener, relays)));
     node.own(engine); // Closing it keeps the entries, which closing each backend would discard.
     backends.match(plans);
@@ -64,6 +62,9 @@ final class FleetServer {
     waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
     member = node.own(FleetMember.join(engine, node.network(), membership, memory.policyFile()));
+    if (relays != null) {
+      relays.join(member.cell());
+    }
     waitWhile(engine::mayHaveMissedDrops);
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
     warnIfLeftOutOfPool(fleet);

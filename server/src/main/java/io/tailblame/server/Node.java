@@ -27,6 +27,15 @@ record Node(String id, Fleet fleet, Network network, Scheduler scheduler, Resour
 
   /** Returns what to lend to one backend, which keeps what it opens in {@code owner}. */
   Wiring wiring(String backend, Resources owner) {
+    return wiring(backend, owner, /* standsIn= */ false);
+  }
+
+  /** Returns the same for a feed that a server opens to stand in for the relays. */
+  Wiring standInsWiring(String backend, Resources owner) {
+    return wiring(backend, owner, /* standsIn= */ true);
+  }
+
+  private Wiring wiring(String backend, Resources owner, boolean standsIn) {
     return new Wiring() {
       @Override
       public String backend() {
@@ -36,6 +45,11 @@ record Node(String id, Fleet fleet, Network network, Scheduler scheduler, Resour
       @Override
       public String processId() {
         return id;
+      }
+
+      @Override
+      public boolean standsIn() {
+        return standsIn;
       }
 
       @Override

@@ -2,6 +2,7 @@ package io.tailblame.server;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.tailblame.plugin.StandInRule;
 import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.BackendSecrets;
 import io.tailblame.server.config.Connector;
@@ -22,9 +23,9 @@ final class OpenBackends implements AutoCloseable {
   private static final long NEW_NANOS = MINUTES.toNanos(1);
 
   /** A backend of the file, checked in full. */
-  record Plan(BackendConfig config, Connector connector, FeedRoute route) {
+  record Plan(BackendConfig config, Connector connector, FeedRoute route, StandInRule standIns) {
     boolean opensLike(Plan other) {
-      return route == other.route && config.hasSourceOf(other.config);
+      return route == other.route && standIns == other.standIns && config.hasSourceOf(other.config);
     }
 
     boolean readsLike(Plan other) {
@@ -67,7 +68,7 @@ final class OpenBackends implements AutoCloseable {
         // The edit lists relays, which this process dials only after a restart.
         route = connector.feed() == FeedRoute.DIRECT ? FeedRoute.DIRECT : FeedRoute.NONE;
       }
-      plans.put(config.name(), new Plan(config, connector, route));
+      plans.put(config.name(), new Plan(config, connector, route, config.standIns(connector)));
     }
     return plans;
   }

@@ -33,6 +33,14 @@ final class Resources implements AutoCloseable {
     return resource;
   }
 
+  /** Closes one of them now. */
+  void release(Resources part) {
+    synchronized (this) {
+      open.remove(part);
+    }
+    part.close();
+  }
+
   @Override
   public synchronized void close() {
     while (!open.isEmpty()) {

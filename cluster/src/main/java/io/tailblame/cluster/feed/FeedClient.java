@@ -1,5 +1,6 @@
 package io.tailblame.cluster.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +11,7 @@ import io.tailblame.cluster.feed.FeedCodec.ValueClaim;
 import io.tailblame.cluster.feed.Inquiry.Caller;
 import io.tailblame.cluster.feed.Inquiry.Fallback;
 import io.tailblame.cluster.feed.Inquiry.Subject;
+import io.tailblame.cluster.feed.Upstream.Sent;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
@@ -23,7 +25,6 @@ import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import io.tailblame.source.SelectiveFeed;
 import io.tailblame.time.Scheduler;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,10 @@ import org.jspecify.annotations.Nullable;
  * Reads the feeds of {@link FeedServer}s that all offer the same backends. Any thread may call it;
  * its state belongs to one event loop, where its futures complete.
  *
- * <p>It keeps a link to each server, and polls made together travel in one frame. It holds the
- * servers in a random order, and reads from the first. A backend moves on when that server fails,
- * gives old evidence or is slow, and tries the first again every few seconds. So a server that has
- * restarted or paused gets its share of readers back.
+ * <p>It keeps a link to each server, and polls made together travel in one frame. {@link Routes}
+ * lists the servers for each backend, and it reads from the first. A backend moves on when that
+ * server fails, gives old evidence or is slow, and tries the first again every few seconds. So a
+ * server that has restarted or paused gets its share of readers back.
  *
  * <p>A reset empties a cache, so it is passed on only once no server can go on from the position.
  * The exception is one that goes back: a server that can go on has then missed a restore.
@@ -79,20 +80,12 @@ public final class FeedClient implements AutoCloseable {
 
   private record Call(Subject subject, Caller caller) {}
 
-  /**
-   * A poll that waits for its answer.
-   *
-   * @param claimedFor if the poll is a claim, the answer that waits for its values
-   */
-  private record Sent(Inquiry inquiry, long nanos, Parts parts, @Nullable Changes claimedFor) {}
-
-  private final Transport transport;
+  final Transport transport;
+  final Routes routes;
   private final Transport.Endpoint dialer;
   private final String addresses;
   private final Queue<Call> calls = new ArrayBlockingQueue<>(FeedCodec.MAX_POLLS);
   private final AtomicBoolean gathering = new AtomicBoolean();
-  private final List<Server> servers = new ArrayList<>();
-  private final Map<Topic, Server> routes = new HashMap<>();
   private final Map<Subject, Inquiry> open = new HashMap<>();
   private final Allowance allowance = new Allowance();
   private long lastId;
@@ -108,9 +101,11 @@ public final class FeedClient implements AutoCloseable {
   /** Does the same on a transport whose timers and dialled links share one thread. */
   public FeedClient(Transport transport, List<Address> addresses) {
     this.transport = transport;
+    this.routes = new Routes(transport);
     this.returnedNanos = transport.nanos();
     this.addresses = addresses.toString();
-    this.dialer = transport.dial(addresses, FeedCodec.PROTOCOL, "reader", new Handler());
+    this.dialer =
+        transport.dial(addresses, FeedCodec.PROTOCOL, "reader", handler(/* ofRelays= */ true));
   }
 
   /**
@@ -158,13 +153,8 @@ public final class FeedClient implements AutoCloseable {
     if (nowNanos - returnedNanos > RETURN_NANOS) {
       returnedNanos = nowNanos;
       // A poll that is being repeated would start again at the servers that it has left.
-      routes
-          .keySet()
-          .retainAll(
-              open.values().stream()
-                  .filter(it -> it.polls > 1)
-                  .map(it -> it.subject.topic())
-                  .toList());
+      routes.returnAllBut(
+          open.values().stream().filter(it -> it.polls > 1).map(it -> it.subject.topic()).toList());
     }
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
       Inquiry inquiry = open.computeIfAbsent(call.subject(), Inquiry::new);
@@ -178,21 +168,26 @@ public final class FeedClient implements AutoCloseable {
 
   /** Adds a poll to the next frame for the backend's server. */
   private void poll(Inquiry inquiry) {
-    Server server = servers.isEmpty() ? null : route(inquiry);
+    Upstream server = routes.of(inquiry.subject.topic());
     if (server == null || server.waiting.size() >= FeedCodec.MAX_POLLS) {
-      giveUp(inquiry, server == null ? "no link to " + addresses : "too many polls are unanswered");
+      giveUp(inquiry, server == null ? noLink() : "too many polls are unanswered");
       return;
     }
     inquiry.polls++;
+    inquiry.lastAsked = server;
     inquiry.lastPollId = ++lastId;
     inquiry.activeNanos = transport.nanos();
-    inquiry.firstSentNanos.putIfAbsent(server.link, inquiry.activeNanos);
+    inquiry.firstSentNanos.putIfAbsent(server, inquiry.activeNanos);
     server.waiting.put(lastId, new Sent(inquiry, inquiry.activeNanos, new Parts(allowance), null));
     server.unsent.add(new Poll(lastId, inquiry.subject.topic(), inquiry.subject.since()));
   }
 
+  private String noLink() {
+    return "no link to " + addresses;
+  }
+
   private void flush() {
-    servers.forEach(Server::flush);
+    routes.flush();
     if (watch == null && !open.isEmpty()) {
       watch = transport.schedule(WATCH_NANOS, this::repeatSlowPolls);
     } else if (watch != null && open.isEmpty()) {
@@ -209,8 +204,15 @@ public final class FeedClient implements AutoCloseable {
         giveUp(inquiry, "");
         continue;
       }
-      int polls = inquiry.polls - pollsToPassOver(inquiry);
-      long backoffNanos = SLOW_NANOS << Math.min(Math.max(0, polls - 1), MAX_DOUBLINGS);
+      Topic topic = inquiry.subject.topic();
+      List<Upstream> servers = routes.list(topic);
+      int passedOver = pollsToPassOver(inquiry, servers);
+      int atWork = inquiry.polls - inquiry.refusals - passedOver;
+      // Once two have been silent, the rest may be too, and the lease leaves little time for each.
+      long backoffNanos =
+          passedOver > 1 && atWork == 0
+              ? Routes.SILENT_NANOS
+              : SLOW_NANOS << Math.min(Math.max(0, atWork - 1), MAX_DOUBLINGS);
       long patienceNanos = Math.max(backoffNanos, 2 * roundTripNanos);
       if (nowNanos - inquiry.activeNanos <= patienceNanos) {
         continue;
@@ -223,14 +225,18 @@ public final class FeedClient implements AutoCloseable {
         open.remove(inquiry.subject);
         continue;
       }
-      boolean enoughAsked = servers.size() > 1 && polls - inquiry.refusals >= MAX_ASKED_AT_ONCE;
-      if (enoughAsked
-          || (!servers.isEmpty()
-              && route(inquiry).isWorkingTowards(inquiry, nowNanos - patienceNanos))) {
+      boolean enoughAsked = servers.size() > 1 && atWork >= MAX_ASKED_AT_ONCE;
+      Upstream asked = requireNonNull(inquiry.lastAsked);
+      if (enoughAsked || asked.isWorkingTowards(inquiry, nowNanos - patienceNanos)) {
         continue;
       }
-      if (!servers.isEmpty()) {
-        leave(route(inquiry), inquiry);
+      Upstream unasked =
+          routes.firstOf(
+              servers.stream().filter(each -> !inquiry.firstSentNanos.containsKey(each)).toList());
+      if (unasked == null) {
+        routes.leave(asked, topic);
+      } else {
+        routes.moveTo(unasked, topic);
       }
       poll(inquiry);
     }
@@ -240,32 +246,18 @@ public final class FeedClient implements AutoCloseable {
   /**
    * Returns how many servers have been silent since they were asked, if any has yet to be asked.
    */
-  private int pollsToPassOver(Inquiry inquiry) {
-    int silent = 0;
-    boolean anyLeft = false;
-    for (Server server : servers) {
-      Long sentNanos = inquiry.firstSentNanos.get(server.link);
-      if (sentNanos == null) {
-        anyLeft = true;
-      } else if (server.heardNanos < sentNanos) {
-        silent++;
-      }
+  private static int pollsToPassOver(Inquiry inquiry, List<Upstream> servers) {
+    if (servers.stream().allMatch(inquiry.firstSentNanos::containsKey)) {
+      return 0;
     }
-    return anyLeft ? silent : 0;
+    return (int)
+        inquiry.firstSentNanos.entrySet().stream()
+            .filter(sent -> sent.getKey().heardNanos < sent.getValue())
+            .filter(sent -> !inquiry.refusedBy.contains(sent.getKey()))
+            .count();
   }
 
-  private Server route(Inquiry inquiry) {
-    return routes.computeIfAbsent(inquiry.subject.topic(), topic -> servers.get(0));
-  }
-
-  private void leave(Server server, Inquiry inquiry) {
-    if (!servers.isEmpty()) {
-      Server next = servers.get((servers.indexOf(server) + 1) % servers.size());
-      routes.replace(inquiry.subject.topic(), server, next);
-    }
-  }
-
-  private void answered(Server by, Sent sent, Changes changes) {
+  private void answered(Upstream by, Sent sent, Changes changes) {
     Inquiry inquiry = sent.inquiry();
     Position since = inquiry.subject.since();
     if (changes.from() == null && since != null && !since.isAfter(changes.to())) {
@@ -283,10 +275,12 @@ public final class FeedClient implements AutoCloseable {
       }
       refused(by, inquiry, "");
     } else if (open.remove(inquiry.subject, inquiry)) {
-      roundTripNanos = Math.min(transport.nanos() - sent.nanos(), SLOW_NANOS << MAX_DOUBLINGS);
-      routes.put(inquiry.subject.topic(), by);
+      // A stand-in holds a poll while it opens the feed, which says nothing of the next poll.
+      long mostNanos = by.isRelay ? SLOW_NANOS << MAX_DOUBLINGS : roundTripNanos;
+      roundTripNanos = Math.min(transport.nanos() - sent.nanos(), mostNanos);
+      routes.servedBy(by.link, inquiry.subject.topic());
       if (!changes.more() && changes.ageNanos() > OLD_EVIDENCE_NANOS - roundTripNanos) {
-        leave(by, inquiry);
+        routes.leave(by, inquiry.subject.topic());
       }
       inquiry.answer(changes, sent.nanos());
     }
@@ -301,23 +295,36 @@ public final class FeedClient implements AutoCloseable {
   }
 
   /** Tries the next server, unless one is being tried already or all have refused. */
-  private void refused(Server by, Inquiry inquiry, String reason) {
+  private void refused(Upstream by, Inquiry inquiry, String reason) {
     if (!inquiry.equals(open.get(inquiry.subject))) {
       return;
     }
     inquiry.refusals++;
-    inquiry.refusedBy.add(by.link);
-    Server next =
-        servers.stream()
-            .filter(server -> !inquiry.refusedBy.contains(server.link))
-            .findFirst()
-            .orElse(null);
+    inquiry.refusedBy.add(by);
+    if (by.isRelay) {
+      inquiry.relaysFailure = reason;
+    }
+    boolean relaysWillDo =
+        by.isRelay && inquiry.old != null && inquiry.old.changes().ageNanos() <= OLD_EVIDENCE_NANOS;
+    Upstream next =
+        routes.firstOf(
+            routes.list(inquiry.subject.topic()).stream()
+                .filter(server -> !inquiry.refusedBy.contains(server))
+                .filter(server -> server.isRelay || !relaysWillDo)
+                .toList());
     if (next == null) {
-      giveUp(inquiry, reason);
+      giveUp(inquiry, by.isRelay ? reason : withStandInsFailure(inquiry, by, reason));
     } else if (inquiry.refusals == inquiry.polls) {
-      routes.put(inquiry.subject.topic(), next);
+      routes.moveTo(next, inquiry.subject.topic());
       poll(inquiry);
     }
+  }
+
+  private String withStandInsFailure(Inquiry inquiry, Upstream standIn, String reason) {
+    String ofRelays = inquiry.relaysFailure.isEmpty() ? noLink() : inquiry.relaysFailure;
+    return ofRelays.equals(reason)
+        ? reason
+        : "%s; and %s cannot stand in: %s".formatted(ofRelays, standIn.link.remoteName(), reason);
   }
 
   /** Passes on the best answer if there was any, and stays with the server that gave it. */
@@ -330,9 +337,7 @@ public final class FeedClient implements AutoCloseable {
       inquiry.fail(reason);
       return;
     }
-    servers.stream()
-        .filter(server -> server.link.equals(best.from()))
-        .forEach(server -> routes.put(inquiry.subject.topic(), server));
+    routes.servedBy(best.from(), inquiry.subject.topic());
     inquiry.answer(best.changes(), best.sentNanos());
   }
 
@@ -341,50 +346,27 @@ public final class FeedClient implements AutoCloseable {
     dialer.close();
   }
 
-  private static final class Server {
-    final Link link;
-    final FeedCodec codec = new FeedCodec();
-    final Map<Long, Sent> waiting = new HashMap<>();
-    final List<Poll> unsent = new ArrayList<>();
-    long heardNanos;
-    long answeredNanos;
-    long newestAnsweredId;
-
-    Server(Link link, long openedNanos) {
-      this.link = link;
-      heardNanos = openedNanos;
-      answeredNanos = openedNanos;
-    }
-
-    /** A server takes polls in order, so one that it has gone past is stuck and not queued. */
-    boolean isWorkingTowards(Inquiry inquiry, long sinceNanos) {
-      return answeredNanos - sinceNanos >= 0 && newestAnsweredId < inquiry.lastPollId;
-    }
-
-    @Nullable Position asked(long id) {
-      Sent sent = waiting.get(id);
-      return sent == null ? null : sent.inquiry().subject.since();
-    }
-
-    void flush() {
-      if (!unsent.isEmpty()) {
-        link.send(8 * unsent.size(), out -> codec.writePolls(out, unsent));
-        unsent.clear();
-      }
-    }
+  /** Returns what takes the answers on its links to relays, or else to stand-ins. */
+  LinkHandler handler(boolean ofRelays) {
+    return new Handler(ofRelays);
   }
 
   private final class Handler implements LinkHandler {
-    /** Keeps the servers in a random order, so that readers spread over them. */
+    private final boolean ofRelays;
+
+    Handler(boolean ofRelays) {
+      this.ofRelays = ofRelays;
+    }
+
     @Override
     public void opened(Link link) {
-      servers.add(transport.randomBelow(servers.size() + 1), new Server(link, transport.nanos()));
+      routes.opened(link, ofRelays);
     }
 
     @Override
     public void received(Link link, ByteBuf frame) {
-      Server server = server(link);
-      server.heardNanos = transport.nanos();
+      Upstream server = routes.at(link);
+      server.heard(transport.nanos());
       for (Answer answer : FeedCodec.readAnswers(frame, server::asked)) {
         server.answeredNanos = server.heardNanos;
         take(server, answer);
@@ -392,7 +374,7 @@ public final class FeedClient implements AutoCloseable {
       flush();
     }
 
-    private void take(Server server, Answer answer) {
+    private void take(Upstream server, Answer answer) {
       Sent sent = server.waiting.get(answer.id());
       if (sent == null) {
         throw new IllegalArgumentException("an answer came that was not asked for");
@@ -421,7 +403,7 @@ public final class FeedClient implements AutoCloseable {
     /**
      * The poll counts as unanswered until its values come, so a slow claim is repeated elsewhere.
      */
-    private void claimValues(Server server, Sent sent, long pollId, Changes changes) {
+    private void claimValues(Upstream server, Sent sent, long pollId, Changes changes) {
       Inquiry inquiry = sent.inquiry();
       List<Integer> wanted =
           changes.keys().stream()
@@ -442,18 +424,12 @@ public final class FeedClient implements AutoCloseable {
 
     @Override
     public void closed(Link link) {
-      Server server = server(link);
-      servers.remove(server);
-      routes.values().removeIf(server::equals);
+      Upstream server = routes.closed(link);
       for (Sent sent : server.waiting.values()) {
         sent.parts().close();
         refused(server, sent.inquiry(), "the link closed");
       }
       flush();
-    }
-
-    private Server server(Link link) {
-      return servers.stream().filter(server -> server.link.equals(link)).findFirst().orElseThrow();
     }
   }
 }

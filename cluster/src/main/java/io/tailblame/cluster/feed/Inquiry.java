@@ -44,11 +44,11 @@ final class Inquiry {
   final Subject subject;
   private final List<Caller> callers = new ArrayList<>();
 
-  /** The links whose servers have failed it, or could not go on from its position. */
-  final Set<Link> refusedBy = new HashSet<>();
+  /** The servers that have failed it, or could not go on from its position. */
+  final Set<Upstream> refusedBy = new HashSet<>();
 
-  /** When it was first sent on each link. */
-  final Map<Link, Long> firstSentNanos = new HashMap<>();
+  /** When it was first sent to each server. */
+  final Map<Upstream, Long> firstSentNanos = new HashMap<>();
 
   /** The first reset that it got. */
   @Nullable Fallback reset;
@@ -56,9 +56,13 @@ final class Inquiry {
   /** The freshest answer that it got with no keys and old evidence. */
   @Nullable Fallback old;
 
+  /** Why the last relay failed it, or an empty text. */
+  String relaysFailure = "";
+
   int polls;
   int refusals;
   long lastPollId;
+  @Nullable Upstream lastAsked;
 
   /** When its latest poll was sent, or a part of an answer came. */
   long activeNanos;

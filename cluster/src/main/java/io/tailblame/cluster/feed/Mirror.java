@@ -2,6 +2,7 @@ package io.tailblame.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.source.ChangeFeed;
@@ -9,6 +10,7 @@ import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +47,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   private final String backend;
   private final ChangeFeed upstream;
   private final Scheduler scheduler;
-  private final RelayLog log = new RelayLog(MemoryBudget.PROCESS.logs());
+  private final RelayLog log;
 
   /** Why the upstream has long been failing. Readers that have caught up are told. */
   private volatile @Nullable Throwable lastingFailure;
@@ -58,7 +60,8 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
 
   private volatile long answeredNanos;
 
-  private Mirror(String backend, ChangeFeed upstream, Scheduler scheduler) {
+  private Mirror(String backend, ChangeFeed upstream, Scheduler scheduler, LogWindow window) {
+    this.log = new RelayLog(window);
     this.backend = backend;
     this.upstream = upstream;
     this.scheduler = scheduler;
@@ -67,7 +70,12 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
 
   /** Starts to poll {@code upstream}, one request at a time. */
   public static Mirror follow(String backend, ChangeFeed upstream, Scheduler scheduler) {
-    Mirror mirror = new Mirror(backend, upstream, scheduler);
+    return follow(backend, upstream, scheduler, MemoryBudget.PROCESS.logs());
+  }
+
+  /** Does the same, and keeps only the changes that fit a window. */
+  static Mirror follow(String backend, ChangeFeed upstream, Scheduler scheduler, LogWindow window) {
+    Mirror mirror = new Mirror(backend, upstream, scheduler, window);
     scheduler.schedule(0, mirror::poll);
     return mirror;
   }
@@ -164,6 +172,19 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
       warned = true;
       LOG.warn("The feed of {} is silent: {}", backend, String.valueOf(failure.getCause()));
     }
+  }
+
+  /** Returns the age of its evidence, or {@link Changes#NO_EVIDENCE}. */
+  long ageNanos() {
+    return log.ageNanos(scheduler);
+  }
+
+  /** Returns why the upstream has long been failing, or null if it has not. */
+  @Nullable String lastingFailure() {
+    Throwable failure = lastingFailure;
+    return failure == null
+        ? null
+        : Objects.requireNonNullElse(failure.getMessage(), "the feed does not answer");
   }
 
   @Override

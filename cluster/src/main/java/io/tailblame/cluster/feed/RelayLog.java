@@ -132,7 +132,7 @@ final class RelayLog {
         .withValues(PackedValues.join(carried));
   }
 
-  private long ageNanos(Clock clock) {
+  synchronized long ageNanos(Clock clock) {
     return confirmedNanos == NEVER || confirmedNanos < clock.wokeNanos()
         ? Changes.NO_EVIDENCE
         : Math.max(0, clock.nanos() - confirmedNanos);

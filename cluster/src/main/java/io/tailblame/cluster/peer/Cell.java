@@ -35,6 +35,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class Cell implements AutoCloseable {
   private final Router router;
   private final Pool pool;
   private final Membership membership;
+  private final FeedLinks feedLinks = new FeedLinks();
 
   private final Listener listener;
   private final Address advertised;
@@ -235,6 +237,16 @@ public final class Cell implements AutoCloseable {
     }
   }
 
+  /**
+   * Lends its links with its peers to a handler of feeds. Call it once.
+   *
+   * @param feeds makes the handler from this server's name and failure domain
+   */
+  public void lendLinksTo(BiFunction<String, String, LinkHandler> feeds) {
+    LinkHandler handler = feeds.apply(self, ServerId.failureDomainOf(seat.cell()));
+    loop.execute(() -> feedLinks.lendTo(handler));
+  }
+
   /** Returns the server through which its requests go, or null if they go direct. */
   public @Nullable String hub() {
     return router.hubName();
@@ -333,6 +345,7 @@ public final class Cell implements AutoCloseable {
         ControlCodec.writePolicy(policy, engine.policy());
         router.send(opened, Records.POLICY, 0, policy);
       }
+      feedLinks.opened(link);
     }
 
     private void sayHello(PeerLink link) {
@@ -377,6 +390,8 @@ public final class Cell implements AutoCloseable {
           membership.hearOf(Wire.readText(member), itsCell, Wire.readAddress(member));
         }
         case Records.CONTACT -> hearOfContact(frame.slice(frame.readerIndex(), length));
+        case Records.FEED ->
+            feedLinks.received(link.link, frame.slice(frame.readerIndex(), length));
         case Records.POLICY ->
             peerPolicies.accept(ControlCodec.readPolicy(frame.slice(frame.readerIndex(), length)));
         default -> throw new IllegalArgumentException("there is no record of kind " + kind);
@@ -459,6 +474,7 @@ public final class Cell implements AutoCloseable {
         pool.unreachable(link.remoteName());
       }
       memberChanged(closed.peer);
+      feedLinks.closed(link);
     }
   }
 }

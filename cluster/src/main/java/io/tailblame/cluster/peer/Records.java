@@ -58,6 +58,9 @@ final class Records {
    */
   static final byte CONTACT = 11;
 
+  /** A message between the feeds of the two ends, since format 4. */
+  static final byte FEED = 12;
+
   static final int FORMAT = 4;
 
   /** That of release 0.8.0. */

@@ -36,7 +36,13 @@ public enum Condition {
   FEED_FAILING("has a feed that fails"),
 
   /** Its server has no link with some servers that a controller hears. Only reports have it. */
-  PEERS_UNREACHED("shares neither values nor drops with some peers");
+  PEERS_UNREACHED("shares neither values nor drops with some peers"),
+
+  /** Its feed comes from servers that stand in for the relays. */
+  NO_RELAY("has its feed from stand-ins, and not from a relay"),
+
+  /** Its server should read the feed to stand in for the relays, and cannot. */
+  CANNOT_STAND_IN("has a stand-in for the relays that cannot read its feed");
 
   /** Those that raise a notice. */
   public static final List<Condition> NOTICED =

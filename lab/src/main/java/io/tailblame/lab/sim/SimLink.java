@@ -1,7 +1,6 @@
 package io.tailblame.lab.sim;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,6 +9,7 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Pulse;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -23,20 +23,19 @@ import org.jspecify.annotations.Nullable;
  * Pulse} as a real one.
  */
 final class SimLink implements Link {
-  private static final long BEAT_NANOS = MILLISECONDS.toNanos(Pulse.BEAT_MILLIS);
-
   /**
    * A process, and what it does with a link.
    *
    * @param name what it calls itself to the other end
+   * @param links gets each of its links that opens, and must have those {@link #beat}
    */
-  record Party(Host machine, Host process, String name, LinkHandler handler) {}
+  record Party(Host machine, Host process, String name, LinkHandler handler, List<SimLink> links) {}
 
   private final Party own;
   private final Protocol protocol;
   private final LongPredicate reachable;
   private final Pulse pulse = new Pulse();
-  private final Queue<Consumer<SimLink>> unsent = new ArrayDeque<>();
+  private final Queue<Consumer<SimLink>> unsent = new ArrayDeque<>(1);
   private @Nullable SimLink other;
   private boolean closed;
 
@@ -62,23 +61,19 @@ final class SimLink implements Link {
   private void open(SimLink otherEnd) {
     other = otherEnd;
     own.handler().opened(this);
-    own.process().schedule(BEAT_NANOS, this::beat);
+    own.links().add(this);
   }
 
   boolean isOpen() {
     return other != null && !closed;
   }
 
-  private void beat() {
-    if (closed) {
-      return;
-    }
+  void beat() {
     switch (pulse.beat()) {
       case CLOSING -> close();
       case HEARTBEAT -> post(end -> end.pulse.heard(false));
       case NOTHING -> flush();
     }
-    own.process().schedule(BEAT_NANOS, this::beat);
   }
 
   /** Has the other end take a message, after all that this end has sent before. */

@@ -1,10 +1,14 @@
 package io.tailblame.lab.sim;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Protocol;
+import io.tailblame.cluster.link.Pulse;
 import io.tailblame.cluster.link.Transport;
 import io.tailblame.lab.sim.SimLink.Party;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -13,11 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's timers and links, in virtual time. Only that process's machine may call it. */
 final class SimTransport implements Transport {
-  /**
-   * A link that is not open is dialled again in half of this time to all of it, as a real one soon
-   * is.
-   */
-  private static final long REDIAL_NANOS = 1_000_000_000;
+  /** A real link that is not open is also dialled again about this often. */
+  private static final long BEAT_NANOS = MILLISECONDS.toNanos(Pulse.BEAT_MILLIS);
 
   /** An address on a machine, at which one process after another may listen. */
   static final class Socket {
@@ -43,12 +44,29 @@ final class SimTransport implements Transport {
   private final Host process;
   private final SplittableRandom random;
   private final Function<Address, Way> ways;
+  private final List<SimLink> links = new ArrayList<>();
+  private final List<Dialling> diallings = new ArrayList<>();
 
   SimTransport(Host machine, Host process, SplittableRandom random, Function<Address, Way> ways) {
     this.machine = machine;
     this.process = process;
     this.random = random;
     this.ways = ways;
+    machine.schedule(BEAT_NANOS, this::beat);
+  }
+
+  /** One timer serves all of a process's links, of which a large fleet has a million. */
+  private void beat() {
+    links.removeIf(link -> !link.isOpen());
+    if (process.isDead()) {
+      links.forEach(SimLink::close);
+      return;
+    }
+    if (process.running()) {
+      links.forEach(SimLink::beat);
+      diallings.forEach(Dialling::check);
+    }
+    machine.schedule(BEAT_NANOS, this::beat);
   }
 
   @Override
@@ -74,18 +92,19 @@ final class SimTransport implements Transport {
   @Override
   public Endpoint dial(
       List<Address> addresses, Protocol protocol, String name, LinkHandler handler) {
-    Party party = new Party(machine, process, name, handler);
+    Party party = new Party(machine, process, name, handler, links);
     List<Dialling> all =
         addresses.stream()
             .map(address -> new Dialling(party, protocol, ways.apply(address)))
             .toList();
+    diallings.addAll(all);
     return () -> all.forEach(Dialling::close);
   }
 
   @Override
   public Port listen(Address address, Protocol protocol, String name, LinkHandler handler) {
     Socket socket = ways.apply(address).to();
-    socket.listener = new Party(machine, process, name, handler);
+    socket.listener = new Party(machine, process, name, handler, links);
     return new Port() {
       @Override
       public Address address() {
@@ -105,17 +124,17 @@ final class SimTransport implements Transport {
     private final Protocol protocol;
     private final Way way;
     private SimLink link;
-    private Timer next;
+    private long dialledNanos;
 
     Dialling(Party party, Protocol protocol, Way way) {
       this.party = party;
       this.protocol = protocol;
       this.way = way;
       link = connect();
-      next = checkLater();
     }
 
     private SimLink connect() {
+      dialledNanos = nanos();
       SimLink dialled = new SimLink(party, protocol, way.open());
       if (way.open().test(nanos())) {
         machine.send(Task.of(way.to().machine, () -> way.to().accept(dialled)), nanos());
@@ -123,20 +142,15 @@ final class SimTransport implements Transport {
       return dialled;
     }
 
-    private Timer checkLater() {
-      return schedule(random.nextLong(REDIAL_NANOS / 2, REDIAL_NANOS), this::check);
-    }
-
     private void check() {
-      if (!link.isOpen()) {
+      if (!link.isOpen() && nanos() - dialledNanos > BEAT_NANOS / 2) {
         link.close();
         link = connect();
       }
-      next = checkLater();
     }
 
     void close() {
-      next.cancel();
+      diallings.remove(this);
       link.close();
     }
   }

@@ -178,7 +178,7 @@ public final class SimulateCommand implements Callable<Integer> {
       Optional.ofNullable(flags.report()).ifPresent(simulation::reportTo);
       System.out.println(Window.HEADER);
       Summary summary = simulation.run(window -> System.out.println(window.line()));
-      return finish(scenario, summary, simulation.healthyServers(), before);
+      return finish(scenario, summary, simulation, before);
     }
   }
 
@@ -215,9 +215,15 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private int finish(
-      Scenario scenario, Summary all, @Nullable Summary healthy, @Nullable Summary before)
+      Scenario scenario, Summary all, Simulation simulation, @Nullable Summary before)
       throws IOException {
     Map<String, Object> extra = new LinkedHashMap<>();
+    if (simulation.mostStandIns() > 0) {
+      System.out.printf(
+          "%nAt most %d servers stood in for the relays of one feed.%n", simulation.mostStandIns());
+      extra.put("most_stand_ins", simulation.mostStandIns());
+    }
+    Summary healthy = simulation.healthyServers();
     if (healthy != null) {
       System.out.printf(
           "%nCounting only the pages of healthy servers, %s%% of windows were over the goal.%n",

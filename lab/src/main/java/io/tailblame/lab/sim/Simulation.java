@@ -28,6 +28,7 @@ public final class Simulation {
   private final int threads;
   private final SimControl control;
   private final Balancer balancer;
+  private final SimFeeds feeds;
   private final List<SimBackend> backends = new ArrayList<>();
   private final List<SimServer> servers = new ArrayList<>();
   private long fetches;
@@ -47,7 +48,7 @@ public final class Simulation {
     for (int index = 0; index < scenario.backends().size(); index++) {
       backends.add(new SimBackend(world, time, index, workload));
     }
-    SimFeeds feeds = new SimFeeds(world, time, backends);
+    feeds = new SimFeeds(world, time, backends);
     Directory directory = new Directory();
     Map<Integer, SimCell> cells = new HashMap<>();
     for (int index = 0; index < scenario.servers(); index++) {
@@ -60,6 +61,7 @@ public final class Simulation {
       SimServer server =
           new SimServer(world, time.newServer(), index, backends, feeds, cell, control);
       servers.add(server);
+      feeds.add(server.machine);
       cell.add(server);
       control.add(server);
     }
@@ -100,6 +102,11 @@ public final class Simulation {
    */
   public @Nullable Summary healthyServers() {
     return world.healthyScores == null ? null : world.healthyScores.summary(verdict());
+  }
+
+  /** Returns, after the run, the most servers that stood in for one feed's relays at once. */
+  public int mostStandIns() {
+    return feeds.mostStandIns();
   }
 
   private void countTraffic(long nanos) {

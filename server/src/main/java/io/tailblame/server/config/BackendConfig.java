@@ -2,6 +2,7 @@ package io.tailblame.server.config;
 
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.plugin.StandInRule;
 import io.tailblame.source.Source;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -19,6 +20,12 @@ public final class BackendConfig {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,4})?) *%");
 
+  private enum StandInChoice {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
   private final Field item;
   private final String name;
   private final FeedConfig feed;
@@ -27,6 +34,7 @@ public final class BackendConfig {
   private final @Nullable Integer maxFetches;
   private final @Nullable Long fetchLifetimeNanos;
   private final boolean refresh;
+  private final StandInChoice standIns;
   private final BackendRule rule;
 
   BackendConfig(Field item, long fleetDeadlineNanos, boolean fleetPools) {
@@ -42,6 +50,7 @@ public final class BackendConfig {
     fetchLifetimeNanos =
         item.get("fetch_lifetime").ifPresent(field -> field.durationNanos("1ms", "10m"));
     refresh = item.get("refresh").or("true").flag();
+    standIns = item.get("stand_ins").or("auto").choice(StandInChoice.class);
     rule =
         readRule(item)
             .withDeadlineNanos(deadlineNanos)
@@ -72,6 +81,23 @@ public final class BackendConfig {
   /** Returns how this backend's changes reach servers: through relays if the fleet has any. */
   public FeedRoute route(Connector connector, boolean hasRelays) {
     return feed.route(connector.feed(), hasRelays);
+  }
+
+  /** Returns when servers read its feed to stand in for the relays. */
+  public StandInRule standIns(Connector connector) {
+    if (standIns == StandInChoice.ALWAYS && connector.standIns() == StandInRule.NEVER) {
+      throw item.get("stand_ins").error("this backend has no feed that a server may read");
+    }
+    return switch (standIns) {
+      case AUTO -> connector.standIns();
+      case ALWAYS -> StandInRule.ALWAYS;
+      case NEVER -> StandInRule.NEVER;
+    };
+  }
+
+  /** Returns the URL that its feed connects to, without options, or an empty text. */
+  public String feedOrigin() {
+    return feed.origin(item.get("source"));
   }
 
   /** Returns the engine's settings for it, as yet with no feed. */

@@ -1,5 +1,6 @@
 package io.tailblame.server.config;
 
+import io.tailblame.plugin.StandInRule;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 
@@ -23,9 +24,17 @@ public interface Connector {
     return false;
   }
 
+  /** Returns when servers that stand in for the relays read its feed. */
+  default StandInRule standIns() {
+    return feed() == FeedRoute.DIRECT ? StandInRule.ON_DEMAND : StandInRule.NEVER;
+  }
+
   /** Opens the path for fetches. Servers call this. */
   Source openSource(Wiring wiring);
 
-  /** Opens the backend's own feed. A relay calls this, or a server if the route is direct. */
+  /**
+   * Opens the backend's own feed. A relay or a stand-in calls this, or any server if the route is
+   * direct.
+   */
   ChangeFeed openFeed(Wiring wiring);
 }

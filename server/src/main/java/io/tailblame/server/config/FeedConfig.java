@@ -1,8 +1,12 @@
 package io.tailblame.server.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.source.ChangeFeed;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backend's {@code feed} field. It is the route of the source's own feed, the word {@code
@@ -55,6 +59,17 @@ final class FeedConfig {
   Field databaseUrl() {
     Field database = field.get("database");
     return (database.isMapping() ? database : field).get("url");
+  }
+
+  /** See {@link BackendConfig#feedOrigin}. */
+  String origin(Field source) {
+    Object section = field.isMapping() ? field.plain() : source.plain();
+    Object url = valueIn(requireNonNullElse(valueIn(section, "database"), section), "url");
+    return url instanceof String text ? text.replaceFirst("\\?.*", "") : "";
+  }
+
+  private static @Nullable Object valueIn(Object section, String name) {
+    return section instanceof Map<?, ?> fields ? fields.get(name) : null;
   }
 
   /** See {@link BackendConfig#route}. */

@@ -5,7 +5,7 @@ public enum FeedRoute {
   /** They do not, so an entry is served for under 2 s. */
   NONE,
 
-  /** Relays read the backend's feed, and servers read the relays. */
+  /** Relays read the backend's feed, and servers read the relays, or their stand-ins. */
   RELAY,
 
   /** Each server reads the backend's feed. */

@@ -3,6 +3,7 @@ package io.tailblame.server.config;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.plugin.ConfiguredFeed;
+import io.tailblame.plugin.StandInRule;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import java.util.function.Function;
@@ -27,6 +28,11 @@ record PluggedConnector(Function<Wiring, Source> sources, @Nullable ConfiguredFe
   @Override
   public boolean feedGrowsUnread() {
     return changes != null && changes.growsUnread();
+  }
+
+  @Override
+  public StandInRule standIns() {
+    return changes == null ? StandInRule.NEVER : changes.standIns();
   }
 
   @Override

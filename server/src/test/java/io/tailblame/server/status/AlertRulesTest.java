@@ -80,6 +80,18 @@ class AlertRulesTest {
     assertFiring(status, "alertname='TailblamePeersUnreached'");
   }
 
+  @Test
+  void aFeedFromStandInsRaisesAWarningAndAnAlert() throws Exception {
+    var json = (ObjectNode) new ObjectMapper().readTree(Json.write(fleet.run(15)));
+    json.withObject("/backends/stock/conditions/" + Condition.NO_RELAY.label())
+        .put("servers", 3)
+        .put("reason", "check the relays");
+    Status status = Json.read(json.toString());
+
+    assertThat(status.describe()).containsPattern("WARNING.*stand-ins.* on 3 of 3 servers");
+    assertFiring(status, "alertname='TailblameNoRelay'");
+  }
+
   private void assertFiring(String... alerts) throws Exception {
     assertFiring(fleet.run(15), alerts);
   }

@@ -3,6 +3,7 @@ package io.tailblame.sources.kafka;
 import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.FeedPlugin;
 import io.tailblame.plugin.Setting;
+import io.tailblame.plugin.StandInRule;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenFeed;
 import java.time.Duration;
@@ -49,7 +50,7 @@ public final class KafkaPlugin implements FeedPlugin {
         feed.get("database")
             .find("password")
             .ifPresent(password -> changes.password(password.secret()));
-        yield configured(changes.dataset(), changes::openFeed);
+        yield configured(changes.dataset(), changes::openFeed).withStandIns(StandInRule.ALWAYS);
       }
       default -> throw feed.get("proof").error(CHOICES);
     };

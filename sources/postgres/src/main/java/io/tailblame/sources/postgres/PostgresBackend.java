@@ -239,12 +239,18 @@ public final class PostgresBackend implements SqlBackend {
 
   /** Returns a feed that connects in the background, and again whenever it must. */
   public OpenFeed openFeed() {
+    return openFeed(/* standsIn= */ false);
+  }
+
+  /** A stand-in for the relays takes only a spare slot, which goes with its connection. */
+  OpenFeed openFeed(boolean standsIn) {
     if (keyColumns.isEmpty()) {
       throw new IllegalStateException("a feed needs tables to watch");
     }
     Database database = new Database(requireNonNullElse(feedUrl, url), user, password);
     Watch watch = new Watch(requiredQuery(), keyColumns, publication, session());
     Progress progress = new Progress();
+    progress.spare = standsIn ? new SpareSlots() : null;
     return Follower.start(
         database.toString(), log -> new Replication(database, watch, log, progress));
   }

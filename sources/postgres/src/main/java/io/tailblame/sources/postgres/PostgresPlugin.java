@@ -2,11 +2,13 @@ package io.tailblame.sources.postgres;
 
 import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.Setting;
+import io.tailblame.plugin.StandInRule;
 import io.tailblame.sources.support.sql.SqlSourcePlugin;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code type: postgres}. Only relays read its replication feed, since each reader takes a slot.
+ * {@code type: postgres}. Only relays and their stand-ins read its replication feed, since each
+ * reader takes a slot.
  */
 public final class PostgresPlugin extends SqlSourcePlugin<PostgresBackend> {
   static final String EXAMPLE_URL = "jdbc:postgresql://host/database";
@@ -49,6 +51,9 @@ public final class PostgresPlugin extends SqlSourcePlugin<PostgresBackend> {
     return source.get("watch").entries().isEmpty()
         ? null
         : new ConfiguredFeed(
-            backend.dataset(), /* needsRelay= */ true, context -> context.own(backend.openFeed()));
+                backend.dataset(),
+                /* needsRelay= */ true,
+                context -> context.own(backend.openFeed(context.standsIn())))
+            .withStandIns(StandInRule.ALWAYS);
   }
 }

@@ -12,6 +12,9 @@ final class Progress {
   /** Where the markers of this feed's relays are. */
   final Landmarks rounds = new Landmarks();
 
+  /** The limit on a stand-in for the relays, or null for any other reader. */
+  @Nullable SpareSlots spare;
+
   /** The slot that was read last. */
   @Nullable Slot slot;
 

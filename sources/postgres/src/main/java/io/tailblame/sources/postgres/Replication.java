@@ -34,7 +34,8 @@ import org.postgresql.replication.LogSequenceNumber;
  *
  * <p>A slot outlives its reader only if {@code max_slot_wal_keep_size} keeps it from filling the
  * disk. Then the feed goes on from where it was after a restart of the relay. Otherwise the slot is
- * temporary, and the server ends a connection that stalls in any state.
+ * temporary, and the server ends a connection that stalls in any state. A stand-in's slot is always
+ * temporary.
  */
 final class Replication implements Follower.Session {
   /**
@@ -93,6 +94,20 @@ final class Replication implements Follower.Session {
 
   @Override
   public void start() throws SQLException, IOException, Refusal, InterruptedException {
+    if (progress.spare == null) {
+      connect();
+      return;
+    }
+    progress.spare.awaitTurn();
+    spareSender.lockInterruptibly(); // Or a process's feeds would all count the same spare slots.
+    try {
+      connect();
+    } finally {
+      spareSender.unlock();
+    }
+  }
+
+  private void connect() throws SQLException, IOException, Refusal, InterruptedException {
     try {
       long beganNanos = Clock.SYSTEM.nanos();
       control = database.connect();
@@ -102,7 +117,8 @@ final class Replication implements Follower.Session {
       }
       reached = primary.identify(control, beganNanos);
       Jdbc.execute(control, CONTROL_SETTINGS);
-      temporary = Jdbc.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
+      temporary =
+          progress.spare != null || Jdbc.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
       if (progress.sweeper == null) { // A feed that is refused must still see its old slot out.
         sweep();
       }
@@ -113,6 +129,9 @@ final class Replication implements Follower.Session {
       Proof proof = prove(control, slots, history);
       control.unwrap(PGConnection.class).setPrepareThreshold(1);
 
+      if (progress.spare != null) {
+        progress.spare.requireRoomToStart(control);
+      }
       replication = connectForReplication();
       confirmations = new Confirmations(control, Jdbc.ask(replication, "SHOW application_name"));
       view = Jdbc.ask(control, "SELECT " + watch.session().view());
@@ -124,7 +143,7 @@ final class Replication implements Follower.Session {
               history + proof.fingerprint().sums() + new TreeMap<>(proof.keyColumns()),
               RANDOM.nextInt());
       requireNoRewind(control, wanted);
-      Optional<Slot> left = slotToResume(slots, wanted);
+      Optional<Slot> left = progress.spare != null ? Optional.empty() : slotToResume(slots, wanted);
       if (left.isPresent()) {
         resume(left.get(), slots);
       } else {
@@ -272,6 +291,9 @@ final class Replication implements Follower.Session {
     if (progress.slot != null && !progress.slot.sameFeed(wanted)) {
       return "PostgreSQL restarted, crashed or failed over, or the database or its catalog changed";
     }
+    if (progress.spare != null) {
+      return "no relay has this server's place in the log, and its stand-in began to read later";
+    }
     return temporary
         ? "the relay restarted, or lost touch with PostgreSQL; to keep entries through that,"
             + " set max_slot_wal_keep_size"
@@ -299,6 +321,9 @@ final class Replication implements Follower.Session {
       SlotReader current = requireNonNull(reader);
       readRound(current);
       moveSlotIfDue(current);
+      if (progress.spare != null) {
+        progress.spare.requireRoomToStay(requireNonNull(control));
+      }
       primary.checkRound(requireNonNull(control), reached, beganNanos);
     } catch (SQLException e) {
       throw Database.refusal(e);

@@ -4,6 +4,7 @@ import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
+import io.tailblame.plugin.StandInRule;
 import io.tailblame.sources.support.ClientTls;
 
 /**
@@ -33,8 +34,9 @@ public final class RedisPlugin implements SourcePlugin {
     return new ConfiguredSource(
         context -> context.own(backend.openSource()),
         new ConfiguredFeed(
-            backend.feedDataset(),
-            /* needsRelay= */ false,
-            context -> context.own(backend.openFeed())));
+                backend.feedDataset(),
+                /* needsRelay= */ false,
+                context -> context.own(backend.openFeed()))
+            .withStandIns(StandInRule.ALWAYS));
   }
 }
