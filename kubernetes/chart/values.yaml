@@ -26,6 +26,9 @@ servers:
   resources:
     requests: {cpu: 2}
     limits: {memory: 4Gi}
+  # The address at which every app dials the Service, such as cache:6380. Redis and HTTP/2 clients
+  # are sent back there now and then, so that new servers get their share.
+  balancer: ""
   # Your app's containers. With any, the server is their sidecar, at 127.0.0.1:6380.
   app: []
   volumes: []

@@ -49,6 +49,9 @@ spec:
             - --id=$(POD)
             - --zone={{ $zone }}
             - --listen={{ if $servers.app }}127.0.0.1{{ else }}0.0.0.0{{ end }}:6380
+            {{- with $servers.balancer }}
+            - --balancer={{ . }}
+            {{- end }}
             - --peer-listen=0.0.0.0:7300
             - --http=0.0.0.0:7301
             - --state=/tmp/state

@@ -53,7 +53,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
     engine = rehearsal.newEngine(new LoopScheduler(network.loops(), rehearsal.scheduler()));
     rehearsal.addBackends(engine);
     probeOnce();
-    Sidecar sidecar = Sidecar.of(network, engine, MAX_CONNECTIONS);
+    Sidecar sidecar = Sidecar.of(network, engine, MAX_CONNECTIONS, null);
     var redis =
         RespConversation.protocol(
             MgetErrors.WHOLE,

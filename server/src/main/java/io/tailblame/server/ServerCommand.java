@@ -24,6 +24,14 @@ final class ServerCommand extends Daemon {
   private Address listen = Address.loopback(6380);
 
   @Option(
+      names = "--balancer",
+      paramLabel = "ADDRESS",
+      description =
+          "Where apps dial, if that is a TCP balancer. Clients are sent back there now and then,"
+              + " so that new servers get their share.")
+  private @Nullable Address balancer;
+
+  @Option(
       names = "--state",
       paramLabel = "DIRECTORY",
       description = "Where to keep the last policy across restarts.")
@@ -110,7 +118,7 @@ final class ServerCommand extends Daemon {
 
   @Override
   Role start(Node node) {
-    return new ServerRole(node, options(), listen, mgetErrors, trace);
+    return new ServerRole(node, options(), listen, balancer, mgetErrors, trace);
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.tailblame.server.status.ServerStatus;
 import io.tailblame.time.Scheduler;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /** A sidecar: a {@link FleetServer}, and the port at which apps read it. */
 final class ServerRole implements Role {
@@ -25,13 +26,19 @@ final class ServerRole implements Role {
   private final SidecarPort port;
 
   ServerRole(
-      Node node, ServerOptions options, Address listen, MgetErrors mgetErrors, boolean trace) {
+      Node node,
+      ServerOptions options,
+      Address listen,
+      @Nullable Address balancer,
+      MgetErrors mgetErrors,
+      boolean trace) {
     this.node = node;
     server = new FleetServer(node, options, store -> newEngine(store, listen));
     if (trace) {
       CacheTracing.install(server.engine());
     }
-    Sidecar sidecar = Sidecar.of(node.network(), server.engine(), node.fleet().maxConnections());
+    Sidecar sidecar =
+        Sidecar.of(node.network(), server.engine(), node.fleet().maxConnections(), balancer);
     var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
     port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
     // At a stop these run in reverse, so the clients' time and the handover's overlap.

@@ -72,7 +72,7 @@ public final class RawClient implements AutoCloseable {
         }
         return value;
       }
-      case '*', '%' -> {
+      case '>', '*', '%' -> {
         List<Object> items = new ArrayList<>();
         int count = Integer.parseInt(line.substring(1)) * (line.charAt(0) == '%' ? 2 : 1);
         for (int i = 0; i < count; i++) {

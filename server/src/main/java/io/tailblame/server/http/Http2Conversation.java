@@ -136,9 +136,15 @@ final class Http2Conversation implements Conversation {
     return false;
   }
 
-  /** The frame names no last stream, so requests that cross it are served too. */
+  /**
+   * The frame names no last stream, so requests that cross it are served too. Some clients leave
+   * the reconnecting to their app, so a server with no balancer sends it only at a stop.
+   */
   @Override
-  public boolean askToLeave() {
+  public boolean askToLeave(boolean stopping) {
+    if (!stopping && connection.sidecar().balancing().balancer() == null) {
+      return false;
+    }
     if (!leaving) {
       leaving = true;
       var goAway = new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR);

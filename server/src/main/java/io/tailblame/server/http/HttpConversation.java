@@ -150,7 +150,7 @@ final class HttpConversation implements Conversation {
 
   /** Its next reply will say {@code Connection: close}, after which the client sends no more. */
   @Override
-  public boolean askToLeave() {
+  public boolean askToLeave(boolean stopping) {
     leaving = true;
     return true;
   }

@@ -85,6 +85,11 @@ final class Encoder {
     header('*', count);
   }
 
+  /** Begins a message that answers no command. Only RESP3 has them. */
+  void push(int count) {
+    header('>', count);
+  }
+
   void map(int pairs) {
     header(protocol == 2 ? '*' : '%', protocol == 2 ? 2 * pairs : pairs);
   }

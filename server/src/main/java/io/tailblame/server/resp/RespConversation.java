@@ -13,12 +13,14 @@ import java.util.function.Supplier;
 /** A connection's commands, in the Redis protocol. For its event loop only. */
 public final class RespConversation implements Conversation {
   private final RequestReader request = new RequestReader();
+  private final Connection connection;
   private final Pages pages;
   private final Encoder out;
   private final Session session;
   private final Commands commands;
 
   private RespConversation(Connection connection, MgetErrors mgetErrors, Supplier<String> info) {
+    this.connection = connection;
     pages = connection.pages();
     out = new Encoder(connection.out());
     session = new Session(connection.sidecar(), request, out, mgetErrors, info);
@@ -50,6 +52,15 @@ public final class RespConversation implements Conversation {
   @Override
   public void run(Reply reply) throws ProtocolException {
     commands.run(reply);
+    if (!reply.looksUp()) {
+      notifyBetweenPages();
+    }
+  }
+
+  private void notifyBetweenPages() {
+    if (!pages.inPage()) {
+      session.departure().notifyIfDue(out);
+    }
   }
 
   @Override
@@ -91,11 +102,16 @@ public final class RespConversation implements Conversation {
 
   @Override
   public boolean isOver() {
-    return session.quitting();
+    return session.quitting()
+        || (session.departure().wantsClose() && connection.isIdle() && !pages.inPage());
   }
 
   @Override
-  public boolean askToLeave() {
-    return false;
+  public boolean askToLeave(boolean stopping) {
+    if ((session.isCustomised() && !stopping) || !session.departure().ask()) {
+      return false;
+    }
+    connection.interject(this::notifyBetweenPages);
+    return true;
   }
 }

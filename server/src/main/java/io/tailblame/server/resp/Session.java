@@ -18,6 +18,8 @@ final class Session {
   private final Security security;
   private final RequestReader request;
   private final Encoder out;
+  private final Departure departure;
+  private final MgetErrors usualErrors;
   private final long id;
   private boolean authenticated;
   private boolean quitting;
@@ -31,6 +33,8 @@ final class Session {
       MgetErrors mgetErrors,
       Supplier<String> info) {
     this.info = info;
+    this.departure = new Departure(sidecar.balancing().balancer());
+    this.usualErrors = mgetErrors;
     this.security = sidecar.security();
     this.request = request;
     this.out = out;
@@ -41,6 +45,15 @@ final class Session {
 
   MgetErrors mgetErrors() {
     return mgetErrors;
+  }
+
+  Departure departure() {
+    return departure;
+  }
+
+  /** Returns whether it has a setting that its client would not repeat on a new connection. */
+  boolean isCustomised() {
+    return mgetErrors != usualErrors;
   }
 
   boolean authenticated() {
@@ -77,7 +90,7 @@ final class Session {
       case "ECHO" -> given(1, 1, this::echo);
       case "SELECT" -> given(1, 1, this::select);
       case "TB.ERRORS" -> given(1, 1, this::chooseErrors);
-      case "CLIENT" -> given(1, 3, this::client);
+      case "CLIENT" -> given(1, 4, this::client);
       case "CONFIG" -> given(2, Limits.KEYS_PER_COMMAND, this::config);
       case "INFO" -> out.bulk("# Server\r\nredis_version:" + REDIS_VERSION + "\r\n" + info.get());
       case "COMMAND" -> command();
@@ -189,7 +202,14 @@ final class Session {
 
   private void client() {
     switch (request.word(1)) {
-      case "SETINFO", "NO-EVICT", "NO-TOUCH" -> out.ok();
+      case "NO-EVICT", "NO-TOUCH" -> out.ok();
+      case "SETINFO" -> {
+        if (request.count() == 4 && request.word(2).equals("LIB-NAME")) {
+          departure.setLibrary(request.text(3));
+        }
+        out.ok();
+      }
+      case "MAINT_NOTIFICATIONS" -> given(2, 4, this::chooseNotifications);
       case "ID" -> out.integer(id);
       case "SETNAME" -> {
         if (takes(2, 2) && setName(2)) {
@@ -206,6 +226,15 @@ final class Session {
       case "TRACKING" ->
           out.error("ERR a client-side cache could outlive the 2 s bound, so tracking is refused");
       default -> unknownSubcommand();
+    }
+  }
+
+  private void chooseNotifications() {
+    if (departure.canNotify() && out.protocol() == 3) {
+      departure.setNotifications(request.word(2).equals("ON"));
+      out.ok();
+    } else {
+      unknownSubcommand();
     }
   }
 

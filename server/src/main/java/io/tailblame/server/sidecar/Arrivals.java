@@ -39,6 +39,10 @@ final class Arrivals {
     deadlinesFromNanos = readyNanos;
   }
 
+  boolean hasRead() {
+    return hasRead;
+  }
+
   long readyNanos() {
     return readyNanos;
   }

@@ -42,7 +42,7 @@ public final class Connection extends ChannelInboundHandlerAdapter
   /** Closing with input unread resets the connection, and the client may lose our last words. */
   private static final long LINGER_MILLIS = 200;
 
-  /** How long a refusal waits for the client's first bytes, which tell what protocol it speaks. */
+  /** How long a refusal or a stop waits for a client's first bytes, which tell its protocol. */
   private static final Duration FIRST_BYTES = Duration.ofMillis(100);
 
   private final Sidecar sidecar;
@@ -131,8 +131,14 @@ public final class Connection extends ChannelInboundHandlerAdapter
   private void begin() {
     if (!admitted) {
       after(FIRST_BYTES, this::turnAway);
-    } else if (!stream && !conversation.authenticated()) {
-      after(sidecar.limits().patience(), this::dropIfUnauthenticated);
+    } else if (!stream) {
+      if (!conversation.authenticated()) {
+        after(sidecar.limits().patience(), this::dropIfUnauthenticated);
+      }
+      after(sidecar.balancing().drawAge(sidecar.clients().connections()), this::retire);
+      if (sidecar.isDraining()) {
+        drain();
+      }
     }
   }
 
@@ -167,6 +173,17 @@ public final class Connection extends ChannelInboundHandlerAdapter
     overlaps = true;
   }
 
+  /** Queues what a task writes, after the replies so far. No reply may be a waiting stream. */
+  public void interject(Runnable write) {
+    write.run();
+    outbox.add(new Reply(this));
+  }
+
+  /** Returns whether it has answered every request that has begun to arrive. */
+  public boolean isIdle() {
+    return outbox.isEmpty() && conversation.unstartedBytes() == 0;
+  }
+
   boolean isStream() {
     return stream;
   }
@@ -193,16 +210,32 @@ public final class Connection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** A client that can be asked to leave is served until it has, or until the time is up. */
+  /** A client that has yet to speak may have a request on its way, and is given a moment. */
   void drain() {
     onLoop(
         () -> {
-          if (!closed && conversation.askToLeave()) {
-            after(sidecar.leftToFetch(), this::end);
+          if (arrivals.hasRead()) {
+            guarded(this::leave);
           } else {
-            guarded(this::end);
+            after(FIRST_BYTES, this::leave);
           }
         });
+  }
+
+  /** A client that can be asked to leave is served until it has, or until the time is up. */
+  private void leave() {
+    if (!ending && conversation.askToLeave(true)) {
+      after(sidecar.leftToFetch(), this::end);
+      pump();
+    } else {
+      end();
+    }
+  }
+
+  private void retire() {
+    if (!ending && conversation.askToLeave(false)) {
+      pump();
+    }
   }
 
   /** Runs a task on the connection's loop, following it if it moves meanwhile. */

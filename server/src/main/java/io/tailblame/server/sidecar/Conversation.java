@@ -35,8 +35,10 @@ public interface Conversation {
   /**
    * Tells the client to move to a new connection, in a way that fails none of its requests. Returns
    * false if this client cannot be told.
+   *
+   * @param stopping whether the connection will soon close in any case
    */
-  boolean askToLeave();
+  boolean askToLeave(boolean stopping);
 
   /** Why a connection is refused. */
   enum Refusal {

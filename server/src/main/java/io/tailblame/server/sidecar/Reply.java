@@ -134,6 +134,11 @@ public final class Reply {
     Objects.requireNonNull(gaps).setRoom(bytes);
   }
 
+  /** Returns whether it answers a round of lookups, and so may yet be replaced by an error. */
+  public boolean looksUp() {
+    return lookups != null;
+  }
+
   boolean waiting() {
     return gaps != null;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Backend;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What all the connections of one server share. Any thread may call it. */
 public final class Sidecar {
@@ -31,6 +33,7 @@ public final class Sidecar {
   private final Engine engine;
   private final Security security;
   private final Limits limits;
+  private final Balancing balancing;
   private final Clients clients;
   private final ToLongFunction<Channel> sinceDataNanos;
   private final Map<EventLoop, AdmissionQueue> queues = new ConcurrentHashMap<>();
@@ -44,11 +47,13 @@ public final class Sidecar {
       Engine engine,
       Security security,
       Limits limits,
+      Balancing balancing,
       LoopPlacement placement,
       ToLongFunction<Channel> sinceDataNanos) {
     this.engine = engine;
     this.security = security;
     this.limits = limits;
+    this.balancing = balancing;
     this.clients = new Clients(limits);
     this.placement = placement;
     this.sinceDataNanos = sinceDataNanos;
@@ -56,11 +61,13 @@ public final class Sidecar {
   }
 
   /** Returns one with the usual limits, for a network's event loops. */
-  public static Sidecar of(Network network, Engine engine, int maxConnections) {
+  public static Sidecar of(
+      Network network, Engine engine, int maxConnections, @Nullable Address balancer) {
     return new Sidecar(
         engine,
         network.security(),
         Limits.standard(maxConnections),
+        Balancing.behind(balancer),
         LoopPlacement.of(network, engine.scheduler().nanos()),
         Port::sinceDataNanos);
   }
@@ -118,10 +125,16 @@ public final class Sidecar {
     return lateAnyway ? AdmissionQueue.HOPELESS_NANOS : unreadNanos;
   }
 
-  /** Stops each connection taking requests, and closes it once it has answered those it has. */
+  /**
+   * Asks each client to leave, or else closes it once the requests that it has sent are answered.
+   */
   public void drain() {
     drainedNanos = Math.min(drainedNanos, now() + DRAIN.toNanos());
     clients.drain();
+  }
+
+  boolean isDraining() {
+    return drainedNanos != NEVER;
   }
 
   /** Returns how much of {@link #DRAIN} is left, once it has begun. */
@@ -136,11 +149,15 @@ public final class Sidecar {
 
   /** Returns whether a miss that began now could outlast the server. */
   boolean tooLateToFetch() {
-    return drainedNanos != NEVER && now() > drainedNanos - LAST_ROUND_NANOS;
+    return isDraining() && now() > drainedNanos - LAST_ROUND_NANOS;
   }
 
   public Security security() {
     return security;
+  }
+
+  public Balancing balancing() {
+    return balancing;
   }
 
   Limits limits() {

@@ -26,6 +26,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -67,11 +68,42 @@ public final class Rig implements AutoCloseable {
   }
 
   public Rig(Security security, Limits limits, int loops, MgetErrors mgetErrors) {
+    this(
+        security,
+        limits,
+        loops,
+        mgetErrors,
+        new Balancing(Duration.ofHours(1), null),
+        0,
+        rig -> {});
+  }
+
+  /** Makes one server of a tier, which is given its backends before it listens. */
+  public Rig(Balancing balancing, int port, Consumer<Rig> stock) {
+    this(
+        Security.NONE,
+        new Limits(1000, 1 << 20, 256 << 20, LIMITS.patience()),
+        1,
+        MgetErrors.WHOLE,
+        balancing,
+        port,
+        stock);
+  }
+
+  private Rig(
+      Security security,
+      Limits limits,
+      int loops,
+      MgetErrors mgetErrors,
+      Balancing balancing,
+      int port,
+      Consumer<Rig> stock) {
     reviews.put("1", "one");
     reviews.put("2", "two");
     slow.put("1", "late");
     engine.addBackend(BackendSettings.of("reviews", reviews).withFeed(reviews.log));
     engine.addBackend(BackendSettings.of("slow", slow).withMaxFetches(10_000));
+    stock.accept(this);
     time.advance(Duration.ofSeconds(1));
     network = new Network(security, loops);
     sidecar =
@@ -79,12 +111,13 @@ public final class Rig implements AutoCloseable {
             engine,
             security,
             limits,
+            balancing,
             new LoopPlacement(network.firstLoop(), this::cpuAfterASample, time.nanos()),
             unused -> unread.toNanos());
     protocol =
         HttpOpening.orElse(
             RespConversation.protocol(mgetErrors, () -> "role:master\r\nloading:0\r\n"));
-    server = new SidecarPort(network, Address.loopback(0), sidecar, protocol);
+    server = new SidecarPort(network, Address.loopback(port), sidecar, protocol);
   }
 
   public void serve(Channel channel) {
