@@ -3,6 +3,7 @@ package io.tailblame.engine;
 import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
 import io.tailblame.internal.fetch.Standing;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.PageTrace;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.policy.PageKind;
@@ -21,6 +22,10 @@ public final class Page implements AutoCloseable {
   private final int rank;
   private final long startedNanos;
   private final List<Round> unattributed = new ArrayList<>(1);
+
+  /** The kind, with what is left of its waits for optional backends. */
+  private PageKind forRounds;
+
   private PageTrace trace;
   private @Nullable TraceParent parent;
   private boolean hasRound;
@@ -32,6 +37,7 @@ public final class Page implements AutoCloseable {
 
   Page(Engine engine, PageTrace trace, PageKind kind, long startedNanos) {
     this.kind = kind;
+    this.forRounds = kind;
     this.rank = engine.pageKinds().rankOf(kind);
     this.engine = engine;
     this.trace = trace;
@@ -59,7 +65,7 @@ public final class Page implements AutoCloseable {
             engine.deadlines(),
             engine.gate(),
             trace,
-            kind,
+            forRounds,
             Standing.of(rank, startedNanos),
             engine.scheduler().nanos(),
             longestDeadlineNanos);
@@ -98,6 +104,14 @@ public final class Page implements AutoCloseable {
 
   public PageKind kind() {
     return kind;
+  }
+
+  /** Takes time that a round has waited for an optional backend from the wait of later rounds. */
+  public void spendOptionalWait(Backend backend, long nanos) {
+    long leftNanos = forRounds.optional().getOrDefault(backend.name(), 0L);
+    if (leftNanos > 0 && nanos > 0) {
+      forRounds = forRounds.withOptional(backend.name(), Math.max(0, leftNanos - nanos));
+    }
   }
 
   /** See {@link PageKinds#rankOf}. */
@@ -147,6 +161,20 @@ public final class Page implements AutoCloseable {
   public void addOutsideWait(long nanos) {
     checkOpen();
     trace.waitedOutside(nanos);
+  }
+
+  /**
+   * Notes that its reply, which leaves now, waited for that of an earlier page on its connection.
+   *
+   * @param cause the backend that the earlier page waited for longest
+   */
+  public void addWaitBehind(Backend cause, long nanos, long goalNanos) {
+    checkOpen();
+    trace.waitedBehind(nanos);
+    long overNanos = engine.scheduler().nanos() - startedNanos - goalNanos;
+    if (overNanos > 0 && overNanos <= nanos) {
+      cause.recorder.count(Counter.SLOW_PAGES_ON_SHARED_CONNECTIONS);
+    }
   }
 
   /**

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ServerRole implements Role {
   private final Node node;
   private final FleetServer server;
+  private final Sidecar sidecar;
   private final SidecarPort port;
 
   ServerRole(
@@ -37,8 +38,8 @@ final class ServerRole implements Role {
     if (trace) {
       CacheTracing.install(server.engine());
     }
-    Sidecar sidecar =
-        Sidecar.of(node.network(), server.engine(), node.fleet().maxConnections(), balancer);
+    sidecar = Sidecar.of(node.network(), server.engine(), node.fleet().maxConnections(), balancer);
+    sidecar.setGoalNanos(node.fleet().goalNanos());
     var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
     port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
     // At a stop these run in reverse, so the clients' time and the handover's overlap.
@@ -74,6 +75,7 @@ final class ServerRole implements Role {
   @Override
   public void apply(Fleet fleet) {
     server.apply(fleet);
+    sidecar.setGoalNanos(fleet.goalNanos());
   }
 
   @Override

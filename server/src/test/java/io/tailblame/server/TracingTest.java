@@ -41,6 +41,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class TracingTest {
@@ -155,8 +157,9 @@ class TracingTest {
     assertThat(spans.getFinishedSpanItems()).isEmpty();
   }
 
-  @Test
-  void aSidecarsTraceReachesTheBackendThroughAPeer() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSidecarsTraceReachesTheBackendThroughAPeer(boolean overHttp) throws IOException {
     Set<String> headers = ConcurrentHashMap.newKeySet();
     HttpServer service =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -189,16 +192,34 @@ class TracingTest {
     ServerCommand command = new ServerCommand();
     Main.configure(new CommandLine(command))
         .parseArgs(file.toString(), "--id=s", "--listen=0", "--peer-listen=0", "--trace");
-    RawClient client = running.own(new RawClient(running.own(command.open()).address().port()));
+    int port = running.own(command.open()).address().port();
+    RawClient client = running.own(new RawClient(port));
     String trace = "0123456789abcdef".repeat(2);
 
     await()
         .atMost(Duration.ofMinutes(1))
         .until(
             () -> {
-              client.call("TB.BEGIN", "00-" + trace + "-00000000000000ff-01");
-              client.call("GET", "a:" + System.nanoTime());
-              client.call("TB.END");
+              String parent = "00-" + trace + "-00000000000000ff-01";
+              String key = "a:" + System.nanoTime();
+              if (overHttp) {
+                String url = "http://127.0.0.1:" + port + "/v1/page";
+                String body = "{\"keys\":[\"" + key + "\"]}";
+                Programs.run(
+                    "curl",
+                    "-s",
+                    "--noproxy",
+                    "*",
+                    "-H",
+                    "traceparent: " + parent,
+                    "-d",
+                    body,
+                    url);
+              } else {
+                client.call("TB.BEGIN", parent);
+                client.call("GET", key);
+                client.call("TB.END");
+              }
               return peer.measure().backends().get("a").count(Counter.FETCHES_ENDED) > 0;
             });
 

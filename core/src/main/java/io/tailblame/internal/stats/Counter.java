@@ -133,7 +133,13 @@ public enum Counter {
   OVERLOOKED_HOME_LOOKUPS,
 
   /** The {@link #FETCHES} that were made for those pages. */
-  OVERLOOKED_FETCHES;
+  OVERLOOKED_FETCHES,
+
+  /**
+   * Pages that missed their goal only because they were behind a page that waited for this backend,
+   * on a connection that answers in order.
+   */
+  SLOW_PAGES_ON_SHARED_CONNECTIONS;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
@@ -173,6 +179,7 @@ public enum Counter {
           RETRY_FETCHES,
           FRESH_READ_FETCHES,
           LEFT_OUT,
+          SLOW_PAGES_ON_SHARED_CONNECTIONS,
           GAVE_WAY ->
           true;
       default -> !isShown();

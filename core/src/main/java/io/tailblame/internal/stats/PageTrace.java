@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * the one who caused it, and the largest total takes the blame. Every other backend is recorded
  * with the time that it would have cost the page anyway.
  *
+ * <p>A page that lost the most time behind another page on its connection gives no blame, since the
+ * other page has given it already.
+ *
  * <p>A failed page counts as slower than any other, however soon it failed. Its blame goes to the
  * backend that failed it, or else outside the cache, and never to a backend that answered.
  *
@@ -46,6 +49,7 @@ public final class PageTrace {
   private long[] lookups;
   private @Nullable Wait waits;
   private long outsideNanos;
+  private long behindNanos;
   private Tracing.@Nullable OpenSpan span;
 
   PageTrace(Recorder recorder, KindRecorder kind, int slots) {
@@ -128,6 +132,11 @@ public final class PageTrace {
     outsideNanos += nanos;
   }
 
+  /** Notes time that the page's reply waited for another page's, on a shared connection. */
+  public void waitedBehind(long nanos) {
+    behindNanos += nanos;
+  }
+
   /** Ends a group of lookups that ran side by side. */
   public void endRound() {
     Wait slowest = waits;
@@ -153,10 +162,18 @@ public final class PageTrace {
   public void finish(long latencyNanos, boolean failed) {
     int bucket = failed ? LatencyScale.FAILED : LatencyScale.bucket(latencyNanos);
     kind.stripe().addPage(lookups, bucket);
-    if (waits != null || outsideNanos > 0 || failed) {
+    if (waits != null || outsideNanos > 0 || behindNanos > 0 || failed) {
       endRound();
       Wait culprit = failed ? longestFailure() : longestWait(latencyNanos);
-      blame(culprit, bucket);
+      if (failed
+          || behindNanos <= (culprit == null ? lostNanos(latencyNanos) : culprit.blockingNanos)) {
+        blame(culprit, bucket);
+      } else {
+        culprit = null;
+        if (span != null) {
+          span.heldUpBy("(shared connection)");
+        }
+      }
       if ((failed ? Long.MAX_VALUE : latencyNanos) > kind.goalNanos) {
         blameForKind(culprit);
       }
@@ -181,14 +198,20 @@ public final class PageTrace {
 
   /** Returns the wait that blocked the page longest, or null if more time was lost outside. */
   private @Nullable Wait longestWait(long latencyNanos) {
-    long unexplainedNanos = latencyNanos;
     Wait longest = null;
     for (Wait wait = waits; wait != null; wait = wait.next) {
-      unexplainedNanos -= wait.blockingNanos;
       longest = longest == null || wait.blockingNanos > longest.blockingNanos ? wait : longest;
     }
-    long lostNanos = Math.max(outsideNanos, unexplainedNanos);
-    return longest != null && longest.blockingNanos >= lostNanos ? longest : null;
+    return longest != null && longest.blockingNanos >= lostNanos(latencyNanos) ? longest : null;
+  }
+
+  /** Returns the time that it lost outside the cache. */
+  private long lostNanos(long latencyNanos) {
+    long unexplainedNanos = latencyNanos - behindNanos;
+    for (Wait wait = waits; wait != null; wait = wait.next) {
+      unexplainedNanos -= wait.blockingNanos;
+    }
+    return Math.max(outsideNanos, unexplainedNanos);
   }
 
   private @Nullable Wait longestFailure() {

@@ -22,6 +22,7 @@ import io.tailblame.server.sidecar.Connection;
 import io.tailblame.server.sidecar.Conversation;
 import io.tailblame.server.sidecar.Limits;
 import io.tailblame.server.sidecar.Reply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP/2 socket. It has no requests of its own: each stream is served as a connection, with an
@@ -94,6 +95,11 @@ final class Http2Conversation implements Conversation {
   @Override
   public boolean next() {
     return false;
+  }
+
+  @Override
+  public @Nullable String nextKind() {
+    return null;
   }
 
   @Override

@@ -75,6 +75,15 @@ final class HttpConversation implements Conversation {
   }
 
   @Override
+  public @Nullable String nextKind() {
+    try {
+      return ready.isEmpty() ? null : ready.element().parse().kind();
+    } catch (Problem toldInItsTurn) {
+      return null;
+    }
+  }
+
+  @Override
   public void run(Reply reply) {
     Incoming request = ready.remove();
     unstartedBytes -= request.heldBytes();

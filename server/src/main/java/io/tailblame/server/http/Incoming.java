@@ -22,6 +22,7 @@ final class Incoming {
   final boolean keepAlive;
   private final @Nullable TraceParent traceParent;
   private @Nullable Problem problem;
+  private @Nullable PageQuery query;
   private byte[] body = EMPTY;
   private int length;
 
@@ -67,7 +68,10 @@ final class Incoming {
     if (problem != null) {
       throw problem;
     }
-    return new PageQuery(body, length, traceParent);
+    if (query == null) {
+      query = new PageQuery(body, length, traceParent);
+    }
+    return query;
   }
 
   private static void checkLength(long bytes) throws Problem {

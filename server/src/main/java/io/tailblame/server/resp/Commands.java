@@ -68,7 +68,7 @@ final class Commands {
         }
       }
       case "TB.BEGIN" -> {
-        if (session.takes(0, pages.namesKind() ? 2 : 1)) {
+        if (session.takes(0, request.kind() == null ? 1 : 2)) {
           pages.begin();
         }
       }

@@ -33,28 +33,20 @@ final class KeyCommands {
 
   /** Runs the request's keys as one round. */
   void lookUp(Reply reply, Shape shape, boolean fresh) {
-    boolean named = shape != Shape.SINGLE && namesKind();
-    Arguments keys = new Arguments(request, named ? 2 : 1, fresh);
-    RespPage writer = new RespPage(connection.out(), out, shape, keys.count(), named);
+    Arguments keys = new Arguments(request, shape == Shape.SINGLE ? null : request.kind(), fresh);
+    RespPage writer = new RespPage(connection.out(), out, shape, keys.count(), keys.mayBeThin());
     String wrongKind = pages.lookUp(keys, writer, reply);
     if (wrongKind != null) {
       out.error(wrongKind);
     }
   }
 
-  /** Returns whether the request's first argument is {@code @kind}, as no key can be. */
-  boolean namesKind() {
-    return request.count() > 1
-        && request.length(1) > 0
-        && request.array()[request.offset(1)] == '@';
-  }
-
   /** Opens a page of several rounds. The request may give its kind, and then its parent span. */
   void begin() {
-    int parentAt = namesKind() ? 2 : 1;
+    int parentAt = request.kind() == null ? 1 : 2;
     String wrongKind =
         pages.begin(
-            namesKind() ? request.text(1, 1) : null,
+            request.kind(),
             parentAt < request.count() ? TraceParent.parse(request.text(parentAt)) : null);
     if (wrongKind == null) {
       out.ok();
@@ -74,7 +66,7 @@ final class KeyCommands {
   /** Drops the request's keys, or none if any is wrong. A crash after the reply loses none. */
   void drop(Reply reply) {
     BackendTable backends = connection.sidecar().backends();
-    Arguments keys = new Arguments(request, 1, false);
+    Arguments keys = new Arguments(request, null, false);
     @Nullable Target[] targets = backends.targets(keys);
     int wrong = Arrays.asList(targets).indexOf(null);
     if (wrong >= 0) {
@@ -103,11 +95,11 @@ final class KeyCommands {
   }
 
   /** The current request's arguments, from its first key on. */
-  private record Arguments(RequestReader request, int firstKey, boolean fresh)
+  private record Arguments(RequestReader request, @Nullable String kind, boolean fresh)
       implements PageRequest {
     @Override
     public int count() {
-      return request.count() - firstKey;
+      return request.count() - firstKey();
     }
 
     @Override
@@ -117,22 +109,21 @@ final class KeyCommands {
 
     @Override
     public int offset(int index) {
-      return request.offset(firstKey + index);
+      return request.offset(firstKey() + index);
     }
 
     @Override
     public int length(int index) {
-      return request.length(firstKey + index);
-    }
-
-    @Override
-    public @Nullable String kind() {
-      return mayBeThin() ? request.text(1, 1) : null;
+      return request.length(firstKey() + index);
     }
 
     @Override
     public boolean mayBeThin() {
-      return firstKey > 1;
+      return kind != null;
+    }
+
+    private int firstKey() {
+      return kind == null ? 1 : 2;
     }
   }
 }

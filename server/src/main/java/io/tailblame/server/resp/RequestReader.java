@@ -7,6 +7,7 @@ import io.tailblame.server.sidecar.Limits;
 import io.tailblame.server.sidecar.ProtocolException;
 import java.util.Arrays;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds requests, as arrays of bulk strings or inline, in the bytes of one connection.
@@ -19,6 +20,10 @@ import java.util.Locale;
 final class RequestReader {
   private static final byte[] EMPTY = {};
   private static final int KEPT_ARGUMENTS = Limits.KEYS_PER_COMMAND + 1;
+
+  /** Enough for a command's name and a kind's. */
+  private static final int PEEKED_BYTES = 128;
+
   private static final int MAX_DIGITS = 10;
   private static final int BETWEEN_REQUESTS = -1;
   private static final int INCOMPLETE = -2;
@@ -65,6 +70,29 @@ final class RequestReader {
     return false;
   }
 
+  /** Returns a reader that is at the next request, and has at most its first few arguments. */
+  RequestReader peek() {
+    RequestReader head = new RequestReader();
+    head.in = in;
+    head.base = start;
+    head.start = start;
+    head.position = start;
+    head.end = Math.min(end, start + PEEKED_BYTES);
+    try {
+      if (start < end && in[start] == '*') {
+        head.readArray(Limits.REQUEST_BYTES);
+      }
+    } catch (ProtocolException toldInItsTurn) {
+      head.count = 0;
+    }
+    return head;
+  }
+
+  /** Returns the name in a first argument of {@code @kind}, as no key can be. */
+  @Nullable String kind() {
+    return count > 1 && length(1) > 0 && in[offset(1)] == '@' ? text(1, 1) : null;
+  }
+
   /** Drops all input. */
   void clear() {
     in = EMPTY;
@@ -108,7 +136,7 @@ final class RequestReader {
   }
 
   /** Does the same for what follows the argument's first few bytes. */
-  String text(int argument, int skipped) {
+  private String text(int argument, int skipped) {
     int length = Math.min(length(argument) - skipped, 64);
     return new String(in, offset(argument) + skipped, length, UTF_8);
   }

@@ -9,6 +9,7 @@ import io.tailblame.server.sidecar.ProtocolException;
 import io.tailblame.server.sidecar.Reply;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A connection's commands, in the Redis protocol. For its event loop only. */
 public final class RespConversation implements Conversation {
@@ -47,6 +48,11 @@ public final class RespConversation implements Conversation {
   @Override
   public boolean next() throws ProtocolException {
     return request.next(authenticated() ? Limits.REQUEST_BYTES : Limits.SMALL_REQUEST_BYTES);
+  }
+
+  @Override
+  public @Nullable String nextKind() {
+    return request.peek().kind();
   }
 
   @Override

@@ -22,10 +22,11 @@ import java.util.function.ObjLongConsumer;
  * refuses nothing, since those who sat through it get a slice first. If a backlog has sat through a
  * stall, its wait includes one more such stall.
  *
- * <p>The order is by age alone, since one connection may carry pages of any {@linkplain
+ * <p>The order is by age, since one connection may carry pages of any {@linkplain
  * io.tailblame.policy.PageKinds#rankOf rank}. Rank decides what a page gets when its turn comes. A
  * minor page is refused whole after a much shorter wait, which keeps the queue too short for others
  * to be refused. A major page that would be refused is served, within a further allowance of time.
+ * One that is known to be major as it joins a backlog starts on the next turn, within another.
  */
 final class AdmissionQueue {
   static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
@@ -62,13 +63,17 @@ final class AdmissionQueue {
     void takeTurn();
   }
 
-  private record Place(Member member, long joinedNanos) {}
+  private record Place(Member member, long joinedNanos, int rank) {}
 
   private final Clock clock;
   private final ProcessorGate gate;
   private final Executor thisTurn;
   private final ObjLongConsumer<Runnable> laterTurn;
   private final ArrayDeque<Place> places = new ArrayDeque<>();
+
+  /** Those of the places that have joined since the last turn with a major page. */
+  private final ArrayDeque<Place> major = new ArrayDeque<>();
+
   private final HitAllowance allowance = new HitAllowance();
   private final Runnable turn = this::turn;
   private boolean scheduled;
@@ -107,8 +112,18 @@ final class AdmissionQueue {
     this.laterTurn = laterTurn;
   }
 
-  void join(Member member) {
-    places.add(new Place(member, clock.nanos()));
+  /** Returns whether a page that joined now would wait behind many others. */
+  boolean hasBacklog() {
+    return behindNanos != NEVER || places.size() >= FEW;
+  }
+
+  /** Takes the rank of the member's next page, or 0 if that is unknown. */
+  void join(Member member, int rank) {
+    Place place = new Place(member, clock.nanos(), rank);
+    places.add(place);
+    if (rank > 0) {
+      major.add(place);
+    }
     if (!scheduled) {
       scheduled = true;
       thisTurn.execute(turn);
@@ -177,7 +192,7 @@ final class AdmissionQueue {
       long nowNanos = clock.nanos();
       turnBeforeLastNanos = lastTurnNanos;
       lastTurnNanos = nowNanos;
-      admit(nowNanos);
+      admit(major.isEmpty() ? nowNanos : admitMajor(nowNanos));
       refuseOld(nowNanos);
     } finally {
       scheduled = !places.isEmpty();
@@ -187,6 +202,23 @@ final class AdmissionQueue {
         laterTurn.accept(turn, gate.isOpen(clock.nanos()) ? 0 : SLICE_NANOS / 2);
       }
     }
+  }
+
+  /** Starts one page for each major place while there is time, and returns when it stopped. */
+  private long admitMajor(long beganNanos) {
+    service = Service.FULL;
+    long nowNanos = beganNanos;
+    for (int left = major.size(); left > 0; left--) {
+      Place place = major.remove();
+      long allowedNanos = Math.min(forRank(SLICE_NANOS, place.rank()), STANDING_MISSES_NANOS);
+      if (nowNanos - beganNanos < allowedNanos
+          && gate.isOpen(place.rank(), nowNanos)
+          && places.removeLastOccurrence(place)) {
+        call(place, nowNanos);
+        nowNanos = clock.nanos();
+      }
+    }
+    return nowNanos;
   }
 
   private void admit(long beganNanos) {
@@ -241,12 +273,15 @@ final class AdmissionQueue {
   }
 
   private void callFirst(long endNanos) {
-    Place first = places.remove();
-    joinedNanos = first.joinedNanos();
+    call(places.remove(), endNanos);
+  }
+
+  private void call(Place place, long endNanos) {
+    joinedNanos = place.joinedNanos();
     memberEndNanos = endNanos;
     granted = service;
     long beganNanos = clock.nanos();
-    first.member().takeTurn();
+    place.member().takeTurn();
     allowance.spent(granted, clock.nanos() - beganNanos);
   }
 }

@@ -413,7 +413,7 @@ public final class Connection extends ChannelInboundHandlerAdapter
       blocked = !mayStart();
       if (!blocked) {
         queued = true;
-        queue.join(this);
+        queue.join(this, queue.hasBacklog() ? pages.nextRank(conversation::nextKind) : 0);
       }
     }
     out.rest();

@@ -1,5 +1,7 @@
 package io.tailblame.server.sidecar;
 
+import org.jspecify.annotations.Nullable;
+
 /** One protocol's part of a {@link Connection}: it reads requests, and runs them when told to. */
 public interface Conversation {
   /** Takes input, which the caller then releases. Returns whether a request may now be whole. */
@@ -8,7 +10,10 @@ public interface Conversation {
   /** Moves to the next request, and returns false if it has not all arrived. */
   boolean next() throws ProtocolException;
 
-  /** Runs that request, writing its reply or leaving gaps in it. */
+  /** Returns the kind of page that the next request names, if that is known, without moving. */
+  @Nullable String nextKind();
+
+  /** Runs the current request, writing its reply or leaving gaps in it. */
   void run(Reply reply) throws ProtocolException;
 
   /** Writes why the connection is about to close. */

@@ -6,6 +6,8 @@ import io.tailblame.engine.Backend;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class Lookups {
   private final Page page;
   private final boolean ownsPage;
   private final PageWriter writer;
+  private final long fromNanos;
   private final long dueNanos;
   private @Nullable Round round;
   private long neededNanos;
@@ -34,11 +37,18 @@ final class Lookups {
   private boolean overdue;
   private long freshUntilNanos;
   private long answeredNanos;
+  private @Nullable Backend slowest;
+  private long slowestEndedNanos = Long.MIN_VALUE;
+
+  /** Its longest wait for each optional backend, if its page may have later rounds. */
+  private @Nullable Map<Backend, Long> optionalWaits;
 
   /** The error to send instead of the whole reply. */
   private @Nullable String failure;
 
-  Lookups(Page page, boolean ownsPage, Round round, PageWriter writer, long dueNanos) {
+  Lookups(
+      Page page, boolean ownsPage, Round round, PageWriter writer, long fromNanos, long dueNanos) {
+    this.fromNanos = fromNanos;
     this.dueNanos = dueNanos;
     this.neededNanos = dueNanos;
     this.page = page;
@@ -82,12 +92,26 @@ final class Lookups {
     };
   }
 
+  void missEnded(Backend backend, long endedNanos) {
+    if (endedNanos >= slowestEndedNanos) {
+      slowest = backend;
+      slowestEndedNanos = endedNanos;
+    }
+    if (!ownsPage && Objects.requireNonNull(round).isOptional(backend)) {
+      optionalWaits = Objects.requireNonNullElseGet(optionalWaits, HashMap::new);
+      optionalWaits.merge(backend, endedNanos - fromNanos, Math::max);
+    }
+  }
+
   /** Lets go of the round, whose misses take far more memory than their errors do. */
   void answered(long nowNanos) {
     answeredNanos = nowNanos;
     freshUntilNanos = Objects.requireNonNull(round).freshUntilNanos();
     round = null;
     page.settle();
+    if (optionalWaits != null) {
+      optionalWaits.forEach(page::spendOptionalWait);
+    }
   }
 
   /** Notes that the client gets an error for some key, or no reply. */
@@ -139,11 +163,22 @@ final class Lookups {
     writer.failPage(Objects.requireNonNull(failure));
   }
 
-  /** Blames the time since the answer on no backend, and returns it. */
-  long countPipelineWait(long nowNanos) {
+  /** Returns the backend whose miss ended last, if it had misses. */
+  @Nullable Backend slowest() {
+    return slowest;
+  }
+
+  /**
+   * Counts the time since the answer as a wait behind earlier replies, and returns it.
+   *
+   * @param cause the backend that they waited for, or null if they waited for something else
+   */
+  long countPipelineWait(@Nullable Backend cause, Sidecar sidecar, long nowNanos) {
     long waitNanos = nowNanos - answeredNanos;
-    if (ownsPage) {
+    if (ownsPage && cause == null) {
       page.addOutsideWait(waitNanos);
+    } else if (ownsPage && cause != null) {
+      page.addWaitBehind(cause, waitNanos, sidecar.goalNanos(page.kind()));
     }
     return waitNanos;
   }

@@ -2,6 +2,7 @@ package io.tailblame.server.sidecar;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.tailblame.engine.Backend;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ final class Outbox {
 
   /** A reply of which only the first part has gone to the socket. */
   private @Nullable Reply unfinished;
+
+  /** What the last reply to hold up all the others waited for. */
+  private @Nullable Backend heldUpBy;
 
   private long queuedBytes;
   private long sendingBytes;
@@ -91,6 +95,9 @@ final class Outbox {
     reply.fill(out, sidecar.now());
     queuedBytes += reply.heldBytes() - before;
     waiting--;
+    if (reply.equals(replies.peek())) {
+      heldUpBy = reply.lookups == null ? null : reply.lookups.slowest();
+    }
     if (sendingBytes > 0 || !reply.equals(replies.peek())) {
       reply.setAside(out);
     }
@@ -227,7 +234,10 @@ final class Outbox {
       reply.take(out);
     }
     if (reply.behindOthers) {
-      sidecar.clients().pipelineWaitNanos.add(lookups.countPipelineWait(nowNanos));
+      sidecar
+          .clients()
+          .pipelineWaitNanos
+          .add(lookups.countPipelineWait(heldUpBy, sidecar, nowNanos));
     }
     lookups.finish();
     return true;

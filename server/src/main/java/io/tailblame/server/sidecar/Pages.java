@@ -11,6 +11,7 @@ import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import io.tailblame.server.sidecar.AdmissionQueue.Service;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,7 @@ public final class Pages {
     Round round = beginRound(page, deadlineNanos, request.mayBeThin(), shedding);
     long dueNanos =
         dueNanos(deadlineNanos > 0 ? deadlineNanos : BackendSettings.MAX_DEADLINE_NANOS);
-    Lookups lookups = new Lookups(page, open == null, round, writer, dueNanos);
+    Lookups lookups = new Lookups(page, open == null, round, writer, deadlinesFromNanos, dueNanos);
     reply.lookups = lookups;
     if (request.streams()) {
       reply.stream();
@@ -202,6 +203,17 @@ public final class Pages {
     String listed = kinds.all().stream().map(PageKind::name).collect(Collectors.joining(", "));
     return "NOKIND no kind of page is named '%s'; the fleet file's pages lists %s"
         .formatted(name, listed.isEmpty() ? "none" : listed);
+  }
+
+  /** Returns the rank of the next page, asking for the kind that it names only if that matters. */
+  int nextRank(Supplier<@Nullable String> kindName) {
+    if (open != null) {
+      return open.rank();
+    }
+    PageKinds kinds = sidecar.engine().pageKinds();
+    String name = kinds.all().size() > 1 ? kindName.get() : null;
+    PageKind kind = name == null ? null : kinds.named(name);
+    return kind == null ? 0 : kinds.rankOf(kind);
   }
 
   public boolean inPage() {

@@ -4,6 +4,7 @@ import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
 import io.tailblame.internal.memory.HeapRegions;
+import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -26,6 +27,7 @@ final class PendingValues {
     private final Target target;
     private @Nullable Value value;
     private boolean ended;
+    private long endedNanos;
     private boolean written;
 
     private Gap(Miss miss, Target target) {
@@ -34,6 +36,7 @@ final class PendingValues {
     }
   }
 
+  private final Clock clock;
   private final LongConsumer charge;
   private final Runnable eachEnded;
   private final List<Gap> gaps = new ArrayList<>();
@@ -43,7 +46,8 @@ final class PendingValues {
   private long droppedBytes;
   private boolean gaveUp;
 
-  PendingValues(LongConsumer charge, Runnable eachEnded) {
+  PendingValues(Clock clock, LongConsumer charge, Runnable eachEnded) {
+    this.clock = clock;
     this.eachEnded = eachEnded;
     this.charge = charge;
   }
@@ -78,6 +82,7 @@ final class PendingValues {
   synchronized void write(Gap gap, Lookups lookups) {
     settle(gap);
     gap.written = true;
+    lookups.missEnded(gap.target.backend(), gap.endedNanos);
     PageWriter writer = lookups.writer();
     writer.moveTo(gap.target.index());
     LookupException failure = gap.miss.failure();
@@ -112,7 +117,10 @@ final class PendingValues {
   }
 
   private synchronized long keep(Gap gap) {
-    gap.ended = true;
+    if (!gap.ended) {
+      gap.ended = true;
+      gap.endedNanos = clock.nanos();
+    }
     Value value = gap.miss.takeValue();
     if (value != null && admits(value.bytes().length)) {
       gap.value = value;

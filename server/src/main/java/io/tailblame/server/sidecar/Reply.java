@@ -77,7 +77,11 @@ public final class Reply {
   /** Keeps it back until {@link #answered} is called. */
   public void hold() {
     if (gaps == null) {
-      gaps = new PendingValues(connection::charge, streams ? this::missEnded : () -> {});
+      gaps =
+          new PendingValues(
+              connection.sidecar().engine().scheduler(),
+              connection::charge,
+              streams ? this::missEnded : () -> {});
     }
   }
 

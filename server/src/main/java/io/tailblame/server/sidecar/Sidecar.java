@@ -10,6 +10,7 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.policy.PageKind;
 import io.tailblame.server.net.Port;
 import java.time.Duration;
 import java.util.Collection;
@@ -40,6 +41,7 @@ public final class Sidecar {
   private final Map<EventLoop, SendQueue> sendQueues = new ConcurrentHashMap<>();
   private final LoopPlacement placement;
   private volatile BackendTable backends;
+  private volatile long fleetGoalNanos = Long.MAX_VALUE;
   private volatile long drainedNanos = NEVER;
 
   /** Takes what tells how long ago a connection's last data reached this machine. */
@@ -158,6 +160,15 @@ public final class Sidecar {
 
   public Balancing balancing() {
     return balancing;
+  }
+
+  /** Sets the goal of pages in a fleet that lists no kinds. */
+  public void setGoalNanos(long nanos) {
+    fleetGoalNanos = nanos;
+  }
+
+  long goalNanos(PageKind kind) {
+    return engine.pageKinds().all().isEmpty() ? fleetGoalNanos : kind.goalNanos();
   }
 
   Limits limits() {

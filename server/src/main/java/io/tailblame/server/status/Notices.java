@@ -1,6 +1,7 @@
 package io.tailblame.server.status;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -11,6 +12,7 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.server.status.Notice.Level;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Notices {
   private static final int MAX_NAMES_SHOWN = 10;
   private static final double OLD_SECONDS = 6;
+  private static final double NOTABLE_SLOW_RATIO = 0.001;
   private static final double NOTABLE_THIN_RATIO = 0.01;
 
   private final FleetStatus fleet;
@@ -42,6 +46,7 @@ final class Notices {
     fleet.kinds().stream().skip(1).forEach(all::addIfOffItsGoal);
     fleet.kinds().forEach(all::addIfThin);
     fleet.unlistedKinds().forEach(all::addUnlistedKind);
+    all.addSharedConnections();
     all.addFailures();
     all.addSilentFeeds();
     fleet.backends().forEach(all::addIfOverloaded);
@@ -145,6 +150,24 @@ final class Notices {
         "servers have %s pages, %s a second, but this controller's fleet file lacks that kind, so its goal is not watched"
             .formatted(kind, Text.count(pagesPerSecond));
     add("unlisted pages " + kind, Level.WARNING, null, pagesPerSecond, text);
+  }
+
+  private void addSharedConnections() {
+    String label = Counter.SLOW_PAGES_ON_SHARED_CONNECTIONS.label();
+    ToDoubleFunction<String> rateOf =
+        name -> requireNonNull(fleet.backends().get(name)).perSecond().getOrDefault(label, 0.0);
+    double perSecond = fleet.backends().keySet().stream().mapToDouble(rateOf).sum();
+    if (perSecond > NOTABLE_SLOW_RATIO * fleet.pagesPerSecond()) {
+      String text =
+          String.format(
+              Locale.ROOT,
+              "%,.1f pages a second miss their goal only because they share a Redis connection with"
+                  + " a slower page, which mostly waits for %s: give each page a connection from a"
+                  + " pool, or ask over HTTP",
+              perSecond,
+              Collections.max(fleet.backends().keySet(), comparingDouble(rateOf)));
+      add("shared connections", Level.WARNING, null, perSecond, text);
+    }
   }
 
   private void addFailures() {

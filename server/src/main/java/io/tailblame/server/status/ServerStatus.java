@@ -32,6 +32,7 @@ public record ServerStatus(
       long dropped,
       long lateReplies,
       long shedPages,
+      long unknownKinds,
       double pipelineWaitSeconds) {}
 
   /**
@@ -113,6 +114,7 @@ public record ServerStatus(
             clients.dropped(),
             clients.lateReplies(),
             clients.shedPages(),
+            clients.unknownKinds(),
             clients.pipelineWaitNanos() / 1e9),
         backends);
   }
@@ -128,6 +130,7 @@ public record ServerStatus(
         .counter("tailblame.clients.dropped", clients.dropped())
         .counter("tailblame.late.replies", clients.lateReplies())
         .counter("tailblame.shed.pages", clients.shedPages())
+        .counter("tailblame.unknown.kind.pages", clients.unknownKinds())
         .counter("tailblame.pipeline.wait.seconds", clients.pipelineWaitSeconds());
   }
 
@@ -172,6 +175,11 @@ public record ServerStatus(
                 Text.count(failedPages),
                 Text.count(clients.shedPages()),
                 Text.duration(clients.pipelineWaitSeconds())));
+    if (clients.unknownKinds() > 0) {
+      text.line(
+          "WARNING: %s pages were refused, for naming a kind that the fleet file lacks"
+              .formatted(Text.count(clients.unknownKinds())));
+    }
     text.line("").row("backend", "target", "held", "lookups", "local hits", "failed", "feed age");
     backends.forEach(
         (name, each) ->

@@ -62,7 +62,7 @@ export function drawOtherBlame(data) {
   const unseen = breaches.filter((breach) => !breach.seen).length / breaches.length;
   const sentences = [
     peers + outside > 0 &&
-      `Peers have ${percent(peers)} of the blame, and time outside the cache, such as a server's pause or a wait behind a slower page on a shared connection, ${percent(outside)}.`,
+      `Peers have ${percent(peers)} of the blame, and time outside the cache, such as a server's pause, ${percent(outside)}.`,
     unseen > 0 &&
       `No controller saw ${percent(unseen)} of the time over the goal, so that time has no blame.`,
   ];

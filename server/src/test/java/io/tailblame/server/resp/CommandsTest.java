@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tailblame.cluster.link.Security;
 import io.tailblame.data.Key;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
@@ -98,7 +99,7 @@ class CommandsTest {
   }
 
   @Test
-  void pipelinedPagesRunTogetherReplyInOrderAndBlameNoBackendForTheWait() throws IOException {
+  void pipelinedPagesRunTogetherReplyInOrderAndCountTheWaitAsTheConnections() throws IOException {
     client.call("GET", "reviews:1");
     rig.slow.hold();
     client.send(frame("GET", "slow:1") + frame("GET", "reviews:1") + "PING\r\nGET slow:2\r\n");
@@ -108,7 +109,11 @@ class CommandsTest {
     assertThat(Arrays.asList(client.read(), client.read(), client.read(), client.read()))
         .containsExactly("late", "one", "+PONG", null);
     assertThat(rig.server.clients().pipelineWaitNanos()).isEqualTo(200_000_000);
-    await().until(() -> rig.engine.measure().blockedOutside().sum() == 1);
+    await().until(() -> rig.engine.measure().pages().sum() == 4);
+    var measured = rig.engine.measure();
+    assertThat(measured.blockedOutside().sum()).isZero();
+    assertThat(measured.backends().get("slow").count(Counter.SLOW_PAGES_ON_SHARED_CONNECTIONS))
+        .isOne();
   }
 
   @Test

@@ -67,15 +67,20 @@ class FuzzTest {
 
   @Test
   void aDamagedRequestIsReadWithinTheCapsAndOnlyFromItsOwnBytes() {
-    Fuzzer.ofText(RawClient.frame("MGET", "reviews:1", "", "a\r\nb") + "GET reviews:2\r\n*0\r\n")
+    Fuzzer.ofText(
+            RawClient.frame("MGET", "@k", "reviews:1", "", "a\r\nb") + "GET reviews:2\r\n*0\r\n")
         .splicing(DAMAGE)
         .refusingWith(ProtocolException.class)
         .run(
             input -> {
               RequestReader reader = new RequestReader();
               reader.add(Unpooled.wrappedBuffer(input));
+              String peeked = reader.peek().kind();
               int end = 0;
               while (reader.next(Limits.REQUEST_BYTES)) {
+                if (peeked != null && end == 0) {
+                  assertThat(reader.kind()).isEqualTo(peeked);
+                }
                 for (int i = 0; i < reader.count(); i++) {
                   int start = reader.offset(i);
                   assertThat(start).isGreaterThanOrEqualTo(end);

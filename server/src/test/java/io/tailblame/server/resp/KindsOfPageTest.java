@@ -1,18 +1,23 @@
 package io.tailblame.server.resp;
 
 import static io.tailblame.server.RawClient.frame;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -205,5 +210,60 @@ class KindsOfPageTest {
           .isEqualTo(asList("{\"2\":\"costly:" + i + "\"}", "one", null));
     }
     assertThat(fetches).hasValue(2);
+  }
+
+  @Test
+  void theRoundsOfAPageShareItsWaitForAnOptionalBackend() throws IOException {
+    client.call("TB.BEGIN", "@product");
+    rig.slow.hold();
+    client.send(frame("MGET", "@product", "slow:1"));
+    rig.awaitSlowFetches(1);
+    rig.time.advance(Duration.ofMillis(50));
+    rig.slow.release();
+    assertThat(client.read()).isEqualTo(asList(null, "late"));
+
+    rig.slow.hold();
+    client.send(frame("MGET", "@product", "slow:2"));
+    rig.awaitSlowFetches(2);
+    rig.time.advance(Duration.ofMillis(29));
+    assertThat(rig.engine.measure().backends().get("slow").count(Counter.LEFT_OUT)).isZero();
+    rig.time.advance(Duration.ofMillis(1));
+    rig.slow.release();
+    assertThat(client.read()).isEqualTo(asList("{\"1\":\"slow:2\"}", null));
+  }
+
+  @Test
+  void aPageOfAnUnknownKindFailsNoOtherKind() throws IOException {
+    assertThat(client.call("MGET", "@typo", "reviews:1")).asString().startsWith("-NOKIND");
+    assertThat(rig.engine.measure().allFailedPages()).isZero();
+    assertThat(rig.server.clients().unknownKinds()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMajorPageGoesBeforeABacklogOfOtherPages(boolean overHttp) throws IOException {
+    List<String> fetched = new CopyOnWriteArrayList<>();
+    rig.engine.addBackend(
+        BackendSettings.of(
+            "log",
+            batch -> {
+              fetched.add(new String(batch.keys().get(0).toBytes(), UTF_8));
+              batch.answer(0, Value.NOT_FOUND);
+            }));
+    List<RawClient> crowd = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      crowd.add(rig.connect());
+      crowd.get(i).call("PING");
+    }
+    String body = "{\"keys\":[\"log:major\"],\"kind\":\"checkout\"}";
+    String post = "POST /v1/page HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n";
+    try (var unused = rig.holdLoops()) {
+      for (int i = 0; i < crowd.size(); i++) {
+        crowd.get(i).send(frame("MGET", "@product", "log:" + i));
+      }
+      client.send(overHttp ? post + body : frame("MGET", "@checkout", "log:major"));
+    }
+    await().until(() -> fetched.size() == 41);
+    assertThat(fetched.indexOf("major")).isLessThan(16);
   }
 }

@@ -98,7 +98,7 @@ class AdmissionQueueTest {
 
   @Test
   void aPauseAloneShedsNothing() {
-    queue.join(() -> nowNanos += MILLISECONDS.toNanos(400));
+    queue.join(() -> nowNanos += MILLISECONDS.toNanos(400), 0);
     arrive(nowNanos);
     arrive(nowNanos);
     drain();
@@ -111,7 +111,8 @@ class AdmissionQueueTest {
     queue.join(
         () -> {
           throw new StackOverflowError();
-        });
+        },
+        0);
     arrive(nowNanos);
     assertThatThrownBy(this::drain).isInstanceOf(StackOverflowError.class);
     drain();
@@ -358,7 +359,8 @@ class AdmissionQueueTest {
           assertThat(queue.service(1)).isEqualTo(Service.FULL);
           nowNanos += MILLISECONDS.toNanos(12);
           queue.started(pagesMiss);
-        });
+        },
+        0);
     ranksInTurn = new int[] {1};
     for (int i = 0; i < 5; i++) {
       arrive(nowNanos);
@@ -435,7 +437,8 @@ class AdmissionQueueTest {
                     case NONE -> 5;
                   });
           queue.started(pagesMiss);
-        });
+        },
+        0);
   }
 
   private void drain() {

@@ -113,7 +113,9 @@ class DeadlineTest {
             rig.time.pause(Duration.ofMillis(10));
           };
 
-      loop.execute(() -> List.of(usingUpItsTurn, () -> done.add("page")).forEach(queue::join));
+      loop.execute(
+          () ->
+              List.of(usingUpItsTurn, () -> done.add("page")).forEach(each -> queue.join(each, 0)));
 
       await().until(() -> done.size() == 2);
       assertThat(done).containsExactly("timeout", "page");

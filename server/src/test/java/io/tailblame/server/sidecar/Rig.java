@@ -114,6 +114,7 @@ public final class Rig implements AutoCloseable {
             balancing,
             new LoopPlacement(network.firstLoop(), this::cpuAfterASample, time.nanos()),
             unused -> unread.toNanos());
+    sidecar.setGoalNanos(150_000_000);
     protocol =
         HttpOpening.orElse(
             RespConversation.protocol(mgetErrors, () -> "role:master\r\nloading:0\r\n"));

@@ -292,6 +292,10 @@ public final class VirtualFleet implements Scheduler {
     onceRunning(name, () -> report(servers.get(name)));
   }
 
+  Engine engine(String server) {
+    return servers.get(server).engine();
+  }
+
   private void onceRunning(String server, Runnable work) {
     long waitNanos = resumeNanos.getOrDefault(server, 0L) - nanos;
     if (waitNanos > 0) {
