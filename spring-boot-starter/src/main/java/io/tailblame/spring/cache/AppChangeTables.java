@@ -18,13 +18,13 @@ import java.util.Map;
 final class AppChangeTables implements AutoCloseable {
   final AppFeeds feeds;
   final Watches watches;
+  final UnsentFlag flag;
+  final OwnConnections connections;
 
   /** Whether the app's connections begin at that isolation level. */
   final boolean readsUncommitted;
 
   private final AppSources sources;
-  private final OwnConnections connections;
-  private final UnsentFlag flag;
   private final RowWriter writer;
   private final EvictionQueue queue;
   private final OpenFeed feed;
@@ -52,6 +52,7 @@ final class AppChangeTables implements AutoCloseable {
       flag = new UnsentFlag(database, connections, name);
       install();
       feed = feeds.followEvictions();
+      flag.start(queue::isOverdue);
     } catch (SQLException | RuntimeException e) {
       connections.close();
       throw e;
@@ -67,11 +68,6 @@ final class AppChangeTables implements AutoCloseable {
           "the change table could not be made or written (%s). If the app's user may not make it, run this as the tables' owner:%n%s"
               .formatted(e.getMessage(), watches.sql()));
     }
-  }
-
-  /** Runs a task each second for as long as some instance cannot send its evictions. */
-  void whileEvictionsAreUnsent(Runnable dropAll) {
-    flag.start(queue::isOverdue, dropAll);
   }
 
   AppSources sources() {
@@ -91,6 +87,20 @@ final class AppChangeTables implements AutoCloseable {
   /** Returns whether the rows are now in the thread's transaction. See {@link RowWriter#join}. */
   boolean insertInTransaction(Collection<Eviction> evictions, boolean committed) {
     return sources.isOneDatabase && writer.join(rowsOf(evictions), committed);
+  }
+
+  /**
+   * Commits holds before the thread goes on, and returns true, or else shows the flag. With several
+   * databases nothing relies on evictions, so the thread does not wait.
+   */
+  boolean insertAhead(Collection<Eviction> holds) {
+    if (!sources.isOneDatabase) {
+      queue.add(holds);
+    } else if (!queue.sendNow(holds)) {
+      writer.show(flag);
+      return false;
+    }
+    return true;
   }
 
   /** Has the rows inserted soon, on another thread. */

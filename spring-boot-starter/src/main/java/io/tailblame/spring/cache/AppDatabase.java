@@ -36,10 +36,10 @@ interface AppDatabase {
   boolean isLockTimeout(SQLException failure);
 
   /**
-   * Holds a change table's {@link UnsentFlag} for a turn, unless another session does. It takes one
-   * statement, so no pooler can be left with the lock.
+   * Holds a change table's {@link UnsentFlag} while a task runs, or returns false if another
+   * session has the lock. The connection is in a transaction, so no pooler is left with the lock.
    */
-  void holdFlag(Connection connection, String table) throws SQLException;
+  boolean holdFlag(Connection connection, String table, Runnable meanwhile) throws SQLException;
 
   boolean isFlagHeld(Connection connection, String table) throws SQLException;
 }

@@ -161,11 +161,14 @@ final class AppMysql implements AppDatabase {
   }
 
   @Override
-  public void holdFlag(Connection connection, String table) throws SQLException {
-    Jdbc.execute(
-        connection,
-        "DO GET_LOCK('%1$s', 0), SLEEP(%2$s), RELEASE_LOCK('%1$s')"
-            .formatted(flagOf(table), UnsentFlag.TURN_SECONDS));
+  public boolean holdFlag(Connection connection, String table, Runnable meanwhile)
+      throws SQLException {
+    if (!"1".equals(Jdbc.ask(connection, "SELECT GET_LOCK(?, 0)", flagOf(table)))) {
+      return false;
+    }
+    meanwhile.run();
+    Jdbc.execute(connection, "DO RELEASE_LOCK('%s')".formatted(flagOf(table)));
+    return true;
   }
 
   /** It first frees a lock that was left to this session by a statement that was killed. */

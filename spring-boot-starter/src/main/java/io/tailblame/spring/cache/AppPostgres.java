@@ -60,11 +60,19 @@ final class AppPostgres implements AppDatabase {
   }
 
   @Override
-  public void holdFlag(Connection connection, String table) throws SQLException {
-    Jdbc.execute(
-        connection,
-        "SELECT pg_try_advisory_xact_lock(%s, %s), pg_sleep(%s)"
-            .formatted(LOCKS, table.hashCode(), UnsentFlag.TURN_SECONDS));
+  public boolean holdFlag(Connection connection, String table, Runnable meanwhile)
+      throws SQLException {
+    Jdbc.execute(connection, "SAVEPOINT tailblame");
+    try {
+      String lock = "SELECT 1 WHERE pg_try_advisory_xact_lock(?, ?)";
+      if (Jdbc.rows(connection, lock, LOCKS, table.hashCode()).isEmpty()) {
+        return false;
+      }
+      meanwhile.run();
+      return true;
+    } finally {
+      Jdbc.execute(connection, "ROLLBACK TO SAVEPOINT tailblame; RELEASE SAVEPOINT tailblame");
+    }
   }
 
   @Override

@@ -83,7 +83,7 @@ final class Backends {
         };
     if (table != null) {
       table.watches.start(this::judgeAgain);
-      table.whileEvictionsAreUnsent(() -> caches.keySet().forEach(this::dropAll));
+      table.flag.afterDoubt(() -> caches.keySet().forEach(this::dropAll));
     }
     caches.values().forEach(judge);
     for (String name : served) {
@@ -104,7 +104,7 @@ final class Backends {
     if (cache == null) {
       Duration bound = boundOf(name);
       Holds holds = new Holds(Clock.SYSTEM, () -> dropAll(name));
-      CacheFeed feed = table == null ? null : new CacheFeed(table.feedOf(name), name, holds);
+      CacheFeed feed = table == null ? null : new CacheFeed(table.feedOf(name), name, holds, table.flag);
       cache =
           new TailblameCache(
               name,

@@ -22,9 +22,7 @@ final class CallEvictions {
   /** A load that begins this soon after a change is never renewed, so a repeat needs no row. */
   private static final long SAME_CHANGE_NANOS = MILLISECONDS.toNanos(250);
 
-  /** The name of the call in each of its holds. */
-  private final Map<TailblameCache, String> holds = new HashMap<>();
-
+  private final Map<TailblameCache, Eviction> holds = new HashMap<>();
   private final List<Eviction> heard = new ArrayList<>();
   private Supplier<List<Eviction>> evictions = List::of;
   private List<Eviction> doubts = List.of();
@@ -68,8 +66,7 @@ final class CallEvictions {
   }
 
   private Eviction holdOf(TailblameCache cache) {
-    return new Eviction(
-        cache, Holds.HOLD + holds.computeIfAbsent(cache, first -> UUID.randomUUID().toString()));
+    return holds.computeIfAbsent(cache, Eviction::newHold);
   }
 
   /** Says that the method has ended, and announces the evictions that are certain. */
@@ -98,9 +95,7 @@ final class CallEvictions {
     }
     // A commit that threw may have taken effect. Its hold then did too, and must run out.
     if (springHasEvicted || mayHaveWritten) {
-      holds.forEach(
-          (cache, call) ->
-              TransactionEvictions.sendAtEnd(new Eviction(cache, Holds.RELEASE + call)));
+      holds.values().forEach(hold -> TransactionEvictions.sendAtEnd(hold.release()));
     }
     holds.clear();
     doubts = List.of();

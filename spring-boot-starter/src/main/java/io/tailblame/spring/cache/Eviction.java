@@ -1,5 +1,12 @@
 package io.tailblame.spring.cache;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
 /** A change to one cache: a {@link CacheKey#change}, every key, or one of {@link Holds}. */
 record Eviction(TailblameCache cache, String change) {
   /** Begins a change that may prove too wide, or needless. Such a change is never sent. */
@@ -11,6 +18,32 @@ record Eviction(TailblameCache cache, String change) {
   /** Returns how a cache's rows in the change table begin. */
   static String prefixOf(String cacheName) {
     return cacheName + "::";
+  }
+
+  static Eviction newHold(TailblameCache cache) {
+    return new Eviction(cache, Holds.HOLD + UUID.randomUUID());
+  }
+
+  /** Has the rows inserted soon, on another thread. */
+  static void queue(Collection<Eviction> evictions) {
+    byApp(evictions).forEach((tables, own) -> tables.insertLater(own));
+  }
+
+  /** One thread may call the beans of several application contexts. */
+  static Map<AppChangeTables, List<Eviction>> byApp(Collection<Eviction> evictions) {
+    Map<AppChangeTables, List<Eviction>> groups = new HashMap<>();
+    for (Eviction eviction : evictions) {
+      AppChangeTables tables = eviction.cache().changeTables();
+      if (tables != null) {
+        groups.computeIfAbsent(tables, first -> new ArrayList<>()).add(eviction);
+      }
+    }
+    return groups;
+  }
+
+  /** Returns the row that ends this hold. */
+  Eviction release() {
+    return new Eviction(cache, Holds.RELEASE + change.substring(Holds.HOLD.length()));
   }
 
   String row() {

@@ -1,6 +1,7 @@
 package io.tailblame.spring.cache;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.time.Clock;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The evictions that no transaction carries. One thread sends them, and retries until they are
- * sent, so that the app never waits or fails for them. Thread-safe.
+ * sent, so that the app never fails for them. Thread-safe.
  */
 final class EvictionQueue implements AutoCloseable {
   /** Past this many, each cache's evictions become one of the whole cache. */
@@ -38,6 +39,8 @@ final class EvictionQueue implements AutoCloseable {
     void send(Collection<Eviction> evictions) throws SQLException;
   }
 
+  private record Batch(List<Eviction> evictions, CompletableFuture<Boolean> sent) {}
+
   private final Sender sender;
   private final Executor thread =
       new ThreadPoolExecutor(
@@ -51,6 +54,7 @@ final class EvictionQueue implements AutoCloseable {
 
   // Guarded by this object's lock.
   private final Set<Eviction> waiting = new LinkedHashSet<>();
+  private CompletableFuture<Boolean> waitingSent = new CompletableFuture<>();
   private boolean draining;
 
   /** When the oldest was added, of those that wait and of those that are being sent. */
@@ -77,34 +81,51 @@ final class EvictionQueue implements AutoCloseable {
     }
   }
 
+  /** Adds them, and returns whether they committed before the queue was overdue. */
+  boolean sendNow(Collection<Eviction> evictions) {
+    CompletableFuture<Boolean> sent;
+    long leftNanos;
+    synchronized (this) {
+      add(evictions);
+      sent = waitingSent;
+      leftNanos = Math.min(waitingSinceNanos, sendingSinceNanos) + OVERDUE_NANOS - Clock.SYSTEM.nanos();
+    }
+    return leftNanos > 0 && sent.copy().completeOnTimeout(false, leftNanos, NANOSECONDS).join();
+  }
+
   /** Returns whether an eviction has been unsent for so long that it may come too late. */
   synchronized boolean isOverdue() {
     return Math.min(waitingSinceNanos, sendingSinceNanos) < Clock.SYSTEM.nanos() - OVERDUE_NANOS;
   }
 
-  private synchronized void putBack(List<Eviction> batch) {
-    add(batch);
+  private synchronized void putBack(Batch batch) {
+    add(batch.evictions());
     waitingSinceNanos = sendingSinceNanos;
+    if (!isOverdue()) {
+      var unused = waitingSent.thenAccept(batch.sent()::complete);
+    }
   }
 
-  private synchronized List<Eviction> take() {
+  private synchronized Batch take() {
     sendingSinceNanos = waitingSinceNanos;
     waitingSinceNanos = NEVER;
-    List<Eviction> taken = List.copyOf(waiting);
+    Batch taken = new Batch(List.copyOf(waiting), waitingSent);
+    draining = !waiting.isEmpty();
     waiting.clear();
-    draining = !taken.isEmpty();
+    waitingSent = new CompletableFuture<>();
     return taken;
   }
 
   private void drain() {
     boolean failing = false;
-    for (List<Eviction> batch = take(); !batch.isEmpty(); batch = take()) {
+    for (Batch batch = take(); !batch.evictions().isEmpty(); batch = take()) {
       try {
-        sender.send(batch);
+        sender.send(batch.evictions());
+        batch.sent().complete(true);
         failing = false;
       } catch (SQLException | RuntimeException e) {
         if (closed) {
-          LOG.warn("The app stopped before {} evictions were sent: {}", batch.size(), e.toString());
+          LOG.warn("The app stopped before {} evictions were sent: {}", batch.evictions().size(), e.toString());
           continue;
         }
         if (!failing) {

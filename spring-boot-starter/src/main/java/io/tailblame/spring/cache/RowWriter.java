@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.jdbc.UncategorizedSQLException;
@@ -88,8 +89,8 @@ final class RowWriter {
    *     connection that is about to be given back, and not on one that a JPA session may keep.
    */
   boolean join(List<String> rows, boolean committed) {
-    if (!(getResource(sources.transacted()) instanceof ConnectionHolder holder)
-        || holder.getConnectionHandle() == null
+    ConnectionHolder holder = transactionsHolder();
+    if (holder == null
         || (committed && !(holder.getConnectionHandle() instanceof SimpleConnectionHandle))) {
       return false;
     }
@@ -118,6 +119,38 @@ final class RowWriter {
     return false;
   }
 
+  /**
+   * Shows the flag on the connection of the thread's transaction, which may be the only one that
+   * still works. It throws only if that cost the transaction.
+   */
+  void show(UnsentFlag flag) {
+    ConnectionHolder holder = transactionsHolder();
+    if (holder != null) {
+      Connection connection = holder.getConnection();
+      try (Statement marks = connection.createStatement()) {
+        try {
+          if (!connection.getAutoCommit() && address.equals(addressOf(connection))) {
+            flag.show(connection);
+          }
+        } catch (SQLException e) {
+          if (!ALREADY_ABORTED.equals(e.getSQLState()) && !connection.isClosed()) {
+            requireSurvival(marks, "SELECT 1", e);
+          }
+        }
+      } catch (SQLException noConnection) {
+        explain(noConnection);
+      }
+    }
+    flag.awaitShown();
+  }
+
+  private @Nullable ConnectionHolder transactionsHolder() {
+    return getResource(sources.transacted()) instanceof ConnectionHolder holder
+            && holder.getConnectionHandle() != null
+        ? holder
+        : null;
+  }
+
   private void requireSurvival(Statement marks, String proofOfLife, SQLException failure) {
     try {
       marks.execute(proofOfLife);
@@ -136,7 +169,7 @@ final class RowWriter {
   private void explain(SQLException failure) {
     if (loggedStates.add(String.valueOf(failure.getSQLState()))) {
       LOG.warn(
-          "A transaction could not carry its evictions, so they follow its commit: {}",
+          "A transaction could not carry its evictions, so they are sent apart: {}",
           failure.toString());
     }
   }

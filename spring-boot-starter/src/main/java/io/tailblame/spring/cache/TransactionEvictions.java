@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import static io.tailblame.spring.cache.Eviction.queue;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isCurrentTransactionReadOnly;
@@ -21,7 +22,7 @@ import org.springframework.transaction.support.TransactionSynchronization;
 
 /**
  * The evictions of one transaction. Their rows commit with its write, so no crash can part the two.
- * Any that it cannot carry are queued when it ends. It belongs to the transaction's thread.
+ * A {@link Forewarning} covers any that it cannot carry. It belongs to the transaction's thread.
  */
 final class TransactionEvictions implements TransactionSynchronization {
   /** Spring tells a listener of a commit only after all the app's hooks, which may evict too. */
@@ -58,10 +59,9 @@ final class TransactionEvictions implements TransactionSynchronization {
   private final Set<Eviction> evenAtRollback = new LinkedHashSet<>();
   private final Set<Eviction> unsent = new LinkedHashSet<>();
   private final List<Eviction> last = new ArrayList<>();
-  private final Suspension suspension = new Suspension(TransactionEvictions::queue);
+  private final Forewarning forewarning = new Forewarning();
   private Phase phase = Phase.OPEN;
   private boolean hasListener;
-  private boolean wasSuspended;
 
   /** Makes an eviction known: here at once, and to other instances through the change table. */
   static void announce(Eviction eviction, boolean onlyAtCommit) {
@@ -127,7 +127,7 @@ final class TransactionEvictions implements TransactionSynchronization {
     }
     unsent.add(eviction);
     if (phase == Phase.COMMITTING) {
-      insert(List.of(eviction), phase).forEach(unsent::remove);
+      carry(List.of(eviction));
     }
   }
 
@@ -137,7 +137,14 @@ final class TransactionEvictions implements TransactionSynchronization {
       ofOpenCalls().forEach(eviction -> add(eviction, true));
     }
     phase = Phase.COMMITTING;
-    insert(unsent, phase).forEach(unsent::remove);
+    carry(List.copyOf(unsent));
+  }
+
+  private void carry(List<Eviction> evictions) {
+    insert(evictions, phase).forEach(unsent::remove);
+    if (!isCurrentTransactionReadOnly()) {
+      forewarning.begin(evictions.stream().filter(unsent::contains).toList());
+    }
   }
 
   private static List<Eviction> ofOpenCalls() {
@@ -148,7 +155,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   private static List<Eviction> insert(Collection<Eviction> evictions, Phase phase) {
     List<Eviction> inserted = new ArrayList<>();
     if (isActualTransactionActive() && !isCurrentTransactionReadOnly()) {
-      byApp(evictions)
+      Eviction.byApp(evictions)
           .forEach(
               (tables, own) -> {
                 if (tables.insertInTransaction(own, phase == Phase.COMMITTED)) {
@@ -159,41 +166,25 @@ final class TransactionEvictions implements TransactionSynchronization {
     return inserted;
   }
 
-  private static void queue(Collection<Eviction> evictions) {
-    byApp(evictions).forEach((tables, own) -> tables.insertLater(own));
-  }
-
-  /** One thread may call the beans of several application contexts. */
-  private static Map<AppChangeTables, List<Eviction>> byApp(Collection<Eviction> evictions) {
-    Map<AppChangeTables, List<Eviction>> groups = new HashMap<>();
-    for (Eviction eviction : evictions) {
-      AppChangeTables tables = eviction.cache().changeTables();
-      if (tables != null) {
-        groups.computeIfAbsent(tables, first -> new ArrayList<>()).add(eviction);
-      }
-    }
-    return groups;
-  }
-
   /** Runs before the app's own hooks, which may be slow or may read the cache. */
   @Override
   public int getOrder() {
     return HIGHEST_PRECEDENCE;
   }
 
+  /** A statement may now commit by itself, and Spring tells nobody. */
   @Override
   public void suspend() {
-    wasSuspended = true;
     List<Eviction> open = ofOpenCalls();
     CallScope.openCalls().forEach(CallEvictions::noteSuspension);
     all.addAll(open);
-    unsent.addAll(open);
-    suspension.begin(open);
+    evenAtRollback.addAll(open);
+    forewarning.begin(open);
   }
 
   @Override
   public void resume() {
-    suspension.end();
+    forewarning.pause();
   }
 
   @Override
@@ -217,8 +208,8 @@ final class TransactionEvictions implements TransactionSynchronization {
   /** After a rollback the rows are gone, but a write outside the transaction may have stayed. */
   @Override
   public void afterCompletion(int status) {
-    suspension.cancel();
-    Set<Eviction> owed = status == STATUS_ROLLED_BACK && !wasSuspended ? evenAtRollback : all;
+    forewarning.end();
+    Set<Eviction> owed = status == STATUS_ROLLED_BACK ? evenAtRollback : all;
     owed.forEach(Eviction::dropHere);
     // A hold that was inserted has shared the write's fate, whatever that was.
     queue(

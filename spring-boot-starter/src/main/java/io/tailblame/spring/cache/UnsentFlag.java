@@ -1,30 +1,51 @@
 package io.tailblame.spring.cache;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tailblame.source.Changes;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
  * Tells all instances that one has evictions which it cannot insert. That one holds a named lock in
- * the database, which takes no right and blocks nobody. Those that see the lock drop all their
- * entries each second. Thread-safe.
+ * the database, which takes no right and blocks nobody. Thread-safe.
+ *
+ * <p>The lock leaves no trace, so each instance must show that it has missed none. A writer holds
+ * it for over a second before its write commits. An instance that sees it, or has not looked for a
+ * second, renews nothing until it has been down for 3 s, and then drops all its entries.
  */
 final class UnsentFlag implements AutoCloseable {
-  /** How long the lock is held at a time, and how often it is looked at. */
-  static final double TURN_SECONDS = 0.25;
+  private static final long LOOK_NANOS = MILLISECONDS.toNanos(200);
+  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long HOLD_NANOS = MILLISECONDS.toNanos(1050);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final long TURN_NANOS = (long) (TURN_SECONDS * SECONDS.toNanos(1));
-  private static final long BETWEEN_DROPS_NANOS = SECONDS.toNanos(1);
+  /** How long after a hold a write may go ahead. The rest of the doubt is for it to commit. */
+  private static final long SHOWN_NANOS = MILLISECONDS.toNanos(1200);
+
+  private static final long DOUBT_NANOS = MILLISECONDS.toNanos(3000);
 
   private final AppDatabase database;
   private final OwnConnections connections;
   private final String table;
+  private volatile Runnable dropAll = () -> {};
   private volatile boolean closed;
+
+  /** When a whole hold last ended. */
+  private volatile long shownNanos = Clock.SYSTEM.nanos() - SHOWN_NANOS;
+
+  /** No write from before this instant lacks its eviction, unless all was dropped since. */
+  private volatile long clearNanos = Clock.SYSTEM.nanos() - DOUBT_NANOS;
+
+  // Only the flag's own thread touches these.
+  private long seenDownNanos = clearNanos;
+  private long doubtedNanos;
+  private boolean isInDoubt;
 
   UnsentFlag(AppDatabase database, OwnConnections connections, String table) {
     this.database = database;
@@ -32,36 +53,90 @@ final class UnsentFlag implements AutoCloseable {
     this.table = table;
   }
 
-  void start(BooleanSupplier hasUnsent, Runnable dropAll) {
-    Tasks.daemons("tailblame-unsent").newThread(() -> run(hasUnsent, dropAll)).start();
+  void start(BooleanSupplier hasUnsent) {
+    Tasks.daemons("tailblame-unsent").newThread(() -> run(hasUnsent)).start();
   }
 
-  private void run(BooleanSupplier hasUnsent, Runnable dropAll) {
-    boolean owesDrop = false;
-    long nextDropNanos = Clock.SYSTEM.nanos();
+  void afterDoubt(Runnable dropAll) {
+    this.dropAll = dropAll;
+  }
+
+  private void run(BooleanSupplier hasUnsent) {
     while (!closed) {
       long beganNanos = Clock.SYSTEM.nanos();
-      boolean isUp = takeTurn(hasUnsent.getAsBoolean());
-      owesDrop |= isUp;
-      if (owesDrop && beganNanos >= nextDropNanos) {
-        Tasks.runLogged(dropAll);
-        owesDrop = isUp; // Its holder may write once more, and then crash.
-        nextDropNanos = beganNanos + BETWEEN_DROPS_NANOS;
+      boolean raises = hasUnsent.getAsBoolean();
+      try (Connection connection = raises ? connections.spare() : connections.spareOrAny()) {
+        if (raises) {
+          connection.setAutoCommit(false);
+          hold(connection, () -> false);
+        } else {
+          look(connection);
+        }
+      } catch (SQLException unreachable) {
+        // The next look finds the gap.
       }
-      LockSupport.parkNanos(beganNanos + TURN_NANOS - Clock.SYSTEM.nanos());
+      pause(beganNanos + LOOK_NANOS - Clock.SYSTEM.nanos());
     }
   }
 
-  /** Returns whether the flag was up. */
-  private boolean takeTurn(boolean raise) {
-    try (Connection connection = connections.spare()) {
-      if (raise) {
-        database.holdFlag(connection, table);
-      }
-      return raise || database.isFlagHeld(connection, table);
-    } catch (SQLException unreachable) {
-      return false;
+  private void look(Connection connection) throws SQLException {
+    long askedNanos = Clock.SYSTEM.nanos();
+    if (database.isFlagHeld(connection, table)) {
+      seenDownNanos = askedNanos - LONGEST_GAP_NANOS;
+      return;
     }
+    long nowNanos = Clock.SYSTEM.nanos();
+    if (nowNanos - seenDownNanos >= LONGEST_GAP_NANOS) {
+      doubtedNanos = nowNanos;
+      isInDoubt = true;
+    } else if (isInDoubt && askedNanos - doubtedNanos >= DOUBT_NANOS) {
+      Tasks.runLogged(dropAll);
+      isInDoubt = false;
+    }
+    seenDownNanos = askedNanos;
+    if (!isInDoubt) {
+      clearNanos = askedNanos;
+    }
+  }
+
+  /** Returns an answer of the feed, with only the evidence that the flag allows. */
+  Changes limit(Changes answer) {
+    return answer.withAgeNanos(Math.max(answer.ageNanos(), Clock.SYSTEM.nanos() - clearNanos));
+  }
+
+  /** Returns once no instance can miss the flag. The connection must be in a transaction. */
+  void show(Connection connection) throws SQLException {
+    hold(connection, this::isShown);
+  }
+
+  /** Gives this instance's own thread the time to show the flag, for a writer that cannot. */
+  void awaitShown() {
+    long untilNanos = Clock.SYSTEM.nanos() + LOOK_NANOS + HOLD_NANOS;
+    while (!isShown() && Clock.SYSTEM.nanos() < untilNanos) {
+      pause(RETRY_NANOS);
+    }
+  }
+
+  private boolean isShown() {
+    return Clock.SYSTEM.nanos() - shownNanos < SHOWN_NANOS;
+  }
+
+  /** If other sessions keep the lock for that whole time, they have shown the flag. */
+  private void hold(Connection connection, BooleanSupplier isNeedless) throws SQLException {
+    long untilNanos = Clock.SYSTEM.nanos() + HOLD_NANOS;
+    while (!isNeedless.getAsBoolean()) {
+      if (database.holdFlag(connection, table, () -> pause(HOLD_NANOS))
+          || Clock.SYSTEM.nanos() > untilNanos) {
+        shownNanos = Clock.SYSTEM.nanos();
+        return;
+      }
+      pause(RETRY_NANOS);
+    }
+  }
+
+  /** No interrupt cuts it short. */
+  private static void pause(long nanos) {
+    new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, NANOSECONDS).join();
   }
 
   @Override

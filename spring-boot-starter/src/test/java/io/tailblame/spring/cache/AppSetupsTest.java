@@ -4,6 +4,8 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static io.tailblame.spring.cache.Shop.lasts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.springframework.transaction.annotation.Propagation.NOT_SUPPORTED;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.tailblame.Tailblame;
@@ -310,7 +312,7 @@ class AppSetupsTest {
 
   @Test
   @ExpectedToFail(
-      value = "nothing shows which tables a method reads",
+      value = "a watch is the user's word for which tables a method reads",
       withExceptions = AssertionError.class)
   void aValueFromATableThatItsWatchOmitsIsNotRenewed() {
     postgres.sql("CREATE TABLE discounts AS SELECT 10 AS percent");
@@ -545,9 +547,6 @@ class AppSetupsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the write commits before anything can tell other instances of it",
-      withExceptions = AssertionError.class)
   void aWriterThatCrashesAsItsFirstEvictionIsRefusedLeavesNoStaleValue() {
     // A late feed could end one value by chance.
     for (int turn = 1; turn <= 3; turn++) {
@@ -589,9 +588,57 @@ class AppSetupsTest {
             writer, "SELECT pg_advisory_lock(?, ?)", AppPostgres.LOCKS, "evictions".hashCode());
         last = eventually().until(() -> reader.find(1L), it -> !it.equals(first));
       }
+      UUID untouched = reader.find(2L);
       letTheBoundPass();
 
       assertThat(reader.find(1L)).isNotEqualTo(last);
+      reader.awaitRenewals();
+      assertThat(reader.find(2L)).isNotEqualTo(untouched);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("try")
+  void aReaderThatCouldNotLookForTheUnsentFlagKeepsNoValue() throws SQLException {
+    try (Shop reader = start(POOL + "maximum-pool-size=1")) {
+      reader.awaitRenewals();
+      UUID before = reader.find(1L);
+
+      try (Connection apps = reader.source().getConnection();
+          Connection spare = reader.context().getBean(AppChangeTables.class).connections.spare()) {
+        letTheBoundPass();
+      }
+
+      eventually().until(() -> lasts(() -> reader.find(2L)));
+      assertThat(reader.find(1L)).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  void aWriteOutsideItsTransactionIsSeenThoughItCommitsSecondsAfterItsWriterIsCutOff() {
+    postgres.sql("CREATE ROLE severed SUPERUSER LOGIN PASSWORD 'word'");
+    try (Shop reader = start();
+        Shop writer = Shop.start(postgres.url(), "severed", "spring.datasource.password=word")) {
+      reader.awaitRenewals();
+      Supplier<String> sold = () -> reader.sales().find(2L, () -> "" + count("sales"));
+      Shop.Work crashDuringASlowStatement =
+          () -> {
+            postgres.sql("ALTER ROLE severed NOLOGIN");
+            postgres.sql(
+                "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'severed'");
+            letTheBoundPass();
+            letTheBoundPass();
+            assertThat(sold.get()).isEqualTo("0");
+            postgres.sql("INSERT INTO sales VALUES (2)");
+            letTheBoundPass();
+          };
+
+      assertThatThrownBy(
+              () ->
+                  writer.sales().write(2, () -> writer.in(NOT_SUPPORTED, crashDuringASlowStatement)))
+          .isInstanceOf(RuntimeException.class);
+
+      assertThat(sold.get()).isEqualTo("1");
     }
   }
 

@@ -297,16 +297,17 @@ class BesideCaffeineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a statement outside any transaction commits by itself, before its eviction",
-      withExceptions = AssertionError.class)
-  void aWriteThatSuspendsItsMethodsTransactionCommitsWithAnEviction() {
+  void aHoldHasCommittedBeforeAScopeThatSuspendsItsMethodsTransactionBegins() {
     Shop shop = onPostgres.tailblame();
-    long id = ++lastId;
+    String holds = "history WHERE xid > '%s' AND starts_with(key, 'sales::" + Holds.HOLD + "')";
+    // The first statement of the scope writes only if a hold is already there for all to see.
+    String write = "INSERT INTO sales SELECT %s WHERE EXISTS (SELECT FROM " + holds + ")";
+    String sql = write.formatted(++lastId, postgres.sql("SELECT pg_current_xact_id()"));
 
-    shop.sales().write(id, () -> shop.in(Propagation.NOT_SUPPORTED, () -> shop.insert(id)));
+    shop.sales()
+        .write(lastId, () -> shop.in(Propagation.NOT_SUPPORTED, () -> shop.jdbc().execute(sql)));
 
-    assertThat(lastSaleIsEvicted(true)).isTrue();
+    eventually().until(() -> lastSaleIsEvicted(false));
   }
 
   @Test
