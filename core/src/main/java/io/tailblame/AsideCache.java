@@ -124,6 +124,11 @@ public final class AsideCache {
       return ownsPage ? null : page.beganNanos();
     }
 
+    /** Returns whether its page has left a part out, which a load may have been given. */
+    public boolean isPageThin() {
+      return page.isThin();
+    }
+
     /** Returns the key's entry, if there is a fresh one. */
     public @Nullable FreshEntry read() {
       return entries.read(key, askedNanos);

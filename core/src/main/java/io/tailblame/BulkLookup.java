@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Many keys of one backend, looked up in passes so that their waits on memory overlap. */
@@ -66,14 +67,14 @@ final class BulkLookup<V> {
     return values;
   }
 
-  /** Does the same for a lookup whose keys may be left out. */
-  Map<String, Part<V>> parts() {
+  /** Does the same for a lookup whose keys may be left out. Each miss passes the function. */
+  Map<String, Part<V>> parts(UnaryOperator<Part<V>> ofMiss) {
     Map<String, Part<V>> parts = new LinkedHashMap<>(2 * texts.length);
     Iterator<Miss> missed = misses.iterator();
     for (int i = 0; i < texts.length; i++) {
       Value hit = hits[i];
       parts.put(
-          texts[i], hit == null ? from.decodePart(missed.next()) : Part.answered(from.decode(hit)));
+          texts[i], hit == null ? ofMiss.apply(from.decodePart(missed.next())) : Part.answered(from.decode(hit)));
     }
     return parts;
   }

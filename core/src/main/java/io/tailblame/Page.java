@@ -70,11 +70,12 @@ public final class Page implements AutoCloseable {
   private volatile long refusedUntilNanos = NOT_REFUSED;
   private boolean timed;
   private boolean streams;
+  private volatile boolean isThin;
   private @Nullable PageWaiters waiters;
 
   /** Opens a page of the first kind, for one call to a backend. */
   Page(Tailblame cache, Backend sole, boolean endsWithItsLookup) {
-    this(cache, cache.engine().pageKinds().main(), sole, endsWithItsLookup, 0);
+    this(cache, cache.kinds.current().main(), sole, endsWithItsLookup, 0);
   }
 
   Page(Tailblame cache, io.tailblame.policy.PageKind kind, long queuedNanos) {
@@ -118,7 +119,7 @@ public final class Page implements AutoCloseable {
    * page that has been refused.
    */
   public <V> CompletableFuture<Part<V>> getPart(BackendCache<V> from, String key) {
-    return lookUp(from, key, /* isPart= */ true, Part::answered, BackendCache::decodePart);
+    return lookUp(from, key, /* isPart= */ true, Part::answered, (backend, miss) -> noted(backend.decodePart(miss)));
   }
 
   private <V, T> CompletableFuture<T> lookUp(
@@ -164,7 +165,19 @@ public final class Page implements AutoCloseable {
    */
   public <V> CompletableFuture<Map<String, Part<V>>> getParts(
       BackendCache<V> from, Collection<String> keys) {
-    return lookUpAll(from, keys, /* isPart= */ true, BulkLookup::parts);
+    return lookUpAll(from, keys, /* isPart= */ true, lookup -> lookup.parts(this::noted));
+  }
+
+  private <V> Part<V> noted(Part<V> part) {
+    if (part.isLeftOut()) {
+      isThin = true;
+    }
+    return part;
+  }
+
+  /** Returns whether the app has been given a part that was left out. */
+  boolean isThin() {
+    return isThin;
   }
 
   private <V, T> CompletableFuture<T> lookUpAll(
@@ -412,6 +425,7 @@ public final class Page implements AutoCloseable {
           return value;
         };
     if (waiters == null) {
+      cache.kinds.reportUnknownBackends(trace.kind());
       waiters = new PageWaiters(this, cache);
     }
     long waitNanos =

@@ -49,10 +49,14 @@ public final class PageKind {
   /**
    * Lets its pages do without a backend. Read that backend with {@link Page#getPart}.
    *
-   * @param wait how long a page waits for that backend, over all its parts. With no wait, a page
+   * @param wait how long a page waits for that backend, over all its parts: at most 1.5 s. With no wait, a page
    *     gets only what is cached.
    */
   public PageKind optional(String backend, Duration wait) {
+    if (NANOSECONDS.convert(wait) > io.tailblame.policy.PageKind.MAX_DEADLINE_NANOS) {
+      throw new IllegalArgumentException(
+          "page %s: it can wait at most 1.5 s for %s".formatted(settings.name(), backend));
+    }
     return new PageKind(settings.withOptional(backend, NANOSECONDS.convert(wait)));
   }
 

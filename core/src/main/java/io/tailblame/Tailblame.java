@@ -52,6 +52,7 @@ public final class Tailblame implements AutoCloseable {
   final PageSweeper<PageWaiters> leftForCallers;
   final RoundSender sender;
   final BackendOpener opener;
+  final AppKinds kinds;
   volatile boolean closed;
   volatile @Nullable Runnable lookupWatcher;
 
@@ -70,6 +71,7 @@ public final class Tailblame implements AutoCloseable {
     this.scheduler = new SystemScheduler();
     this.opener = new BackendOpener(scheduler);
     this.engine = new Engine(store, scheduler, deadlines, new SecureRandom().nextLong());
+    this.kinds = new AppKinds(engine);
     this.sender = new RoundSender(scheduler);
     this.unsent =
         new PageSweeper<>(
@@ -122,21 +124,26 @@ public final class Tailblame implements AutoCloseable {
   }
 
   /**
-   * Replaces the kinds of page, at any time. Pages that are open keep their kind. A page that names
+   * Replaces the app's kinds of page, at any time. Pages that are open keep their kind. A page that names
    * no kind is of the first. With no kinds, every lookup is needed and all pages are equal.
    *
-   * <p>Every server of a fleet should have the same kinds. A server that reads a fleet file takes
-   * them from that file, so declare them there instead.
+   * <p>Every server of a fleet should have the same kinds. If the server reads a fleet file, these
+   * come after that file's kinds, and replace any of the same name, through every edit.
    *
    * @throws IllegalArgumentException if two have the same name, or there are over 32
    */
   public void setPageKinds(List<PageKind> kinds) {
-    engine.setPageKinds(new PageKinds(kinds.stream().map(kind -> kind.settings).toList()));
+    this.kinds.setFromCode(new PageKinds(kinds.stream().map(kind -> kind.settings).toList()));
+  }
+
+  /** Replaces the kinds that come from a fleet file. This is for tailblame's own modules. */
+  public void setPageKindsOfFile(PageKinds kinds) {
+    this.kinds.setFromFile(kinds);
   }
 
   /** Opens a page of the first kind, which starts now. Close it when its response is ready. */
   public Page openPage() {
-    return new Page(this, engine.pageKinds().main(), 0);
+    return new Page(this, kinds.current().main(), 0);
   }
 
   /**
@@ -156,7 +163,7 @@ public final class Tailblame implements AutoCloseable {
    * @param queued a negative time, as from another machine's clock, counts as none
    */
   public Page openPage(Duration queued) {
-    return new Page(this, engine.pageKinds().main(), queuedNanos(queued));
+    return new Page(this, kinds.current().main(), queuedNanos(queued));
   }
 
   /**
@@ -166,10 +173,10 @@ public final class Tailblame implements AutoCloseable {
    * @throws IllegalArgumentException if there is no kind of that name
    */
   public Page openPage(String kind, Duration queued) {
-    PageKinds kinds = engine.pageKinds();
-    io.tailblame.policy.PageKind named = kinds.named(kind);
+    PageKinds declared = kinds.current();
+    io.tailblame.policy.PageKind named = declared.named(kind);
     if (named == null) {
-      List<String> names = kinds.all().stream().map(it -> it.name()).toList();
+      List<String> names = declared.all().stream().map(it -> it.name()).toList();
       throw new IllegalArgumentException(
           "there is no kind of page named %s, %s"
               .formatted(kind, names.isEmpty() ? "as none is declared" : "only " + names));

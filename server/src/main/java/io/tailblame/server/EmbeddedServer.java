@@ -4,6 +4,7 @@ import io.tailblame.Tailblame;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.FleetWatcher;
 import io.tailblame.time.SystemScheduler;
 import io.tailblame.time.Tasks;
@@ -56,8 +57,14 @@ public final class EmbeddedServer implements AutoCloseable {
               return built.engine();
             });
     cache = Objects.requireNonNull(opened.get());
-    resources.own(watcher).watch(server::apply, options::checkStart);
+    cache.setPageKindsOfFile(watcher.first().pages());
+    resources.own(watcher).watch(this::apply, options::checkStart);
     server.ready().toCompletableFuture().join();
+  }
+
+  private void apply(Fleet fleet) {
+    server.apply(fleet);
+    cache.setPageKindsOfFile(fleet.pages());
   }
 
   /**

@@ -6,6 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.tailblame.BackendCache;
 import io.tailblame.Codec;
+import io.tailblame.Page;
+import io.tailblame.PageKind;
+import io.tailblame.Tailblame;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import io.tailblame.engine.LookupException;
 import io.tailblame.policy.Policy;
 import io.tailblame.server.Daemon.Running;
@@ -106,6 +111,28 @@ class EmbeddedServerTest {
 
     write(backend("a") + "pages: [{name: checkout}]\n");
     eventually(() -> server.cache().engine().pageKinds().main().name().equals("checkout"));
+  }
+
+  @Test
+  void kindsThatAreDeclaredInCodeOutlastEditsAndMayDoWithoutTheAppsOwnBackends() throws Exception {
+    write(backend("a") + "pages: [{name: product}, {name: search}]\n");
+    Tailblame cache = running.own(EmbeddedServer.builder(file(), "app").open()).cache();
+    var hung = cache.backend("own", Codec.utf8()).buildAsync(keys -> new CompletableFuture<>());
+    PageKind product = PageKind.of("product", Duration.ofMillis(150));
+    cache.setPageKinds(List.of(product.optional("own", Duration.ofMillis(5))));
+    cache.openPage("search").close();
+
+    write(backend("a") + "pages: [{name: checkout}, {name: product}]\n");
+    eventually(
+        () -> {
+          try (Page first = cache.openPage()) {
+            return first.kind().equals("checkout");
+          }
+        });
+
+    try (Page page = cache.openPage("product")) {
+      assertThat(page.getPart(hung, "17").join().isLeftOut()).isTrue();
+    }
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.springframework.http.MediaType;
 import org.springframework.util.StringUtils;
+import org.springframework.web.context.request.async.WebAsyncUtils;
 import org.springframework.web.filter.OncePerRequestFilter;
 
 /**
@@ -62,6 +63,8 @@ final class PageFilter extends OncePerRequestFilter {
             ? open
             : routes.open(request, waits.of(request));
     request.setAttribute(ATTRIBUTE, page);
+    WebAsyncUtils.getAsyncManager(request)
+        .registerCallableInterceptor(ATTRIBUTE, new CallablePages(page));
     try (Page.Binding binding = page.bind()) {
       chain.doFilter(request, new StreamWatch(request, response, page));
       if (response.getStatus() >= HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {

@@ -21,6 +21,7 @@ import org.springframework.http.server.PathContainer;
 import org.springframework.http.server.RequestPath;
 import org.springframework.web.util.pattern.PathPattern;
 import org.springframework.web.util.pattern.PathPatternParser;
+import org.springframework.web.util.pattern.PatternParseException;
 
 /** Opens each request's page, as the kind that its route names. Thread-safe. */
 final class PageRoutes implements SmartInitializingSingleton {
@@ -39,12 +40,11 @@ final class PageRoutes implements SmartInitializingSingleton {
   PageRoutes(Tailblame cache, Map<String, List<String>> pathsByKind, PageKindChooser chooser) {
     this.cache = cache;
     this.chooser = chooser;
-    PathPatternParser parser = PathPatternParser.defaultInstance;
     Map<PathPattern, String> kinds = new HashMap<>();
     pathsByKind.forEach(
         (kind, paths) -> {
           for (String path : paths) {
-            PathPattern pattern = parser.parse(parser.initFullPathPattern(path.strip()));
+            PathPattern pattern = parse(kind, path.strip());
             String other = kinds.put(pattern, kind);
             if (other != null && !other.equals(kind)) {
               throw new IllegalArgumentException(
@@ -56,6 +56,21 @@ final class PageRoutes implements SmartInitializingSingleton {
     routes.sort(comparing(Route::pattern, PathPattern.SPECIFICITY_COMPARATOR));
   }
 
+  private static PathPattern parse(String kind, String path) {
+    PathPatternParser parser = PathPatternParser.defaultInstance;
+    String problem = "it has a space. Put commas between patterns";
+    try {
+      if (!path.matches(".*\\s/.*")) {
+        return parser.parse(parser.initFullPathPattern(path));
+      }
+    } catch (PatternParseException e) {
+      // As the cause, it would have Spring Boot advise a setting of Spring MVC's.
+      problem = e.getMessage() + ". If a pattern has a comma, write the patterns as a list";
+    }
+    throw new IllegalArgumentException(
+        "tailblame.routes.%s has the pattern %s: %s".formatted(kind, path, problem));
+  }
+
   /** By now the app's beans have declared any kinds that they declare in code. */
   @Override
   public void afterSingletonsInstantiated() {
@@ -63,7 +78,7 @@ final class PageRoutes implements SmartInitializingSingleton {
     for (Route route : routes) {
       if (!declared.contains(route.kind())) {
         throw new IllegalStateException(
-            "tailblame.routes.%s names no kind of page. The kinds are %s. Declare it under pages in the fleet file or, with no file, in tailblame.pages"
+            "tailblame.routes.%s names no kind of page. The kinds are %s. Declare it under pages in the fleet file, or in tailblame.pages"
                 .formatted(route.kind(), declared));
       }
     }

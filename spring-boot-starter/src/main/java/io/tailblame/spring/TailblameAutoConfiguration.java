@@ -57,7 +57,7 @@ public class TailblameAutoConfiguration {
           FLEET_FILE + " needs a dependency on io.tailblame:tailblame-server");
     }
     DataSize capacity = requireNonNullElse(properties.capacity(), DEFAULT_CAPACITY);
-    List<PageKind> kinds = properties.pages().stream().map(Kind::toKind).toList();
+    List<PageKind> kinds = kindsOf(properties);
     Tailblame cache =
         Tailblame.builder().capacityBytes(capacity.toBytes()).store(memory::open).build();
     try {
@@ -67,6 +67,10 @@ public class TailblameAutoConfiguration {
       throw e;
     }
     return cache;
+  }
+
+  private static List<PageKind> kindsOf(TailblameProperties properties) {
+    return properties.pages().stream().map(Kind::toKind).toList();
   }
 
   @Bean
@@ -124,7 +128,8 @@ public class TailblameAutoConfiguration {
 
     /** The server closes it, after leaving the fleet. */
     @Bean(destroyMethod = "")
-    Tailblame tailblameOfServer(EmbeddedServer server) {
+    Tailblame tailblameOfServer(EmbeddedServer server, TailblameProperties properties) {
+      server.cache().setPageKinds(kindsOf(properties));
       return server.cache();
     }
   }

@@ -6,6 +6,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.springframework.boot.convert.DurationStyle;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.boot.context.properties.bind.DefaultValue;
@@ -31,8 +36,7 @@ import org.springframework.util.unit.DataSize;
  * @param cell turns on pooling
  * @param zone this server's zone, which its cell stays within
  * @param trace whether pages and fetches have spans in OpenTelemetry
- * @param pages the kinds of page, if there is no fleet file. The first is that of a request with no
- *     route.
+ * @param pages the kinds of page, after any in the fleet file. The first is that of a request with no route.
  * @param routes the path patterns of each kind of page, by its name
  * @param cacheable how Spring's cache annotations are served
  */
@@ -70,9 +74,12 @@ public record TailblameProperties(
           "with tailblame.fleet-file, set the fleet's name, controllers, relays, cell seeds and"
               + " TLS in that file alone");
     }
-    if (fleetFile != null && !pages.isEmpty()) {
-      throw new IllegalArgumentException(
-          "with tailblame.fleet-file, list the kinds of page in that file alone");
+    Set<String> kinds = new HashSet<>();
+    for (Kind kind : pages) {
+      if (!kinds.add(kind.name())) {
+        throw new IllegalArgumentException(
+            "tailblame.pages has two kinds with the same name, " + kind.name());
+      }
     }
   }
 
@@ -87,16 +94,29 @@ public record TailblameProperties(
    */
   public record Kind(
       @DefaultValue("") String name,
-      @DefaultValue("150ms") Duration goal,
-      @Nullable Duration deadline,
+      @DefaultValue("150ms") String goal,
+      @Nullable String deadline,
       int priority,
-      @DefaultValue Map<String, Duration> optional) {
+      @DefaultValue Map<String, String> optional) {
+    /** Spring's own durations have no fractions, take 1 for 1 ms, and cut a map's key at a dot. */
+    private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d{1,6})?) ?(ms|s|m)");
+
     PageKind toKind() {
-      PageKind kind = PageKind.of(name, goal).priority(priority);
-      for (Map.Entry<String, Duration> part : optional.entrySet()) {
-        kind = kind.optional(part.getKey(), part.getValue());
+      PageKind kind = PageKind.of(name, duration("goal", goal)).priority(priority);
+      for (Map.Entry<String, String> part : optional.entrySet()) {
+        kind = kind.optional(part.getKey(), duration("optional." + part.getKey(), part.getValue()));
       }
-      return deadline == null ? kind : kind.deadline(deadline);
+      return deadline == null ? kind : kind.deadline(duration("deadline", deadline));
+    }
+
+    private Duration duration(String field, String text) {
+      Matcher parts = DURATION.matcher(text.strip());
+      if (!parts.matches()) {
+        throw new IllegalArgumentException(
+            "page %s: write its %s with a unit, as in 80ms or 1.5s".formatted(name, field));
+      }
+      long unitNanos = DurationStyle.SIMPLE.parse("1" + parts.group(2)).toNanos();
+      return Duration.ofNanos(Math.round(Double.parseDouble(parts.group(1)) * unitNanos));
     }
   }
 

@@ -2,7 +2,15 @@ package io.tailblame.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.tailblame.Codec;
+import io.tailblame.Page;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
+import org.springframework.web.context.request.async.WebAsyncManager;
+import org.springframework.web.context.request.async.WebAsyncUtils;
 import io.tailblame.PageKind;
 import io.tailblame.Tailblame;
 import java.io.IOException;
@@ -38,7 +46,8 @@ class PageRoutesTest {
           "tailblame.pages[0].optional.tips=5ms",
           "tailblame.pages[1].name=checkOut",
           "tailblame.pages[1].goal=300ms",
-          "tailblame.pages[1].deadline=1s",
+          "tailblame.pages[1].deadline=1.5s",
+          "tailblame.pages[1].optional.reviews.v2=80ms",
           "tailblame.pages[1].priority=2",
           "tailblame.pages[2].name=crawler",
           "tailblame.routes.checkOut=/cart/**, pay",
@@ -83,7 +92,7 @@ class PageRoutesTest {
           assertThat(cache.engine().pageKinds().named("checkOut"))
               .isEqualTo(
                   new io.tailblame.policy.PageKind(
-                      "checkOut", 300_000_000, 1_000_000_000, 2, Map.of()));
+                      "checkOut", 300_000_000, 1_500_000_000, 2, Map.of("reviews.v2", 80_000_000L)));
         });
   }
 
@@ -110,7 +119,7 @@ class PageRoutesTest {
   }
 
   @Test
-  void routesMayNameTheFleetFilesKinds(@TempDir Path directory) throws IOException {
+  void routesMayNameTheKindsOfTheFleetFileAndOfProperties(@TempDir Path directory) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("fleet.yaml"),
@@ -121,7 +130,11 @@ class PageRoutesTest {
             """);
     bare.withPropertyValues("tailblame.name=a", "tailblame.fleet-file=" + file)
         .withPropertyValues("tailblame.routes.checkout=/cart")
-        .run(app -> assertThat(kindOf(app, "/cart")).isEqualTo("checkout"));
+        .withPropertyValues("tailblame.pages[0].name=own", "tailblame.routes.own=/own")
+        .run(
+            app ->
+                assertThat(List.of(kindOf(app, "/"), kindOf(app, "/cart"), kindOf(app, "/own")))
+                    .containsExactly("product", "checkout", "own"));
   }
 
   @ParameterizedTest
@@ -129,7 +142,11 @@ class PageRoutesTest {
     "tailblame.routes.chekout=/x, tailblame.routes.chekout names no kind",
     "tailblame.routes.product=/pay, to both",
     "tailblame.routes.product=/{id, Expected close capture",
-    "tailblame.pages[3].name=product, the same name",
+    "tailblame.routes.product=/{id, tailblame.routes.product has the pattern",
+    "tailblame.routes.product=/a /b, Put commas between",
+    "tailblame.pages[0].deadline=1, its deadline with a unit",
+    "tailblame.pages[0].optional.tips=80s, at most 1.5 s for tips",
+    "tailblame.pages[3].name=product, 'the same name, product'",
     "tailblame.pages[3].goal=1s, needs a name",
     "tailblame.pages[0].deadline=3s, a deadline of 3000 ms",
     "tailblame.pages[0].prioroty=1, prioroty"
@@ -140,8 +157,38 @@ class PageRoutesTest {
   }
 
   @Test
-  void kindsInPropertiesAreRefusedBesideAFleetFile() {
-    shop.withPropertyValues("tailblame.name=a", "tailblame.fleet-file=f")
-        .run(app -> assertThat(app).getFailure().hasStackTraceContaining("that file alone"));
+  @StdIo
+  void aMisspeltOptionalBackendIsReportedOnceAPageWaits(StdOut log) {
+    shop.run(
+        app -> {
+          var tipps = app.getBean(Tailblame.class).backend("tipps", Codec.utf8());
+          var unused = tipps.buildAsync(keys -> new CompletableFuture<>()).getAsync("17");
+        });
+
+    assertThat(log.capturedString()).contains("optional backend tips, but the backends are [tipps]");
+  }
+
+  @Test
+  void aCallableThatAControllerReturnsHasItsRoutesKind() {
+    shop.run(
+        app -> {
+          Tailblame cache = app.getBean(Tailblame.class);
+          var request = new MockHttpServletRequest("GET", "/pay");
+          request.setAsyncSupported(true);
+          var response = new MockHttpServletResponse();
+          WebAsyncManager async = WebAsyncUtils.getAsyncManager(request);
+          async.setAsyncWebRequest(WebAsyncUtils.createAsyncWebRequest(request, response));
+          var kind = new CompletableFuture<Optional<String>>();
+          Callable<Boolean> task = () -> kind.complete(cache.currentPage().map(Page::kind));
+
+          app.getBean(FilterRegistrationBean.class)
+              .getFilter()
+              .doFilter(
+                  request,
+                  response,
+                  (in, out) -> assertDoesNotThrow(() -> async.startCallableProcessing(task)));
+
+          assertThat(kind.join()).contains("checkOut");
+        });
   }
 }

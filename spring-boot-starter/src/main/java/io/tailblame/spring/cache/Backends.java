@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.cache.Cache;
@@ -104,7 +105,8 @@ final class Backends {
     if (cache == null) {
       Duration bound = boundOf(name);
       Holds holds = new Holds(Clock.SYSTEM, () -> dropAll(name));
-      CacheFeed feed = table == null ? null : new CacheFeed(table.feedOf(name), name, holds, table.flag);
+      CacheFeed feed =
+          table == null ? null : new CacheFeed(table.feedOf(name), name, holds, table.flag);
       cache =
           new TailblameCache(
               name,
@@ -152,9 +154,15 @@ final class Backends {
         || !(apps.getNativeCache() instanceof com.github.benmanes.caffeine.cache.Cache<?, ?> it)) {
       return null;
     }
-    return it.policy().expireVariably().isPresent()
-        ? Duration.ZERO
-        : it.policy().expireAfterWrite().map(after -> after.getExpiresAfter()).orElse(null);
+    Policy<?, ?> policy = it.policy();
+    if (policy.expireVariably().isPresent()
+        || policy.eviction().filter(size -> size.getMaximum() == 0).isPresent()) {
+      return Duration.ZERO;
+    }
+    return Stream.concat(policy.expireAfterWrite().stream(), policy.expireAfterAccess().stream())
+        .map(Policy.FixedExpiration::getExpiresAfter)
+        .min(Duration::compareTo)
+        .orElse(null);
   }
 
   private void judge(

@@ -12,12 +12,15 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One cache's view of the change table: its own evictions, and the writes to its tables. */
-record CacheFeed(ChangeFeed table, String cache, Holds holds, UnsentFlag flag) implements ChangeFeed, NonBlocking {
+record CacheFeed(ChangeFeed table, String cache, Holds holds, UnsentFlag flag)
+    implements ChangeFeed, NonBlocking {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     long askedNanos = Clock.SYSTEM.nanos();
     return ChangeFeed.askThen(
-        table, since, changes -> flag.limit(holds.limit(changes.withKeys(own(changes.keys())), askedNanos)));
+        table,
+        since,
+        changes -> flag.limit(holds.limit(changes.withKeys(own(changes.keys())), askedNanos)));
   }
 
   private List<Key> own(List<Key> rows) {

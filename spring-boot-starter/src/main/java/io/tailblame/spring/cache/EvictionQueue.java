@@ -88,7 +88,8 @@ final class EvictionQueue implements AutoCloseable {
     synchronized (this) {
       add(evictions);
       sent = waitingSent;
-      leftNanos = Math.min(waitingSinceNanos, sendingSinceNanos) + OVERDUE_NANOS - Clock.SYSTEM.nanos();
+      leftNanos =
+          Math.min(waitingSinceNanos, sendingSinceNanos) + OVERDUE_NANOS - Clock.SYSTEM.nanos();
     }
     return leftNanos > 0 && sent.copy().completeOnTimeout(false, leftNanos, NANOSECONDS).join();
   }
@@ -125,7 +126,10 @@ final class EvictionQueue implements AutoCloseable {
         failing = false;
       } catch (SQLException | RuntimeException e) {
         if (closed) {
-          LOG.warn("The app stopped before {} evictions were sent: {}", batch.evictions().size(), e.toString());
+          LOG.warn(
+              "The app stopped before {} evictions were sent: {}",
+              batch.evictions().size(),
+              e.toString());
           continue;
         }
         if (!failing) {

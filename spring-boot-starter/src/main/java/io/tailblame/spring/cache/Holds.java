@@ -13,8 +13,8 @@ import java.util.Map;
  *
  * <p>A write may commit inside a method whose key is its result. It then carries a hold, and the
  * method's evictions carry that hold's release. In between, the feed vouches for nothing newer than
- * the hold, so every entry ends within the bound. If no release comes, all entries are dropped.
- * A {@link Forewarning} sends holds too.
+ * the hold, so every entry ends within the bound. If no release comes, all entries are dropped. A
+ * {@link Forewarning} sends holds too.
  */
 final class Holds {
   /** How these rows begin. The rest names the call. */

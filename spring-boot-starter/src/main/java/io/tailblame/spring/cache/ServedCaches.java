@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import org.springframework.cache.interceptor.CachePutOperation;
+import org.springframework.cache.interceptor.CacheableOperation;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -209,6 +212,7 @@ final class ServedCaches {
     Set<String> names = namesIn(found);
     named = () -> names;
     proven.requireDeclared();
+    requireDeclaredPuts(found);
     RenewalSurvey survey = new RenewalSurvey(beans, found, this);
     Backends open = beans.getBean(Backends.class);
     open.start(names, survey, proven, beans);
@@ -223,6 +227,22 @@ final class ServedCaches {
       started = true;
       toClear.forEach(name -> open.of(name).announce(CacheKey.EVERY_KEY));
     }
+  }
+
+  /** A served cache keeps no put, so one that no method fills must be known to hold copies. */
+  private void requireDeclaredPuts(List<AppAnnotations.Found> found) {
+    Set<String> unread = new TreeSet<>(namesIn(only(CachePutOperation.class, found)));
+    unread.removeAll(namesIn(only(CacheableOperation.class, found)));
+    unread.removeAll(properties.caches().keySet());
+    if (!unread.isEmpty()) {
+      throw new IllegalStateException(
+          "@CachePut names the caches %1$s, but no @Cacheable does, so tailblame cannot tell what they hold. For one that holds data of its own, such as login codes, set %2$s.caches.NAME.enabled=false, which leaves it with no bound. For one that holds only copies, set it to true, and each put then evicts"
+              .formatted(unread, PREFIX));
+    }
+  }
+
+  private static List<AppAnnotations.Found> only(Class<?> type, List<AppAnnotations.Found> found) {
+    return found.stream().filter(it -> type.isInstance(it.operation())).toList();
   }
 
   /** Spring's own beans evict nothing, and the change table may depend on them. */

@@ -287,7 +287,11 @@ final class TailblameCache {
   }
 
   private void store(OpenLoad load, Object value, long span) {
-    if (load.asOfNanos() != OpenLoad.UNDATED) {
+    if (load.lookup.isPageThin()) {
+      explain(
+          "stores nothing that is loaded for a page which has left a part out",
+          "the value may lack that part");
+    } else if (load.asOfNanos() != OpenLoad.UNDATED) {
       byte[] encoded = codec.encode(load.key, value);
       load.succeed(encoded);
       entries.store(load.key.text(), encoded, load.asOfNanos(), span);

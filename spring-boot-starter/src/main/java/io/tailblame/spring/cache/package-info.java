@@ -8,8 +8,8 @@
  * <p>An eviction becomes a row in a change table, inside the transaction of the write, and every
  * instance follows that table. A row that no transaction can carry goes through {@code
  * EvictionQueue}, so the app never fails for it, after a {@code Forewarning} has made a crash
- * harmless. {@code RenewalSurvey} decides at the
- * start which caches can rely on those rows. The others keep an entry for under 2 s.
+ * harmless. {@code RenewalSurvey} decides at the start which caches can rely on those rows. The
+ * others keep an entry for under 2 s.
  *
  * <p>A call to an annotated method passes these layers, from the outside:
  *

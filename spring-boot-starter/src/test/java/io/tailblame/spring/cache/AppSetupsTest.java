@@ -422,6 +422,18 @@ class AppSetupsTest {
     }
   }
 
+  @Test
+  void nothingLastsIfTheSpecTurnsCachingOffOrSoonEndsIdleEntries() {
+    try (Shop off = start("spring.cache.caffeine.spec=maximumSize=0");
+        Shop brief = start("spring.cache.caffeine.spec=expireAfterAccess=1s");
+        Shop plain = start()) {
+      plain.awaitRenewals();
+
+      assertThat(List.of(lasts(() -> off.find(1L)), lasts(() -> brief.find(1L))))
+          .containsOnly(false);
+    }
+  }
+
   static class Standard {
     @CacheResult(cacheName = "sales")
     public UUID find(long id) {
@@ -635,7 +647,9 @@ class AppSetupsTest {
 
       assertThatThrownBy(
               () ->
-                  writer.sales().write(2, () -> writer.in(NOT_SUPPORTED, crashDuringASlowStatement)))
+                  writer
+                      .sales()
+                      .write(2, () -> writer.in(NOT_SUPPORTED, crashDuringASlowStatement)))
           .isInstanceOf(RuntimeException.class);
 
       assertThat(sold.get()).isEqualTo("1");

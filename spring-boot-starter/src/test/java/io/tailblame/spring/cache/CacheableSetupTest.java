@@ -5,6 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import io.tailblame.Codec;
+import io.tailblame.Page;
+import io.tailblame.Part;
+import io.tailblame.Tailblame;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.cache.annotation.CachePut;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +107,53 @@ class CacheableSetupTest {
     enabled
         .withPropertyValues("tailblame.cacheable." + property)
         .run(context -> assertThat(context).getFailure().rootCause().hasMessageContaining(fix));
+  }
+
+  static class LoginCodes {
+    @CachePut(cacheNames = "codes", key = "#p0")
+    public String issue(String user) {
+      return "1234";
+    }
+  }
+
+  @Test
+  void aCacheThatOnlyPutsFillMustBeDeclared() {
+    enabled
+        .withBean(LoginCodes.class)
+        .withPropertyValues("tailblame.cacheable.leave-unnamed-caches=true")
+        .run(context -> assertThat(context).getFailure().hasMessageContaining("[codes]"))
+        .withPropertyValues("tailblame.cacheable.caches.codes.enabled=false")
+        .run(
+            context -> {
+              context.getBean(LoginCodes.class).issue("ann");
+
+              assertThat(context.getBean(CacheManager.class).getCache("codes").get("ann").get())
+                  .isEqualTo("1234");
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @SuppressWarnings("try")
+  void aValueIsNotStoredIfItsPageLeftAPartOutOnAnotherThread(boolean inBulk) {
+    try (Shop shop =
+        Shop.withNoDatabase(
+            "tailblame.pages[0].name=product", "tailblame.pages[0].optional.tips=5ms")) {
+      Tailblame cache = shop.context().getBean(Tailblame.class);
+      var hung = cache.backend("tips", Codec.utf8()).buildAsync(keys -> new CompletableFuture<>());
+      try (Page page = cache.openPage();
+          Page.Binding binding = page.bind()) {
+        Supplier<Part<String>> tip =
+            () ->
+                inBulk
+                    ? page.getParts(hung, List.of("17")).join().get("17")
+                    : page.getPart(hung, "17").join();
+
+        assertThat(shop.sales().find(1, () -> supplyAsync(tip).join().isLeftOut())).isTrue();
+      }
+
+      assertThat(shop.sales().find(1, () -> false)).isFalse();
+    }
   }
 
   @EnableCaching(mode = AdviceMode.ASPECTJ)
