@@ -22,4 +22,4 @@ Reading the first version showed three faults. Each has a test, but only the fir
 ## Costs
 
 An evicting transaction takes three round trips for up to 500 rows, where it took one for each row. Latency was not measured.
-An eviction that [cannot be inserted](bugs/unsent-eviction-stays-stale.md) is now late, where it failed its write.
+An eviction that [cannot be inserted](bugs/unsent-eviction-stays-stale.md) is now late, where it failed its write. Later, such a write came to [warn all instances first](bugs/last-unsent-write-is-missed.md).

@@ -2,19 +2,21 @@
 
 **Found by** the project itself, as a known issue.
 
-**Showed.** A value that was loaded just before the writer's flag fell was never dropped.
+**Showed.** First, a value that was loaded just before the writer's flag fell was never dropped. Then, a crash within a second of the first refused eviction told nobody, since the flag had yet to rise.
 
-**Cause.** Readers dropped their entries while the flag was up, but not after it. The writer may have written again since the last drop.
+**Cause.** The write committed first, and the news followed. The flag, an advisory lock, also leaves no trace, so a reader that paused could miss it and go on renewing.
 
-**Fix.** They drop once more after the flag falls.
+**Not an assumption.** It was once argued that no cache could know. That was wrong: the writer knows of the refusal before it commits.
 
-**Now an assumption.** The flag rises a second after the first refused eviction, and a crash before that tells nobody. The database has refused the writer's only lasting message, so what a reader finds afterwards is just what it would find had the writer made no write. A cache could only fail the write, hold it until every reader has heard, or watch the table itself, as `watch` does.
+**Fix.** The news comes first. The writer commits a hold on another connection, [as before a suspension](suspended-write-not-evicted.md). If that too is unsent after a second, it holds the flag for over a second on the write's own connection, and only then commits.
+A reader's feed vouches for nothing past its last look at the flag. A reader that sees the flag, or goes a second without a look, renews nothing until the flag has been down for 3 s, and then drops all. So every reader either saw the flag or knows that it may have missed it. This replaced the drop each second.
 
-**Tried, and not kept.** The refused transaction raised the flag itself. If it then committed at once, the reader missed the flag and stayed stale. Holding the commit for 0.6 s passed the test, but the writes took 641, 608 and 622 ms, against 72 ms, and kept their row locks meanwhile. A busy app would run out of connections, and a reader that paused for that long would still miss the flag.
+**Tried earlier, and not kept.** Every refused write held the flag for 0.6 s. The writes took 641, 608 and 622 ms against 72 ms, for as long as the fault lasted, and a paused reader still missed the flag. Now the instance's own thread keeps the flag up, so only the first writes of a fault wait.
 
-**Weighed, not built.** PostgreSQL's `NOTIFY` needs no right and commits with the write, but a stuck listener can fail other writers, and poolers lose it.
-Readers could check their own right, which covers only instances that share a user.
+**Weighed, not built.** PostgreSQL's `NOTIFY` needs no right and commits with the write, but a stuck listener can fail other writers, and poolers lose it. A heartbeat row from each instance would cover every crash, but writes to the user's database for ever, and clears all caches at each crash.
 
-**Cost.** One more drop.
+**Cost.** The first writes of such a fault take 2 to 3 s longer, and keep their locks meanwhile. An instance that is paused, or cannot reach the database, for a second loses its entries, where it kept them before. Nothing is renewed in an instance's first 3 s.
 
-**Test.** `AppSetupsTest.whatIsLoadedJustBeforeTheUnsentFlagFallsIsDroppedToo`. `aWriterThatCrashesAsItsFirstEvictionIsRefusedLeavesNoStaleValue` is expected to fail.
+**What is left.** The flag covers a commit for at least 1.8 s. A writer whose evictions are refused, whose commit then takes longer than that, and which also dies or has no spare connection, is still missed.
+
+**Tests.** In `AppSetupsTest`: `aWriterThatCrashesAsItsFirstEvictionIsRefusedLeavesNoStaleValue`, `aReaderThatCouldNotLookForTheUnsentFlagKeepsNoValue` and `whatIsLoadedJustBeforeTheUnsentFlagFallsIsDroppedToo`.

@@ -1,17 +1,19 @@
-# A write in a NOT_SUPPORTED scope was evicted only when its method ended
+# A write in a NOT_SUPPORTED scope could lose its eviction
 
 **Found by** the project itself, as a known issue.
 
-**Showed.** Other instances gave the old value for as long as the evicting method ran.
+**Showed.** First, other instances gave the old value for as long as the evicting method ran. Once the evictions were repeated from 50 ms on, a crash before the first repeat, or during a long statement, still left the old value for good.
 
 **Cause.** Such a statement commits by itself, and Spring has no hook for it.
 
-**Fix.** From 50 ms after a transaction is suspended until it has resumed, its method's evictions are queued twice a second. Nothing that is loaded within 2 s of one is renewed, so a later crash is covered too.
+**Not a false declaration.** The manual had asked only that writes go through an evicting method, and this one does.
 
-**Now an assumption.** A crash before the first repeat loses the eviction. So does a crash during a long statement, which the database may finish at any later time, when no process that knew of it is left. No row that is sent beforehand covers that, so only the table itself can tell. For a short statement, a row that commits before the scope begins would do. Spring suspends alike for `REQUIRES_NEW`, so every audit row would wait for a second connection, which once [froze apps](full-database-freezes-app.md). `watch` covers it.
+**Fix.** A hold commits before the transaction is suspended. Twice a second the evictions are sent with that hold's release and the next hold. A crash leaves the last hold open, so readers renew nothing for 10 s, and then drop the cache. The same `Forewarning` covers [a refused eviction](last-unsent-write-is-missed.md), and readers of 0.8.0 understand its rows.
 
-**Tried, and not kept.** Each suspension queued its evictions and waited for them to commit. A write with an audit row then took 2.5, 2.5 and 2.8 ms, against 2.1, 1.8 and 2.9 ms, on a local PostgreSQL with no fsync. But every such write would wait for the cache's own connection while it holds its locks, so the wait needs a limit, and past that limit the eviction is lost as before. Nor can a row that is sent first cover a long statement that the database finishes after the crash.
+**An earlier objection** was that the wait for that commit needs a limit, past which the eviction is lost as before. Past the limit the writer now shows the unsent flag instead.
 
-**Cost.** A slow inner transaction causes the repeats too.
+**Cost.** Spring suspends alike for `REQUIRES_NEW`, and gives no sign of which it is until afterwards. So an evicting transaction that writes an audit row waits for one more commit, once.
 
-**Test.** `LateEvictionsTest.eachWriteIsSeenWhileItsMethodsTransactionIsSuspended`; expected to fail, `BesideCaffeineTest.aWriteThatSuspendsItsMethodsTransactionCommitsWithAnEviction`.
+**What is left.** A statement that the database finishes over 10 s after its client has died is missed. No row that is sent beforehand can say when it ends, and `watch` covers it.
+
+**Tests.** `BesideCaffeineTest.aHoldHasCommittedBeforeAScopeThatSuspendsItsMethodsTransactionBegins`, `AppSetupsTest.aWriteOutsideItsTransactionIsSeenThoughItCommitsSecondsAfterItsWriterIsCutOff` and `LateEvictionsTest.eachWriteIsSeenWhileItsMethodsTransactionIsSuspended`. The first replaces a test that wanted the eviction in the statement's own transaction, which only a trigger can give.

@@ -74,7 +74,10 @@ final class BulkLookup<V> {
     for (int i = 0; i < texts.length; i++) {
       Value hit = hits[i];
       parts.put(
-          texts[i], hit == null ? ofMiss.apply(from.decodePart(missed.next())) : Part.answered(from.decode(hit)));
+          texts[i],
+          hit == null
+              ? ofMiss.apply(from.decodePart(missed.next()))
+              : Part.answered(from.decode(hit)));
     }
     return parts;
   }

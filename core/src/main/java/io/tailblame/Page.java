@@ -119,7 +119,12 @@ public final class Page implements AutoCloseable {
    * page that has been refused.
    */
   public <V> CompletableFuture<Part<V>> getPart(BackendCache<V> from, String key) {
-    return lookUp(from, key, /* isPart= */ true, Part::answered, (backend, miss) -> noted(backend.decodePart(miss)));
+    return lookUp(
+        from,
+        key,
+        /* isPart= */ true,
+        Part::answered,
+        (backend, miss) -> noted(backend.decodePart(miss)));
   }
 
   private <V, T> CompletableFuture<T> lookUp(

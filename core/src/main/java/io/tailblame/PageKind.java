@@ -49,8 +49,8 @@ public final class PageKind {
   /**
    * Lets its pages do without a backend. Read that backend with {@link Page#getPart}.
    *
-   * @param wait how long a page waits for that backend, over all its parts: at most 1.5 s. With no wait, a page
-   *     gets only what is cached.
+   * @param wait how long a page waits for that backend, over all its parts: at most 1.5 s. With no
+   *     wait, a page gets only what is cached.
    */
   public PageKind optional(String backend, Duration wait) {
     if (NANOSECONDS.convert(wait) > io.tailblame.policy.PageKind.MAX_DEADLINE_NANOS) {

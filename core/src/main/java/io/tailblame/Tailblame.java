@@ -124,8 +124,8 @@ public final class Tailblame implements AutoCloseable {
   }
 
   /**
-   * Replaces the app's kinds of page, at any time. Pages that are open keep their kind. A page that names
-   * no kind is of the first. With no kinds, every lookup is needed and all pages are equal.
+   * Replaces the app's kinds of page, at any time. Pages that are open keep their kind. A page that
+   * names no kind is of the first. With no kinds, every lookup is needed and all pages are equal.
    *
    * <p>Every server of a fleet should have the same kinds. If the server reads a fleet file, these
    * come after that file's kinds, and replace any of the same name, through every edit.

@@ -4,16 +4,16 @@ import io.tailblame.PageKind;
 import io.tailblame.spring.cache.CacheableProperties;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.springframework.boot.convert.DurationStyle;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.boot.context.properties.bind.DefaultValue;
+import org.springframework.boot.convert.DurationStyle;
 import org.springframework.util.unit.DataSize;
 
 /**
@@ -36,7 +36,8 @@ import org.springframework.util.unit.DataSize;
  * @param cell turns on pooling
  * @param zone this server's zone, which its cell stays within
  * @param trace whether pages and fetches have spans in OpenTelemetry
- * @param pages the kinds of page, after any in the fleet file. The first is that of a request with no route.
+ * @param pages the kinds of page, after any in the fleet file. The first is that of a request with
+ *     no route.
  * @param routes the path patterns of each kind of page, by its name
  * @param cacheable how Spring's cache annotations are served
  */

@@ -1,16 +1,10 @@
 package io.tailblame.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.tailblame.Codec;
 import io.tailblame.Page;
-import java.util.Optional;
-import java.util.concurrent.Callable;
-import org.junitpioneer.jupiter.StdIo;
-import org.junitpioneer.jupiter.StdOut;
-import org.springframework.web.context.request.async.WebAsyncManager;
-import org.springframework.web.context.request.async.WebAsyncUtils;
 import io.tailblame.PageKind;
 import io.tailblame.Tailblame;
 import java.io.IOException;
@@ -19,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -27,12 +23,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.WebApplicationContextRunner;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ApplicationContext;
 import org.springframework.mock.web.MockHttpServletRequest;
 import org.springframework.mock.web.MockHttpServletResponse;
+import org.springframework.web.context.request.async.WebAsyncManager;
+import org.springframework.web.context.request.async.WebAsyncUtils;
 
 @Timeout(60)
 class PageRoutesTest {
@@ -92,7 +92,11 @@ class PageRoutesTest {
           assertThat(cache.engine().pageKinds().named("checkOut"))
               .isEqualTo(
                   new io.tailblame.policy.PageKind(
-                      "checkOut", 300_000_000, 1_500_000_000, 2, Map.of("reviews.v2", 80_000_000L)));
+                      "checkOut",
+                      300_000_000,
+                      1_500_000_000,
+                      2,
+                      Map.of("reviews.v2", 80_000_000L)));
         });
   }
 
@@ -119,7 +123,8 @@ class PageRoutesTest {
   }
 
   @Test
-  void routesMayNameTheKindsOfTheFleetFileAndOfProperties(@TempDir Path directory) throws IOException {
+  void routesMayNameTheKindsOfTheFleetFileAndOfProperties(@TempDir Path directory)
+      throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("fleet.yaml"),
@@ -165,7 +170,8 @@ class PageRoutesTest {
           var unused = tipps.buildAsync(keys -> new CompletableFuture<>()).getAsync("17");
         });
 
-    assertThat(log.capturedString()).contains("optional backend tips, but the backends are [tipps]");
+    assertThat(log.capturedString())
+        .contains("optional backend tips, but the backends are [tipps]");
   }
 
   @Test

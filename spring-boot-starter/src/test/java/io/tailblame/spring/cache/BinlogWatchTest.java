@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tailblame.sources.mysql.MysqlBinlog;
 import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
@@ -42,7 +43,6 @@ class BinlogWatchTest {
   private static final String WATCH = "tailblame.cacheable.caches.sales.watch.sales=id";
   private static final String MYSQL = "tailblame.cacheable.mysql.";
   private static final String TRIGGERS = MYSQL + "triggers=true";
-  private static final String LOG_RIGHTS = "GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO ";
 
   @Parameter Flavour flavour;
   private final PrintStream console = System.out;
@@ -87,6 +87,10 @@ class BinlogWatchTest {
     return Shop.start(db.url(), "app", extras);
   }
 
+  private void letReadTheLog(String user) {
+    db.sql(MysqlBinlog.at(db.url()).user(user).watch("sales", "id").sql());
+  }
+
   private int count(String from) {
     return Integer.parseInt(db.sql("SELECT count(*) FROM " + from));
   }
@@ -103,7 +107,7 @@ class BinlogWatchTest {
   @Test
   void writesAndEvictionsAreSeenWithNoTriggerAndLeaveNoRow() {
     db.sql("CREATE USER reader IDENTIFIED BY 'word'; GRANT SELECT ON shop.* TO reader");
-    db.sql(LOG_RIGHTS + "reader");
+    letReadTheLog("reader");
     try (Shop reader =
             Shop.start(
                 db.url() + "?user=app&allowPublicKeyRetrieval=true",
@@ -131,9 +135,9 @@ class BinlogWatchTest {
       letTheBoundPass();
       assertThat(lasts(() -> shop.find(2L))).isFalse();
       assertThat(log.toString(UTF_8))
-          .contains("Values last under 2 s", LOG_RIGHTS + "`app`", TRIGGERS);
+          .contains("Values last under 2 s", "GRANT SELECT ON `sales` TO `app`", TRIGGERS);
 
-      db.sql(LOG_RIGHTS + "app");
+      letReadTheLog("app");
 
       shop.awaitRenewals();
       assertThat(triggerCount()).isZero();
@@ -200,7 +204,7 @@ class BinlogWatchTest {
 
   @Test
   void aMixedFleetMovesOffTriggersWithNoStaleReadOrFailedWrite() {
-    db.sql(LOG_RIGHTS + "app");
+    letReadTheLog("app");
     AtomicBoolean writing = new AtomicBoolean(true);
     AtomicLong sold = new AtomicLong(100);
     try (Shop old = Shop.start(db.url(), ScratchMysql.USER, WATCH, TRIGGERS);
