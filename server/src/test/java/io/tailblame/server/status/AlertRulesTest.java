@@ -52,6 +52,7 @@ class AlertRulesTest {
     fleet.setKinds(PRODUCT, failing, slow, minor);
     Stream.of(failing, slow, minor).forEach(kind -> fleet.addPages(kind, 5, "stock", 1_000_000));
     assertFiring(
+        "alertname='TailblameBackendFails', cache='stock'",
         "alertname='TailblameKindFails', kind='checkout'",
         "alertname='TailblameKindOverGoal', kind='search'");
   }
