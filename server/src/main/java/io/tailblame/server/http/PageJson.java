@@ -85,7 +85,9 @@ final class PageJson extends PageWriter {
       return;
     }
     JsonCheck.Verdict verdict =
-        values == Values.JSON ? JsonCheck.of(view, from, to) : JsonCheck.Verdict.NOT_JSON;
+        values == Values.JSON
+            ? KnownJson.SHARED.verdict(view, from, to)
+            : JsonCheck.Verdict.NOT_JSON;
     if (verdict == JsonCheck.Verdict.NOT_JSON) {
       byte[] value = new byte[to - from];
       view.get(from, value);
