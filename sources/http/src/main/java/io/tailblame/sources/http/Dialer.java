@@ -28,6 +28,7 @@ import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -225,6 +226,10 @@ final class Dialer implements AutoCloseable {
       if (tls == null) {
         channel.pipeline().addFirst(new Trimmer());
         opened.setSuccess(socket);
+        return;
+      }
+      if (!channel.isActive()) { // Netty would neither start its handshake nor time it out.
+        passOver(socket.to(), new ClosedChannelException());
         return;
       }
       SslHandler handler = new SslHandler(tls, helper);
