@@ -12,7 +12,7 @@
 
 **An earlier objection** was that the wait for that commit needs a limit, past which the eviction is lost as before. Past the limit the writer now shows the unsent flag instead.
 
-**Cost.** Spring suspends alike for `REQUIRES_NEW`, and gives no sign of which it is until afterwards. So an evicting transaction that writes an audit row waits for one more commit, once.
+**Cost.** Spring suspends alike for `REQUIRES_NEW`, and gives no sign of which it is until afterwards. So an evicting transaction that writes an audit row waits for one more commit, once. That made such a write [1.1 to 2.2 times as slow](../spring-on-the-binary-log.md#a-move-on-real-processes).
 
 **What is left.** A statement that the database finishes over 10 s after its client has died is missed. No row that is sent beforehand can say when it ends, and `watch` covers it.
 
