@@ -9,11 +9,13 @@ import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.internal.memory.RecentValues;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -107,6 +109,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /** Whether any change may have been added before its commit. */
   private boolean provisional;
 
+  private long resetsWaitUntilNanos = NEVER;
   private boolean soleWriter;
   private LongPredicate inHistory = offset -> true;
 
@@ -156,6 +159,16 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   public void screenReaders(LongPredicate isInHistory) {
     synchronized (lock) {
       inHistory = isInHistory;
+    }
+  }
+
+  /**
+   * Has a mirror fail, for a time, every request that would start its reader afresh. Readers that
+   * are in its history already are served meanwhile.
+   */
+  public void holdBackResets(Duration time) {
+    synchronized (lock) {
+      resetsWaitUntilNanos = Objects.requireNonNull(mirrorClock).nanos() + time.toNanos();
     }
   }
 
@@ -372,6 +385,25 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
    */
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    synchronized (lock) {
+      return holdsBackResets()
+          ? ChangeFeed.askThen(this::answer, since, ChangeLog::unlessReset)
+          : answer(since);
+    }
+  }
+
+  private boolean holdsBackResets() {
+    return mirrorClock != null && mirrorClock.nanos() < resetsWaitUntilNanos;
+  }
+
+  private static Changes unlessReset(Changes changes) {
+    if (changes.from() == null) {
+      throw new IllegalStateException("the feed is starting");
+    }
+    return changes;
+  }
+
+  private CompletableFuture<Changes> answer(@Nullable Position since) {
     synchronized (lock) {
       if (head == null) {
         return CompletableFuture.failedFuture(

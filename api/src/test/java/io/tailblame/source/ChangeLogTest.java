@@ -27,6 +27,26 @@ class ChangeLogTest {
   private static final long CHANGE_BYTES = 65;
 
   @Test
+  void aMirrorThatHoldsBackResetsServesOnlyTheReadersThatItHas() {
+    AtomicLong nanos = new AtomicLong();
+    ChangeLog log = ChangeLog.mirror(nanos::get, 1 << 20);
+    Position start = new Position(7, 1);
+    log.holdBackResets(Duration.ofNanos(100));
+    log.restartAt(start);
+    log.append(2, List.of(A));
+    CompletableFuture<Changes> ahead = log.changesSince(new Position(7, 9));
+    log.confirm(nanos.incrementAndGet());
+
+    assertThat(log.changesSince(start).join().keys()).containsExactly(A);
+    assertThat(List.of(log.changesSince(null), log.changesSince(new Position(6, 1)), ahead))
+        .allMatch(CompletableFuture::isCompletedExceptionally);
+
+    nanos.set(100);
+
+    assertThat(log.changesSince(null).join().from()).isNull();
+  }
+
+  @Test
   void announcesAWriteOnlyOnceItHasEndedEvenIfItThrew() {
     ChangeLog log = ChangeLog.origin();
     Position start = log.head();

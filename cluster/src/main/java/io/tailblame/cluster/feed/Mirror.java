@@ -70,12 +70,24 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
 
   /** Starts to poll {@code upstream}, one request at a time. */
   public static Mirror follow(String backend, ChangeFeed upstream, Scheduler scheduler) {
-    return follow(backend, upstream, scheduler, MemoryBudget.PROCESS.logs());
+    return follow(backend, upstream, scheduler, MemoryBudget.PROCESS.logs(), null);
   }
 
-  /** Does the same, and keeps only the changes that fit a window. */
-  static Mirror follow(String backend, ChangeFeed upstream, Scheduler scheduler, LogWindow window) {
+  /**
+   * Does the same, and keeps only the changes that fit a window.
+   *
+   * @param start a reader's position to go on from, or null to begin at the upstream's head
+   */
+  static Mirror follow(
+      String backend,
+      ChangeFeed upstream,
+      Scheduler scheduler,
+      LogWindow window,
+      @Nullable Position start) {
     Mirror mirror = new Mirror(backend, upstream, scheduler, window);
+    if (start != null) {
+      mirror.log.restartAt(start);
+    }
     scheduler.schedule(0, mirror::poll);
     return mirror;
   }

@@ -13,6 +13,7 @@ import io.tailblame.time.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +168,10 @@ final class StandIn implements ChangeFeed {
   private void opened(OpenedFeed feed) {
     opening = false;
     openFailure = null;
-    Mirror mirror = Mirror.follow(part.backend(), feed.changes(), scheduler, window);
+    // A database's feed serves a reader that has a position sooner than one that has none.
+    Position start =
+        held.stream().map(Held::since).filter(Objects::nonNull).findFirst().orElse(null);
+    Mirror mirror = Mirror.follow(part.backend(), feed.changes(), scheduler, window, start);
     reading = new Reading(feed, mirror, scheduler.nanos());
     LOG.info(
         readsAlways()
@@ -192,7 +196,11 @@ final class StandIn implements ChangeFeed {
 
   /** Returns why it cannot read a feed that it should, or null. */
   @Nullable String failure() {
-    return reading == null ? openFailure : reading.mirror().lastingFailure();
+    if (reading == null) {
+      return openFailure;
+    }
+    boolean isStarting = scheduler.nanos() - reading.openedNanos() < 2 * HOLD_NANOS;
+    return isStarting ? null : reading.mirror().lastingFailure();
   }
 
   void withdraw() {

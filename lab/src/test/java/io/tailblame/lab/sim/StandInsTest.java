@@ -164,8 +164,8 @@ class StandInsTest {
   void standInsThatCannotLogInSaySoAndNoOthersTry() {
     FeedFleet fleet = new FeedFleet(1, 2, 12, 3);
     fleet.servers.forEach(server -> server.hasPassword = false);
-    fleet.at(12, () -> assertThat(failuresOf(fleet, "stream")).hasSize(3));
-    fleet.at(12, () -> fleet.relays.forEach(Node::pause));
+    fleet.at(15, () -> assertThat(failuresOf(fleet, "stream")).hasSize(3));
+    fleet.at(15, () -> fleet.relays.forEach(Node::pause));
     fleet.at(
         25, () -> assertThat(failuresOf(fleet, "log")).hasSize(3).containsOnly("wrong password"));
     fleet.at(25, () -> recoverAll(fleet));

@@ -136,7 +136,7 @@ final class BinlogReader implements Follower.Session {
       Position head = log.head();
       boolean isNewEpoch = head == null || head.epoch() != epoch;
       if (isNewEpoch) {
-        Thread.sleep(settling.toMillis());
+        log.holdBackResets(settling);
       } else if (now < head()) {
         throw history.newEpoch(UNDONE);
       }

@@ -61,7 +61,7 @@ final class SealReader implements Follower.Session {
       origin = new ServerRun(KIND, reached.run).position(history, 0);
       Position head = log.head();
       if (head == null || head.epoch() != origin.epoch()) {
-        Thread.sleep(settling.toMillis());
+        log.holdBackResets(settling);
         long latest = seal(false).latest();
         String oldest =
             Jdbc.ask(

@@ -128,9 +128,9 @@ final class ChangeTableReader implements Follower.Session {
     }
 
     /** This may be a new primary, and a source may not have left the old primary yet. */
-    private void settleInto(String history) throws InterruptedException {
+    private void settleInto(String history, ChangeLog log) {
       if (!history.equals(settledIn)) {
-        Thread.sleep(settling.toMillis());
+        log.holdBackResets(settling);
         settledIn = history;
         rewind = "";
       }
@@ -166,7 +166,7 @@ final class ChangeTableReader implements Follower.Session {
       catalog = checkCatalog(connection);
       requireDefaults(connection, defaults);
       history = Primary.history(connection);
-      memory.settleInto(history);
+      memory.settleInto(history, log);
       Snapshot keptSince = keptSince(connection);
       Position head = log.head();
       if (head == null || head.epoch() != position(keptSince, 0).epoch()) {

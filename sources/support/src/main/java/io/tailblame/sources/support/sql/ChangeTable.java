@@ -18,7 +18,10 @@ public interface ChangeTable {
   /** The fix that errors name when a table, a trigger or a right is missing. */
   String RUN_THE_SQL = "run the SQL that `tailblame sql FILE`, or sql() in Java, gives";
 
-  /** A feed waits this long in a new history, so that every source has left the old primary. */
+  /**
+   * A feed takes no new reader for this long in a new history, so that every source has left the
+   * old primary.
+   */
   Duration SETTLING = Duration.ofSeconds(2);
 
   /** Returns a change table's name, or throws if it cannot be one. */
