@@ -118,14 +118,20 @@ final class Slab extends Region {
     private final byte[] first = new byte[Math.min(strideBytes, PIECE_BYTES)];
     private final byte[] rest = new byte[strideBytes > PIECE_BYTES ? PIECE_BYTES : 0];
 
-    /** Returns the entry's key, which lasts until the next call, or null if it is not whole. */
-    @Nullable Key keyIfWhole(int ordinal) {
+    private int keyLength;
+
+    /** Returns the hash of the key of the entry that was last found whole. */
+    long keyHash() {
+      return Key.wrap(first, 0, keyLength).hash();
+    }
+
+    boolean isWhole(int ordinal) {
       long start = start(ordinal);
       int lengths = lengths(start);
-      int keyLength = lengths >>> SIZE_BITS;
-      int bodyBytes = standIns ? standInBodyBytes(start, keyLength) : liveBytes(ordinal);
+      keyLength = lengths >>> SIZE_BITS;
+      int bodyBytes = standIns ? standInBodyBytes(start) : liveBytes(ordinal);
       if (keyLength > Key.MAX_BYTES || HEADER_BYTES + bodyBytes > strideBytes) {
-        return null;
+        return false;
       }
       for (int done = 0; done < bodyBytes; done += PIECE_BYTES) {
         byte[] piece = done == 0 ? first : rest;
@@ -133,12 +139,10 @@ final class Slab extends Region {
         get(start + HEADER_BYTES + done, piece, length);
         sum.update(piece, 0, length);
       }
-      return finish(sum, memory.peek(address(start)), lengths) == intAt(start + CHECKSUM_OFFSET)
-          ? Key.wrap(first, 0, keyLength)
-          : null;
+      return finish(sum, memory.peek(address(start)), lengths) == intAt(start + CHECKSUM_OFFSET);
     }
 
-    private int standInBodyBytes(long start, int keyLength) {
+    private int standInBodyBytes(long start) {
       long afterKey = start + HEADER_BYTES + keyLength;
       int tagBytes = memory.peek(address(start)) < 0 ? ValueTag.lengthFrom(byteAt(afterKey)) : 0;
       return keyLength + tagBytes + 1 + lengthOf(afterKey + tagBytes, 0);

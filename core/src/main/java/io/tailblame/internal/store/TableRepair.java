@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 final class TableRepair {
   private static final int BUCKETS_A_RUN = 1 << 14;
 
+  /** So many entries are looked for at a time, so that their waits for memory overlap. */
+  private static final int ENTRIES_A_STEP = 64;
+
   private final Index index;
   private final Slabs slabs;
 
@@ -73,24 +76,36 @@ final class TableRepair {
     return counts;
   }
 
-  /** Returns the size of the sound entries' keys and values. */
+  /** Returns the size of the sound entries' keys and values. It gives up past so many others. */
   private long findUnsound(int most) {
     LongAdder soundBytes = new LongAdder();
     slabs.forEachRun(
         (id, slab, from, to) -> {
           Slab.Checker checker = slab.new Checker();
-          long bytes = 0;
-          for (int ordinal = from; ordinal < to; ordinal++) {
-            Key key = checker.keyIfWhole(ordinal);
-            if (key != null && index.locate(key.hash(), id, ordinal) != Index.NONE) {
-              bytes += slab.liveBytes(ordinal);
-            } else if (unsound.add(Slot.of(0, id, ordinal, 0)) && unsound.size() > most) {
-              return;
-            }
+          for (int first = from; first < to && unsound.size() <= most; first += ENTRIES_A_STEP) {
+            soundBytes.add(check(id, slab, checker, first, Math.min(ENTRIES_A_STEP, to - first)));
           }
-          soundBytes.add(bytes);
         });
     return soundBytes.sum();
+  }
+
+  private long check(int id, Slab slab, Slab.Checker checker, int first, int count) {
+    long[] hashes = new long[count];
+    boolean[] whole = new boolean[count];
+    for (int i = 0; i < count; i++) {
+      whole[i] = checker.isWhole(first + i);
+      hashes[i] = whole[i] ? checker.keyHash() : 0;
+    }
+    Warmer.warmBuckets(index, hashes);
+    long soundBytes = 0;
+    for (int i = 0; i < count; i++) {
+      if (whole[i] && index.locate(hashes[i], id, first + i) != Index.NONE) {
+        soundBytes += slab.liveBytes(first + i);
+      } else {
+        unsound.add(Slot.of(0, id, first + i, 0));
+      }
+    }
+    return soundBytes;
   }
 
   /** A slot that was on its way to another bucket is in both. */

@@ -63,6 +63,19 @@ final class Warmer {
     keep(sum + loadEntries(memory, slabs, slots, SHORT_ENTRY_BYTES));
   }
 
+  /** Loads the first bucket of each hash. */
+  static void warmBuckets(Index index, long[] hashes) {
+    long[] buckets = new long[hashes.length];
+    for (int i = 0; i < hashes.length; i++) {
+      buckets[i] = index.address(index.firstBucket(hashes[i]));
+    }
+    long sum = 0;
+    for (long bucket : buckets) {
+      sum += index.memory.peek(bucket);
+    }
+    keep(sum);
+  }
+
   private static long slotWithTag(Memory memory, long bucket, long hash) {
     int hits = Index.withTag(memory.chunk(bucket), memory.offset(bucket), hash);
     return hits == 0 ? Slot.EMPTY : memory.peek(Index.lowest(bucket, hits));
