@@ -97,6 +97,20 @@ class FleetCrashTest {
   }
 
   @Test
+  void aServerTellsItsKeptDropsBeforeItsAppHasAddedTheirBackend() {
+    dropAndCrashAll(KEY);
+    restart("b", "c");
+    cell.origins.clear();
+    restart("a");
+
+    for (int step = 0; step < 30; step++) {
+      time.pass(100 * MS);
+      assertThat(server("c").peek(origin, KEY)).doesNotContain("v0");
+    }
+    assertThat(hitsAt("c")).isEqualTo(OTHERS.length);
+  }
+
+  @Test
   void aChangeThatTheFeedNamesGivesAWithheldEntryNoLease() {
     dropAndCrashAll(KEY);
     restart("b", "c");

@@ -137,6 +137,9 @@ final class FeedRun {
   /** Sets whether the last process's entries go without the feed's evidence. */
   void withholdKept(boolean withheld) {
     synchronized (applying) {
+      if (feed.withholds() && checks.verdict(clock.nanos()).leftNanos() > 0) {
+        changeTrust(Trust.CAUGHT); // A verdict that has just been heard cannot wait for the tick.
+      }
       publish(feed.withholding(withheld));
     }
   }

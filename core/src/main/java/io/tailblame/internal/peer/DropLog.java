@@ -82,11 +82,11 @@ final class DropLog {
         for (Iterator<Entry> back = stream.entries.descendingIterator(); back.hasNext(); ) {
           Drop drop = back.next().drop;
           leftBytes -= Drop.WRITTEN_BYTES + drop.key().length();
-          if (leftBytes >= 0) {
-            drops.add(drop);
-          } else {
-            lostNanos = Math.max(lostNanos, drop.madeNanos());
+          if (leftBytes < 0) {
+            lostNanos = Math.max(lostNanos, drop.madeNanos()); // The rest were made before it.
+            break;
           }
+          drops.add(drop);
         }
         Collections.reverse(drops);
         long after = stream.newest - drops.size();

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.peer.DropLog.Stream;
 import io.tailblame.internal.store.Note;
+import io.tailblame.internal.store.Store;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -91,17 +92,16 @@ final class DropNews {
   private long nextFlushNanos;
 
   /**
-   * Starts with an empty log.
+   * Starts with the drops that the last process kept for backends that are not open yet.
    *
    * @param flushIn calls {@link #flush} after a delay
-   * @param roll is for the {@link RollCall}
    */
   DropNews(
       Members members,
       PeerNetwork network,
       Frame frame,
       LongConsumer flushIn,
-      Note roll,
+      Store store,
       long nowNanos) {
     this.members = members;
     this.network = network;
@@ -110,7 +110,10 @@ final class DropNews {
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
     this.kept = new KeptDrops(log);
     this.intake = new DropIntake(log, kept);
-    this.rollCall = new RollCall(roll, members, log, nowNanos);
+    this.rollCall = new RollCall(store.note(Note.Topic.PEERS), members, log, nowNanos);
+    store
+        .unopenedNotes(Note.Topic.DROPS)
+        .forEach((backend, note) -> kept.loadUnopened(backend, note, nowNanos));
   }
 
   /** Names all this server's backends, pooled or not. */

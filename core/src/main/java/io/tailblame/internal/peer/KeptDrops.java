@@ -132,32 +132,17 @@ final class KeptDrops {
    * those.
    */
   void load(PooledBackend backend, ByteBuffer in, long nowNanos) {
-    List<DropRun> runs = new ArrayList<>();
-    List<Retired> retired = new ArrayList<>();
-    long lastClockNanos = 0;
-    for (ByteBuffer ahead = in.duplicate(); ahead.hasRemaining(); ) {
-      lastClockNanos = ahead.getLong();
-      readRecord(ahead, backend, nowNanos, new ArrayList<>(), retired);
-    }
-    while (in.hasRemaining()) {
-      long writtenNanos = Drop.latestNanos(lastClockNanos - in.getLong(), nowNanos);
-      readRecord(in, backend, writtenNanos, runs, new ArrayList<>());
-    }
+    Contents kept = Contents.read(in, backend.nameId, nowNanos);
     Map<Long, Long> heard = new HashMap<>();
-    retired.forEach(each -> heard.put(each.streamId(), each.newest()));
-    retired.forEach(log::retire);
-    runs.forEach(each -> heard.merge(each.streamId(), each.through(), Math::max));
+    kept.retired.forEach(each -> heard.put(each.streamId(), each.newest()));
+    kept.runs.forEach(each -> heard.merge(each.streamId(), each.through(), Math::max));
     for (Stream stream : log.grownAfter(0)) {
       if (stream.section.backendId == backend.nameId) {
         stream.after(0).applyTo(backend.freshness, heard.getOrDefault(stream.id, 0L));
       }
     }
-    for (DropRun each : runs) {
-      each.barOldValues(backend.freshness);
-      if (each.through() > log.heard(each.streamId())) {
-        log.add(each, nowNanos);
-      }
-    }
+    kept.runs.forEach(each -> each.barOldValues(backend.freshness));
+    addToLog(kept, nowNanos);
   }
 
   /** Keeps a backend's drops from now on. Its entries must have heard all that the log has. */
@@ -167,18 +152,49 @@ final class KeptDrops {
     rewrite(backend.nameId, kept, nowNanos);
   }
 
-  private static void readRecord(
-      ByteBuffer in,
-      PooledBackend backend,
-      long writtenNanos,
-      List<DropRun> runs,
-      List<Retired> retired) {
-    for (int count = in.getInt(); count > 0; count--) {
-      // The downtime is not measured, so each drop counts as overdue.
-      runs.add(DropRun.read(in, Drop.MAX_HOPS, writtenNanos));
+  /** Puts the drops of a backend that is not open yet in the log, since peers may wait for them. */
+  void loadUnopened(String backend, ByteBuffer in, long nowNanos) {
+    if (!PooledBackend.isUntoldDrops(in.remaining())) {
+      addToLog(Contents.read(in, PooledBackend.nameIdOf(backend), nowNanos), nowNanos);
     }
-    for (int count = in.getInt(); count > 0; count--) {
-      retired.add(new Retired(backend.nameId, in.getLong(), in.getLong()));
+  }
+
+  private void addToLog(Contents kept, long nowNanos) {
+    kept.retired.forEach(log::retire);
+    for (DropRun each : kept.runs) {
+      if (each.through() > log.heard(each.streamId())) {
+        log.add(each, nowNanos);
+      }
+    }
+  }
+
+  /** What all the records of a note hold. */
+  private record Contents(List<DropRun> runs, List<Retired> retired) {
+    static Contents read(ByteBuffer in, long backendId, long nowNanos) {
+      long lastClockNanos = 0;
+      for (ByteBuffer ahead = in.duplicate(); ahead.hasRemaining(); ) {
+        lastClockNanos = ahead.getLong();
+        empty().readRecord(ahead, backendId, nowNanos);
+      }
+      Contents all = empty();
+      while (in.hasRemaining()) {
+        all.readRecord(in, backendId, Drop.latestNanos(lastClockNanos - in.getLong(), nowNanos));
+      }
+      return all;
+    }
+
+    private static Contents empty() {
+      return new Contents(new ArrayList<>(), new ArrayList<>());
+    }
+
+    private void readRecord(ByteBuffer in, long backendId, long writtenNanos) {
+      for (int count = in.getInt(); count > 0; count--) {
+        // The downtime is not measured, so each drop counts as overdue.
+        runs.add(DropRun.read(in, Drop.MAX_HOPS, writtenNanos));
+      }
+      for (int count = in.getInt(); count > 0; count--) {
+        retired.add(new Retired(backendId, in.getLong(), in.getLong()));
+      }
     }
   }
 }

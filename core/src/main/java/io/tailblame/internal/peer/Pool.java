@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.freshness.WildcardHashes;
-import io.tailblame.internal.store.Note;
 import io.tailblame.internal.store.Store;
 import io.tailblame.time.Scheduler;
 import java.nio.BufferUnderflowException;
@@ -89,7 +88,7 @@ public final class Pool implements Pooling {
             network,
             frame,
             delay -> scheduler.schedule(delay, this::flushDrops),
-            store.note(Note.Topic.PEERS),
+            store,
             scheduler.nanos());
     server = new PeerServer(lock, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);

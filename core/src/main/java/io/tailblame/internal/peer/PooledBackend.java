@@ -86,7 +86,7 @@ public final class PooledBackend implements KeyHomes {
       Function<KeyHomes, Fetcher> fetcher) {
     this.name = name;
     this.id = Key.of(name + '\n' + dataset + (hasFeed ? "" : "\nno feed")).hash();
-    this.nameId = Key.of(name).hash();
+    this.nameId = nameIdOf(name);
     this.hasFeed = hasFeed;
     this.freshness = freshness;
     this.kept = kept;
@@ -94,6 +94,10 @@ public final class PooledBackend implements KeyHomes {
     this.redundancy = new Redundancy(recorder);
     this.refreshes = new Refreshes(this, scheduler);
     this.fetcher = fetcher.apply(this);
+  }
+
+  static long nameIdOf(String name) {
+    return Key.of(name).hash();
   }
 
   public Fetcher fetcher() {
@@ -224,7 +228,11 @@ public final class PooledBackend implements KeyHomes {
   }
 
   private boolean keptUntoldDrops() {
-    return kept.drops().length() == UNTOLD_DROPS.remaining();
+    return isUntoldDrops(kept.drops().length());
+  }
+
+  static boolean isUntoldDrops(int noteBytes) {
+    return noteBytes == UNTOLD_DROPS.remaining();
   }
 
   /** Tells the cell at once of a check that has just begun, before any peer makes its own. */

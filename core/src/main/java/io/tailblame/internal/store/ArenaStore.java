@@ -252,6 +252,15 @@ public final class ArenaStore implements Store {
   }
 
   @Override
+  public Map<String, ByteBuffer> unopenedNotes(Note.Topic topic) {
+    Map<String, ByteBuffer> notes = new TreeMap<>();
+    partitions().stream()
+        .filter(each -> each.state() == State.INHERITED)
+        .forEach(each -> notes.put(each.backend, each.note(topic).read()));
+    return notes;
+  }
+
+  @Override
   public void passTrial() {
     if (annex != null) {
       partitions().forEach(ArenaPartition::unlistIfUnopened);

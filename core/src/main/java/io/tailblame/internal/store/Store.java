@@ -2,6 +2,7 @@ package io.tailblame.internal.store;
 
 import io.tailblame.data.Key;
 import io.tailblame.policy.Allocation;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -26,6 +27,11 @@ public interface Store {
   /** Returns the whole store's note on a topic, which starts as the last process left it. */
   default Note note(Note.Topic topic) {
     return Note.NONE;
+  }
+
+  /** Returns the last process's notes on a topic, for each backend that has not been opened. */
+  default Map<String, ByteBuffer> unopenedNotes(Note.Topic topic) {
+    return Map.of();
   }
 
   /** Says that the process has run for so long that a crash would not be its cache's doing. */
