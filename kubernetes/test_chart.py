@@ -147,6 +147,16 @@ class ChartTest(unittest.TestCase):
             with self.assertRaisesRegex(AssertionError, name):
                 render(**{name: value})
 
+    def test_a_server_has_its_cache_in_memory_that_outlives_its_container(self):
+        server = next(pod for pod in pods_of(render()) if "server" in pod["metadata"]["name"])
+        (container,) = server["spec"]["containers"]
+        mounts = {each["mountPath"]: each["name"] for each in container["volumeMounts"]}
+        self.assertIn("--shared-memory=/run/tailblame", container["args"])
+        self.assertIn(
+            {"name": mounts["/run/tailblame"], "emptyDir": {"medium": "Memory"}},
+            server["spec"]["volumes"],
+        )
+
     def start_pods(self):
         """Starts a pod of each workload, at an address of its own. Returns those, by name."""
         documents = render()
@@ -166,6 +176,7 @@ class ChartTest(unittest.TestCase):
         }
         for name, container in pods.items():
             line = " ".join(container["args"]).replace("/tmp/", f"{self.place}/{name}/")
+            line = line.replace("/run/tailblame", "off")
             line = line.replace("/etc/tailblame", str(self.place)).replace("$(POD)", name)
             self.start(
                 name,

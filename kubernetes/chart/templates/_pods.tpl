@@ -13,7 +13,7 @@ Where servers.podLabels gives one of the usual keys another value, ours moves to
 {{- toYaml $labels -}}
 {{- end }}
 
-{{/* What every container of ours has. Takes the values, and its HTTP port. */}}
+{{/* What every container of ours has. Takes the values, its HTTP port, and whether it has a cache. */}}
 {{- define "tailblame.container" -}}
 {{- $scheme := ternary "HTTPS" "HTTP" (hasKey .Values.fleet "tls") -}}
 name: tailblame
@@ -43,6 +43,9 @@ securityContext:
 volumeMounts:
   - {name: tailblame-fleet, mountPath: /etc/tailblame}
   - {name: tailblame-tmp, mountPath: /tmp}
+  {{- if .cache }}
+  - {name: tailblame-cache, mountPath: /run/tailblame}
+  {{- end }}
   {{- if .Values.files }}
   - {name: tailblame-files, mountPath: /run/secrets/tailblame}
   {{- end }}

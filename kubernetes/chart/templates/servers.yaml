@@ -42,7 +42,7 @@ spec:
         # The Service needs a moment to stop sending new connections.
         - lifecycle: {preStop: {sleep: {seconds: 5}}}
       {{- end }}
-          {{- include "tailblame.container" (dict "Values" $.Values "http" 7301) | nindent 10 }}
+          {{- include "tailblame.container" (dict "Values" $.Values "http" 7301 "cache" true) | nindent 10 }}
           args:
             - server
             - /etc/tailblame/fleet.yaml
@@ -55,11 +55,14 @@ spec:
             - --peer-listen=0.0.0.0:7300
             - --http=0.0.0.0:7301
             - --state=/tmp/state
+            - --shared-memory=/run/tailblame
           ports:
             - {name: tailblame-http, containerPort: 7301}
           resources: {{ toJson $servers.resources }}
       volumes:
         {{- include "tailblame.volumes" $ | nindent 8 }}
+        # The cache outlives a crash of the container here. It counts against the memory limit.
+        - {name: tailblame-cache, emptyDir: {medium: Memory}}
         {{- with $servers.volumes }}
         {{- toYaml . | nindent 8 }}
         {{- end }}
