@@ -22,7 +22,8 @@ public final class AuditOptions {
 
   @Option(
       names = "--seconds",
-      description = "How long the part `faults` goes on, up to " + MAX_SECONDS + ".")
+      description =
+          "How long the faults of `faults` and `stand-ins` go on, up to " + MAX_SECONDS + ".")
   public int seconds = 120;
 
   @Option(

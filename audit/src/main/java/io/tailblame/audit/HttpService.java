@@ -67,6 +67,9 @@ public final class HttpService implements Origin {
   /** The names of the processes to which the feed is silent. */
   public final Set<String> unanswered = ConcurrentHashMap.newKeySet();
 
+  /** The processes that have asked for changes since this was last cleared. */
+  public final Set<String> feedReaders = ConcurrentHashMap.newKeySet();
+
   private final Backend backend;
   private final History history;
   private final int port;
@@ -215,6 +218,7 @@ public final class HttpService implements Origin {
   }
 
   private void feed(HttpExchange exchange) throws IOException {
+    feedReaders.add(caller(exchange));
     String reply =
         changesSince(SINCE.matcher(exchange.getRequestURI().toString()), wantsValues(exchange));
     while (feedSilent || unanswered.stream().anyMatch(caller(exchange)::startsWith)) {

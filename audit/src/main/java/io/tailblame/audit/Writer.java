@@ -49,21 +49,27 @@ public final class Writer {
 
   /** Changes every key of that key's group. Returns the new version, once it is acknowledged. */
   public int write(Key key) {
+    return write(key, () -> {});
+  }
+
+  /** The write counts as acknowledged only once {@code announce} has returned too. */
+  public int write(Key key, Runnable announce) {
     rewinding.readLock().lock();
     try {
-      return writeAtOnce(key);
+      return writeAtOnce(key, announce);
     } finally {
       rewinding.readLock().unlock();
     }
   }
 
-  private int writeAtOnce(Key key) {
+  private int writeAtOnce(Key key, Runnable announce) {
     Versions versions = versions(key);
     synchronized (versions) {
       int version = ++versions.highest;
       versions.current = version;
       double sent = History.now();
       origin.insist(key, version);
+      announce.run();
       record(key, version, sent, History.now());
       return version;
     }
@@ -96,7 +102,7 @@ public final class Writer {
   private void race(List<Key> keys, AtomicBoolean over) {
     for (Key key : keys) {
       if (version(key) == 0) {
-        writeAtOnce(key);
+        writeAtOnce(key, () -> {});
         if (over.get()) {
           return;
         }

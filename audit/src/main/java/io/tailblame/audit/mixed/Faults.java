@@ -40,7 +40,6 @@ final class Faults {
   static void run(
       MixedFleet fleet, History history, SplittableRandom seeds, int seconds, boolean pauseRedis)
       throws InterruptedException {
-    double end = History.now() + seconds * 1000.0;
     List<Lane> lanes =
         List.of(
             lane -> lane.processes.server(fleet.servers.subList(0, 2)),
@@ -52,6 +51,29 @@ final class Faults {
             pauseRedis ? Faults::pauseRedis : Faults::redis,
             Faults::postgres,
             Faults::storm);
+    run(fleet, history, seeds, seconds, lanes);
+  }
+
+  /** The same faults of servers and backends, while both relays are away for most of the time. */
+  static void runWithoutRelays(
+      MixedFleet fleet, History history, SplittableRandom seeds, int seconds)
+      throws InterruptedException {
+    List<Lane> lanes =
+        List.of(
+            lane -> lane.processes.server(fleet.servers.subList(0, 2)),
+            lane -> lane.processes.server(fleet.servers.subList(2, 4)),
+            Faults::bothRelays,
+            Faults::http,
+            Faults::redis,
+            Faults::postgres,
+            Faults::storm);
+    run(fleet, history, seeds, seconds, lanes);
+  }
+
+  private static void run(
+      MixedFleet fleet, History history, SplittableRandom seeds, int seconds, List<Lane> lanes)
+      throws InterruptedException {
+    double end = History.now() + seconds * 1000.0;
     List<Task> tasks = new ArrayList<>();
     for (Lane lane : lanes) {
       var faults = new Faults(fleet, new Striker(history, seeds.split()));
@@ -72,6 +94,20 @@ final class Faults {
     Task heal = () -> unanswered.remove(name);
     processes.relay(
         relay, millis -> striker.hold(name, "cut from catalog", Effect.NONE, millis, cut, heal));
+  }
+
+  /** Each is killed or paused, and they come back at different times. */
+  private void bothRelays() throws Exception {
+    striker.rest(1, 7);
+    List<Task> losses = new ArrayList<>();
+    for (Relay relay : fleet.relays) {
+      double millis = striker.random.nextDouble(10_000, 25_000);
+      losses.add(
+          striker.random.nextBoolean()
+              ? () -> striker.end(relay.child(), "KILL", Effect.NONE, millis)
+              : () -> striker.pause(relay.child(), Effect.NONE, millis));
+    }
+    Threads.runAll(losses);
   }
 
   private void http() throws Exception {

@@ -88,6 +88,11 @@ final class Load extends Callers {
     writerOf(key).write(key);
   }
 
+  /** The write counts as acknowledged only once {@code announce} has returned too. */
+  void write(Key key, Runnable announce) {
+    writerOf(key).write(key, announce);
+  }
+
   /** Returns the version that was written last. */
   int version(Key key) {
     return writerOf(key).version(key);

@@ -21,6 +21,8 @@ public final class MixedRun {
     HUBS,
     EPISODES,
     RESTORES,
+    STAND_INS,
+    CRASHES,
     KINDS,
     OMISSIONS
   }
@@ -65,8 +67,22 @@ public final class MixedRun {
     if (parts.contains(Part.RESTORES)) {
       Restores.run(fleet, load, history, verdict);
     }
+    // Seeds of their own, so that the part after them keeps the draws of each seed.
+    var later = new SplittableRandom(options.seed);
+    if (parts.contains(Part.STAND_INS)) {
+      StandIns.run(fleet, history, verdict, later.split());
+      load.start(later.split(), options.readers);
+      Faults.runWithoutRelays(fleet, history, later.split(), options.seconds);
+      settle(fleet, load, history, "the stand-ins");
+    }
+    if (parts.contains(Part.CRASHES)) {
+      load.start(later.split(), options.readers);
+      load.ease();
+      Crashes.run(fleet, load, history, later.split());
+      settle(fleet, load, history, "the crashes");
+    }
     if (parts.contains(Part.KINDS) && fleet.hasKinds()) {
-      Kinds.run(fleet, load, history, verdict, new SplittableRandom(options.seed));
+      Kinds.run(fleet, load, history, verdict, later.split());
     }
     fleet.checkNoFeedAccused();
     if (parts.contains(Part.OMISSIONS)) {
