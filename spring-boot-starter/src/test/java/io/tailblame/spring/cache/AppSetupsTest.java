@@ -22,10 +22,12 @@ import java.sql.SQLException;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -633,6 +635,7 @@ class AppSetupsTest {
         Shop writer = Shop.start(postgres.url(), "severed", "spring.datasource.password=word")) {
       reader.awaitRenewals();
       Supplier<String> sold = () -> reader.sales().find(2L, () -> "" + count("sales"));
+      List<String> early = new ArrayList<>();
       Shop.Work crashDuringASlowStatement =
           () -> {
             postgres.sql("ALTER ROLE severed NOLOGIN");
@@ -640,7 +643,8 @@ class AppSetupsTest {
                 "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'severed'");
             letTheBoundPass();
             letTheBoundPass();
-            assertThat(sold.get()).isEqualTo("0");
+            // Nothing is stored from the writer's own thread.
+            early.add(CompletableFuture.supplyAsync(sold).join());
             postgres.sql("INSERT INTO sales VALUES (2)");
             letTheBoundPass();
           };
@@ -652,6 +656,7 @@ class AppSetupsTest {
                       .write(2, () -> writer.in(NOT_SUPPORTED, crashDuringASlowStatement)))
           .isInstanceOf(RuntimeException.class);
 
+      assertThat(early).containsExactly("0");
       assertThat(sold.get()).isEqualTo("1");
     }
   }
