@@ -46,6 +46,19 @@ Sources that read their own feed's database or protocol pay nothing: Redis, and 
 
 A 404 under `feed_url` was exempt at first, since it must name its key and position, which no proxy can do. That was a wrong guess. The headers show that the service answered, and not that its database was whole: in a model-run test, 1,000 of 1,000 such keys were still "not found" 55 s after the fault. It is now on probation too, unless the source declares `trust_404`. `HttpFeedTest.aFalse404ThatHasBothHeadersEndsWithItsFault` failed before.
 
+That costs hits where many keys are absent. In the audit's `zones` trial, one key in twenty is, and the trial counts its hits within two minutes of the start. Hits fell from 97.78% to 94.16%, under the trial's line of 95%.
+
+Confirming each absence in the background was weighed. A false 404 has the same bytes as a true one, so a hit needs a fetch of that very key in the last 2 s. These figures are from a model of the trial, with one cache and a lease of 1.45 s. Absent keys take 4.6% of its lookups, and the trial allows fetches for 5% of lookups in all.
+
+| absent keys that are kept alive | lookups that they cover | fetches of absent keys, as a share of lookups |
+| --- | --- | --- |
+| None | | 3.0% |
+| The hottest 50 | 2.0% | 3.6% |
+| The hottest 200 | 2.7% | 6.5% |
+| All 5,000 | 4.6% | 115% |
+
+So no design wins the hits back. Keeping only a few dozen keys alive might just pass the line, but that number would be fitted to the trial, and was not built. A service whose 404 is sure can declare `trust_404`.
+
 ## What is left
 
 Probation does not replace a witness: a batch's absence with no item beside it is [never renewed](declared-replies.md#what-the-first-version-got-wrong).
