@@ -14,7 +14,7 @@ The route, kinds, a disk and speed all change this path, so it is designed once.
 | The store is read | `Round` | The deadline, and so how fresh an entry must be. A minor page's uses are hidden from the store, but for one page in sixteen. |
 | The cell's home, the fleet home, a witness | `Route` | The ask carries the page's standing, and its time left. |
 | A disk, at any of those that keeps the key (*planned*) | `Route` | Nothing. A disk is one more place, whose value passes `Freshness.admit` as a peer's does. |
-| The page pays for its fetches (*planned*) | [whole pages](whole-pages.md) | Its standing is what it can pay. |
+| The page pays for its fetches | [whole pages](whole-pages.md) | Its standing is what it can pay. |
 | The backend's queue | `Fetcher` | Major pages go first. Minor pages get what is left. |
 | The page ends | `Round` | An optional miss is left out at its limit, and its search goes on. |
 

@@ -1,20 +1,20 @@
 # Which pages should get the fetches, when a backend cannot serve them all?
 
-This is open. Nothing here ships yet.
-
 ## The problem
 
-A split, a crash of every server or a silent feed needs more fetches than lean backends can serve. Each backend's [budget](pacing.md) then starts 2 to 4 s late, keeps a queue as long as the goal, and refuses fetches with no regard to their pages.
-So many fetches go to pages that fail anyway.
+A split, a crash of every server or a silent feed needs more fetches than lean backends can serve. Each backend's [budget](pacing.md) started 2 to 4 s late, kept a queue as long as the goal, and refused fetches with no regard to their pages.
+So many fetches went to pages that failed anyway.
 
-## Trials
+All figures are simulated, on 18 servers in three zones, with seed 1 unless they say otherwise.
 
-All are simulated with seed 1, on 18 servers in three zones. The figures are the slow pages during the fault: 30 s of a split of a third of each zone, the 25 s after a crash of every server, and 30 s of a silent feed.
-In each trial a server's queue is ordered by the page's lot, and has a window that follows the backend's latency, in place of the budget. A flight that has waited too long is refused.
+## First trials: order each server's queue
+
+The figures are the slow pages during the fault: 30 s of a split of a third of each zone, the 25 s after a crash of every server, and 30 s of a silent feed.
+In each trial a server's queue was ordered by the page's lot, and had a window that followed the backend's latency, in place of the budget.
 
 | | split | crash | silent feed |
 | --- | --- | --- | --- |
-| The budget, as it ships | 42% | 55% | 71% |
+| The budget alone | 42% | 55% | 71% |
 | A window on each server, gain 0.5 | 62% | | |
 | And pages with fewer local misses go first | 48% | | |
 | And a burst of 3, gain 0.15 | 33% | 61% | 71% |
@@ -23,22 +23,57 @@ In each trial a server's queue is ordered by the page's lot, and has a window th
 | And pages with fewer local misses go first | 30% | | |
 | And keys that several pages want go first of all | 25% | 51% | 71% |
 | An earlier trial: ask the caches first, and then grant a page all the fetches that it needs, or none | 17% | 39% | 61% |
+| **The price, as it ships** | 10% | 35% | 59% |
 | A model of an ideal cache that does the same | 6% | 25% | |
 
-## What they show
+We expected the trouble to be the control of the queue, since each server has under one fetch in flight. One server with the whole queue has no such noise, and it gained only a few points.
+**The choice of pages matters more than the control.** Local misses are a poor guide to a page's cost, since two in three are hits at a peer. Only the fleet home knows which misses need a fetch.
 
-We expected the trouble to be the control of the queue. Each server has under one fetch in flight at such a backend, so its window is noisy, and leaves workers idle.
-One server with the whole queue has no such noise, and it gained only a few points.
+## The design
 
-**The choice of pages matters more than the control.** A shared lot makes servers refuse the same pages, but it refuses them at random, and a page that needs five fetches saves five times as much as a page that needs one.
-Local misses are a poor guide to that, since two in three are hits at a peer. Only the fleet home knows which misses need a fetch.
+Serving the most pages within several ceilings is a knapsack, and its dual is a price for each backend. A server that would have to fetch answers with the price. The page's server adds up the prices, and asks again or refuses the page. That needs no probe, and costs nothing while there is no price.
 
-## The design to build
+## Finding the price
 
-- A strained backend has a **price** for a fetch, which rises and falls with its queue.
-- A fleet home that would have to fetch from such a backend answers an ask with the price, and does not fetch. That needs no separate probe, and costs nothing while prices are 0.
-- The page's own server adds up the prices. If its [standing](kinds-of-page.md) can pay, it asks again and says so. Otherwise it refuses the page at once.
-- The price replaces the budget, its slack and its reserves, the window after lost entries, and the minor pages' window. That leaves one state for a backend's health in a server.
-- A server that hears a higher price from a peer takes it, so a large fleet need not find the queue server by server.
+The figures here are the slow pages in each 5 s of the split.
 
-A price must not rise at a backend that is only slow. The test for that is whether a higher price shortens the wait. The same test would end [an overload that a budget sustains](bugs/budget-sustains-overload.md).
+| price | | what went wrong |
+| --- | --- | --- |
+| Its logarithm follows the latency of values | 44, 24, 18, 17% | A value tells of the queue as it was, so the wait swung between 40 and 370 ms. Most of the range was prices too low to refuse anyone. |
+| Linear, and it mixes in the fetches in flight | 20, 13, 11, 30% | The last window is a wrong calm latency: see below. |
+| A fixed calm latency; an aim that falls as the price rises | 22, 14, 12, 11% | That aim drove servers' prices apart: from 0 to 1.0 at one backend. |
+| One aim, and keys remembered for 5 s in place of 2 | 22, 12, 9, 8% | |
+| **And a key's price falls with the square of its demand** | 21, 12, 9, 7% | |
+
+The square gained most after a crash: 82, 46, 27 and 13%, against 84, 48, 29 and 13% with no square, and 86, 52, 36 and 20% with a square root. With no sharing at all, a silent feed left 17% of pages served, against 32%, under the first price.
+
+We tuned the gains in a small model with five kinds of load, at 18 and 200 servers. Its best scores were flat over a wide range. Averaging servers' prices through their replies gained about 1%, so it was not built.
+A leak in the level kept servers together, and gained under a point. But it let a price last for ever at a backend that had become a little slower than the aim, so it went.
+
+## Why the budget stays
+
+We meant the price to replace the budget, and built that: the controller only said that there was a queue, and what the backend takes with none. These are the means of 24 random fleets from `RandomTrouble`, as failed and then slow misses.
+
+| | a backend slows | traffic doubles | a gradual delay, with no queue |
+| --- | --- | --- | --- |
+| Budgets alone | 41.5; 50.9% | 48.7; 55.4% | 0; 20.7% |
+| The price alone | 47.9; 61.7% | 56.9; 70.2% | 3.0; 21.4% |
+| **Both** | 41.8; 50.3% | 47.4; 56.0% | 0.05; 20.7% |
+
+A price that aims at a wait must know the calm latency, and a backend that has lost capacity has a new one. Every rule for raising it also fired by chance in a true overload. The longer queue then confirmed the mistake: 12 ms became 68 and then 200, and nearly every page was slow.
+A budget of fetches in flight needs no such figure. So the server's own price is kept for the case in which the calm latency is known, because its own extra fetches are the cause. It never raises its aim, and can only end.
+Under a budget, the price is a function of the slack. The budget's reserves for large pages and hot keys are gone, and so is the window after lost entries.
+
+## Telling a queue from a delay
+
+A server needs both a climb and extra fetches. These false alarms shaped that:
+
+- Pages with three keys made chance look like a surge, so the margin counts batches.
+- A noisy delay made three steps at once and then none, so a plateau ends a climb.
+- An outage lowered the usual rate, and a new server's first fetches all counted as extra.
+
+After a crash, servers that started 0.7 s late timed only the queue, took that for calm, and never charged. A peer's price now tells them better. That alone took the crash from 88, 52, 38 and 25% to 83, 51, 33 and 16%.
+
+## A backend that answers nothing
+
+Sixteen keys must go unanswered, since a few hung keys at a backend that otherwise always hits look just like an outage. The trials are in the background. The cost is that lookups fail for about one trial's time after the backend is back.

@@ -1,6 +1,6 @@
 # A fetch budget keeps a backend overloaded after the cause has gone
 
-Open.
+Fixed.
 
 **Found by** [`retry-storm.yaml`](../../scenarios/retry-storm.yaml), the first scenario in which clients retry and backends slow under load. Until then no simulated overload had outlived its cause.
 
@@ -38,6 +38,12 @@ Retries close the way out. They took the lookups of `profile` from 800 a second 
 A throwaway change fixed the aim at 30 ms, in place of 150 ms. With retries and the threefold slowdown, the surge then ended after 5, 5 and 5 s, and the crash after 19, 19 and 14 s.
 
 That is no fix. A fixed aim would starve a backend whose usual latency is longer, and servers hold nothing back while the mean wait is under 50 ms.
-A fix would go on cutting for as long as a cut raises throughput, or whenever a queued backend serves far less than it has been seen to serve. Neither has been tried.
 
-**Test.** `LastingOverloadTest.anOverloadEndsWithItsCauseThoughClientsRetryAndTheBackendSlowsThreefold`, which is expected to fail. That class's other tests cover overloads that do end.
+## The fix
+
+A surge or a cold start now gets [a price](../whole-pages.md) from each server, which aims at a queue of 45 ms and acts before the controller does. The surge in `retry-storm.yaml` then ends within 5 s.
+The price first gave up here, since the backend served so little while the first backlog drained. It now spends no credit while that backlog is out.
+
+A budget still aims at the goal. So a backend that loses capacity by itself, slows further under a queue, and gets retries, has only the earlier cure: the table's first column.
+
+**Test.** `LastingOverloadTest.anOverloadEndsWithItsCauseThoughClientsRetryAndTheBackendSlowsThreefold`.

@@ -209,6 +209,11 @@ public final class Backend {
     pooled.limitReach(reach, fleetSavesHops, scheduler.nanos());
   }
 
+  /** Says whether this server may refuse pages to shorten a queue that it finds at the backend. */
+  public void pace(boolean allowed) {
+    fetcher.pace(allowed);
+  }
+
   /** Returns how many keys are outstanding at the backend. */
   public int fetchesInFlight() {
     return fetcher.fetchesInFlight();

@@ -67,6 +67,9 @@ final class OpenMiss extends Search implements Miss {
   /** Whether it has been left out, and its value is still sought for the next page. */
   private volatile boolean fillsCache;
 
+  private volatile boolean quoted;
+  private volatile boolean paid;
+
   OpenMiss(Round round, Backend backend, Key key, long oldestNanos, boolean direct) {
     super(backend.pooled, key, oldestNanos, round.expiryNanos(backend));
     this.leftOutNanos = round.leftOutNanos(backend);
@@ -133,6 +136,24 @@ final class OpenMiss extends Search implements Miss {
   @Override
   public boolean waiting(long nowNanos) {
     return (state == OPEN || fillsCache) && super.waiting(nowNanos);
+  }
+
+  @Override
+  public boolean asksPrice() {
+    return !paid;
+  }
+
+  @Override
+  public void quoted(double price) {
+    if (state == OPEN && !quoted) {
+      quoted = true;
+      round.bill().add(this, price);
+    }
+  }
+
+  void pay() {
+    paid = true;
+    startAgain();
   }
 
   boolean isOptional() {

@@ -60,6 +60,7 @@ public final class Round {
   private @Nullable AtomicInteger atGate;
 
   private final AtomicInteger unanswered = new AtomicInteger();
+  private volatile @Nullable Bill bill;
   private @Nullable Runnable allAnswered;
   private volatile Scheduler.@Nullable Timer timer;
 
@@ -268,7 +269,7 @@ public final class Round {
     }
   }
 
-  private void route(OpenMiss miss, MissRouter router) {
+  void route(OpenMiss miss, MissRouter router) {
     if (miss.key.length() > Key.MAX_BYTES) {
       String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
       router.dispatch().fail(miss, new Failure(Failure.Kind.REFUSED, reason));
@@ -301,6 +302,20 @@ public final class Round {
     }
   }
 
+  /** Returns what its fetches would cost. Most rounds never have one. */
+  synchronized Bill bill() {
+    Bill known = bill;
+    if (known == null) {
+      known = new Bill(this, scheduler);
+      bill = known;
+    }
+    return known;
+  }
+
+  int openMisses() {
+    return unanswered.get();
+  }
+
   void missEnded() {
     Runnable finished = allAnswered;
     if (unanswered.decrementAndGet() == 0 && finished != null) {
@@ -310,6 +325,8 @@ public final class Round {
       }
       cancelDeadline();
       Tasks.runLogged(finished);
+    } else if (bill != null) {
+      var unused = bill().settleIfKnown();
     }
   }
 

@@ -43,6 +43,10 @@ final class Origin {
   /** How much text, which packs to about a third, follows the content in a key's values. */
   ToIntFunction<String> paddingBytes = key -> 0;
 
+  /** How long its one worker takes over a fetch, in order of arrival; or 0 for no queue. */
+  long serviceNanos;
+
+  private long busyUntilNanos;
   private final List<ChangeLog> shards = new ArrayList<>();
   private long epoch;
   private ChangeLog log;
@@ -51,6 +55,16 @@ final class Origin {
     this.name = name;
     this.time = time;
     restart();
+  }
+
+  /** Runs a task once a fetch that arrives now has been served. */
+  void serve(Runnable task) {
+    if (serviceNanos == 0) {
+      task.run();
+    } else {
+      busyUntilNanos = Math.max(busyUntilNanos, time.now()) + serviceNanos;
+      time.after(busyUntilNanos - time.now(), task);
+    }
   }
 
   ChangeLog log() {

@@ -141,6 +141,20 @@ class PageKindsTest {
     assertThat(served(crawls)).isEqualTo(crawls.size());
   }
 
+  @Test
+  void minorPagesAreServedSoonAfterABackendWithRoomHasSlowed() {
+    start(1);
+    asker.fetchReplies.delay(5 * MS, 0);
+    sendForSeconds(3);
+    asker.fetchReplies.delay(120 * MS, 0);
+    sendForSeconds(3);
+
+    List<Read> crawls = sendForSeconds(3);
+    time.pass(SECOND);
+
+    assertThat(served(crawls)).isEqualTo(crawls.size());
+  }
+
   /** Sends product pages and crawls, and returns the crawls. */
   private List<Read> sendForSeconds(int seconds) {
     List<Read> crawls = new ArrayList<>();

@@ -378,7 +378,8 @@ final class Server {
       fetchRequests.carry(
           () -> {
             Value value = origin.value(key);
-            fetchReplies.carry(() -> host.run(() -> endFetch(origin, batch, index, value, fetch)));
+            Runnable end = () -> host.run(() -> endFetch(origin, batch, index, value, fetch));
+            origin.serve(() -> fetchReplies.carry(end));
           });
     }
     Backend backend = backend(origin);

@@ -116,6 +116,11 @@ public final class BackendObservation {
     return Math.max(0, lostLookupsPerSecond() - shedFetchesPerSecond());
   }
 
+  /** Returns whether some server has put a price on its fetches. */
+  public boolean isPriced() {
+    return conditions.containsKey(Condition.OVERLOADED);
+  }
+
   /** Returns {@link #heldBackPerSecond} as a part of all the fetches that were wanted. */
   public double heldPart() {
     double held = heldBackPerSecond();

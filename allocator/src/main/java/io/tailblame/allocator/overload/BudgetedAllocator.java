@@ -66,7 +66,7 @@ public final class BudgetedAllocator implements Allocator {
                 // Only a policy that differs is sent, and servers let a budget lapse unless one is.
                 budgets.put(name, budget == before ? Math.nextUp(budget) : budget);
                 explain(moves, name, Split.millionths(decision.allocation(), name), backend);
-              } else {
+              } else if (!backend.isPriced()) {
                 unlimited.put(name, throttle.speed);
               }
             });

@@ -100,7 +100,8 @@ final class FetchBudgetController {
 
   /** Takes each server's budget, and returns the next. A budget of 0 is no limit. */
   double next(double eachServers, BackendObservation backend, Observation fleet) {
-    speed.learn(backend, fleet.seconds(), fleet.isMostlyHeard(), eachServers > 0);
+    speed.learn(
+        backend, fleet.seconds(), fleet.isMostlyHeard(), eachServers > 0 || backend.isPriced());
     if (fleet.ageSeconds() > OLDEST_SECONDS) {
       return 0;
     }

@@ -8,8 +8,10 @@ import io.tailblame.policy.Allocation.Mode;
 import io.tailblame.policy.Share;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +61,18 @@ public final class TailBlame implements Allocator {
             <= 0) {
       return withoutNews(split, observation, current);
     }
+    Set<String> paced = new HashSet<>(current.fetchBudgets().keySet());
+    observation
+        .backends()
+        .forEach(
+            (name, backend) -> {
+              if (backend.isPriced()) {
+                paced.add(name);
+              }
+            });
     FleetForecast outlook =
         fleet.learn(
-            observation,
-            split.names(),
-            current.fetchBudgets().keySet(),
-            (double) settings.goalNanos(),
-            settings.pages());
+            observation, split.names(), paced, (double) settings.goalNanos(), settings.pages());
     List<ShareBounds> bounds = new ArrayList<>();
     for (String name : split.names()) {
       Share share = current.mode() == Mode.SHARED ? null : current.shares().get(name);
@@ -80,7 +87,7 @@ public final class TailBlame implements Allocator {
         split.allocation(Mode.LENDING, backend -> solver.share(backend, settings.prefetching()));
     Allocation next = isLawful(split, current) && isNear(current, sold) ? current : sold;
     return explain(split, bounds, solver, current, next)
-        .withReaches(reaches.step(observation, fleet, current.fetchBudgets().keySet()));
+        .withReaches(reaches.step(observation, fleet, paced));
   }
 
   @Override

@@ -83,6 +83,8 @@ public final class ControlCodec {
     out.writeBoolean(directive.informed());
     writeByBackend(out, directive.grants(), ByteBuf::writeFloat);
     writeByBackend(out, directive.reaches(), ControlCodec::writeReach);
+    // This comes last, where a server of release 0.8.0 does not look.
+    out.writeBoolean(directive.pacing());
   }
 
   public static Directive readDirective(ByteBuf in) {
@@ -99,7 +101,8 @@ public final class ControlCodec {
         Wire.<Address>readOptional(in, Wire::readAddress),
         in.readBoolean(),
         readByBackend(in, ControlCodec::readFetches),
-        readByBackend(in, ControlCodec::readReach));
+        readByBackend(in, ControlCodec::readReach),
+        !in.isReadable() || in.readBoolean());
   }
 
   public static void writePolicy(ByteBuf out, Policy policy) {

@@ -306,7 +306,8 @@ public final class Controller {
             role == Role.LEADING ? http : null,
             informed,
             role == Role.LEADING ? status.decision().grants() : Map.of(),
-            role == Role.LEADING ? status.decision().reaches() : Map.of()));
+            role == Role.LEADING ? status.decision().reaches() : Map.of(),
+            learner.settings().allocator().pacing() && !learner.settings().observeOnly()));
   }
 
   private Decision noMove(long nowNanos) {

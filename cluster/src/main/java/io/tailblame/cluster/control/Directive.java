@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     make. They change every second and soon lapse, so they are no part of the policy.
  * @param reaches for each backend whose misses should not all travel as far as they can. They lapse
  *     likewise.
+ * @param pacing whether the server may refuse pages to shorten a queue that it finds at a backend
  */
 public record Directive(
     ControllerId controller,
@@ -42,10 +43,12 @@ public record Directive(
     @Nullable Address http,
     boolean informed,
     Map<String, Float> grants,
-    Map<String, Reach> reaches) {
+    Map<String, Reach> reaches,
+    boolean pacing) {
 
   /** Replaces the grants and reaches of a server's backends with these, if the controller leads. */
   public void grantTo(Engine engine) {
+    engine.backends().forEach(backend -> backend.pace(pacing));
     if (leads > 0) {
       for (Backend backend : engine.backends()) {
         backend.grant(grants.get(backend.name()));

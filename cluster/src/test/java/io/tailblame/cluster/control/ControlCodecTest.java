@@ -154,7 +154,8 @@ class ControlCodecTest {
             Address.loopback(7401),
             true,
             Map.of("stock", 2.5f, "tax", 0f),
-            Map.of("ads", new Reach(0.25f, 0.5f)));
+            Map.of("ads", new Reach(0.25f, 0.5f)),
+            false);
     byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive));
 
     assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes)))

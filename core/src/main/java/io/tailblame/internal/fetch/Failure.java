@@ -26,6 +26,9 @@ public record Failure(Kind kind, String reason, @Nullable Throwable cause) {
     REFUSED
   }
 
+  public static final Failure GIVES_WAY =
+      new Failure(Kind.GAVE_WAY, "it is busy with pages of a higher priority");
+
   public Failure(Kind kind, String reason) {
     this(kind, reason, null);
   }

@@ -11,6 +11,7 @@ import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.refresh.Headroom;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.internal.stats.FetchTimes;
@@ -48,8 +49,9 @@ public final class Fetcher {
               + " give the loader's client a timeout");
   private static final Failure PUT_OFF =
       new Failure(Kind.BACKEND_BUSY, "the service has asked for a pause, with Retry-After");
-  private static final Failure GIVES_WAY =
-      new Failure(Kind.GAVE_WAY, "it is busy with pages of a higher priority");
+  private static final Failure SILENT =
+      new Failure(
+          Kind.LOST, "it has stopped answering, so its misses fail until a trial is answered");
   private static final Failure TOO_OLD =
       new Failure(
           Kind.BACKEND, "the source lags too far behind for this lookup; read from the primary");
@@ -64,6 +66,7 @@ public final class Fetcher {
   private final Refetcher refetcher;
   private final FetchTimes times = new FetchTimes();
   private final BackendLimit limit;
+  private final Overload overload;
   private final FlightQueue queue;
   private final MinorQueue minors = new MinorQueue(times);
   private final Headroom headroom;
@@ -95,7 +98,9 @@ public final class Fetcher {
     this.homes = homes;
     this.recorder = recorder;
     this.clock = clock;
-    this.limit = new BackendLimit(source.concurrency(), this::limitsInForce, times, clock);
+    this.limit = new BackendLimit(source.concurrency(), this::limitsInForce, times, health, clock);
+    this.overload = new Overload(limit);
+
     this.queue = new FlightQueue(limit, times);
   }
 
@@ -117,10 +122,53 @@ public final class Fetcher {
     return limit.inFlight();
   }
 
-  /** See {@link BackendLimit#setBudget}. */
+  /** Takes the word of a peer, which has named a price, that the backend has a queue. */
+  public synchronized void suspectQueue() {
+    overload.suspect(clock.nanos());
+  }
+
+  /** Says whether this server may put a price on fetches with no budget. */
+  public synchronized void pace(boolean allowed) {
+    overload.pace(allowed);
+  }
+
+  /** Takes the controller's {@link Budget}, or 0 for none. */
   public synchronized void limit(double budget, Dispatch dispatch) {
     limit.setBudget(budget);
     drainQueue(dispatch);
+  }
+
+  private boolean isOverloaded() {
+    return overload.isPriced() || limit.budget.isSet();
+  }
+
+  /** Returns whether a waiter may have a flight. If not, it gets a failure or a price. */
+  private boolean admits(Waiter waiter, Dispatch dispatch) {
+    long nowNanos = clock.nanos();
+    double price = waiter.asksPrice() ? overload.priceOf(waiter.key, nowNanos) : 0;
+    boolean silent = health.isSilentFor(waiter, nowNanos) && !(waiter.isRetry() && hasFallback);
+    boolean paused = health.isPaused(nowNanos);
+    if ((price == 0 && !silent && !paused) || flights.containsKey(waiter.key)) {
+      return true;
+    }
+    if (paused) {
+      dispatch.fail(waiter, PUT_OFF);
+    } else if (silent) {
+      startTrialIfDue(waiter.key, nowNanos, dispatch);
+      dispatch.fail(waiter, SILENT);
+    } else {
+      dispatch.later(() -> waiter.quoted(price));
+    }
+    return false;
+  }
+
+  private void startTrialIfDue(Key key, long nowNanos, Dispatch dispatch) {
+    if (!closed
+        && !limit.isPaused()
+        && !hasQueued()
+        && health.takeTrial(limits.deadlineNanos(), nowNanos)) {
+      startUnasked(key, dispatch).isTrial = true;
+    }
   }
 
   /** Returns what the backend can spare for fetches that no lookup waits for. */
@@ -138,8 +186,7 @@ public final class Fetcher {
       dispatch.fail(waiter, REMOVED);
       return;
     }
-    if (limit.isPaused() && !flights.containsKey(waiter.key)) {
-      dispatch.fail(waiter, PUT_OFF);
+    if (!admits(waiter, dispatch)) {
       return;
     }
     Flight flight = flights.computeIfAbsent(waiter.key, Flight::new);
@@ -201,12 +248,8 @@ public final class Fetcher {
       join(waiter, dispatch);
       return true;
     }
-    if (flight == null && !waiter.isRetry() && health.takeTrial(deadlineNanos, nowNanos)) {
-      startInBackground(waiter.key, dispatch);
-      Flight trial = flights.get(waiter.key);
-      if (trial != null) {
-        trial.isTrial = true;
-      }
+    if (flight == null && !waiter.isRetry()) {
+      startTrialIfDue(waiter.key, nowNanos, dispatch);
     }
     return false;
   }
@@ -258,14 +301,12 @@ public final class Fetcher {
   /** Returns whether the backend is overloaded, or has asked not to get this key yet. */
   public synchronized boolean isSparing(Key key) {
     Flight flight = flights.get(key);
-    return limit.hasBudget()
-        || limit.isPaused()
-        || (flight != null && flight.stage == Stage.PUT_OFF);
+    return isOverloaded() || limit.isPaused() || (flight != null && flight.stage == Stage.PUT_OFF);
   }
 
   /** Returns whether a new fetch would go at once and probably take less than this. */
   public synchronized boolean answersWithin(long nanos) {
-    return !limit.hasBudget() && queue.size() < limit.room(0, 1) && times.medianNanos() < nanos;
+    return !isOverloaded() && queue.size() < limit.room(false) && times.medianNanos() < nanos;
   }
 
   /**
@@ -313,14 +354,23 @@ public final class Fetcher {
 
   /** Starts a flight that nobody waits for, if there is none and the limit is far off. */
   private void startInBackground(Key key, Dispatch dispatch) {
-    if (!closed && successor == null && limit.isFarOff(queue.size()) && !isFetching(key)) {
-      Flight flight = new Flight(key);
-      flight.cause = FetchCause.REFRESH;
-      // If it finds every connection busy, it goes with the next batch.
-      flight.wantedUntilNanos = clock.nanos() + limits.deadlineNanos();
-      flights.put(key, flight);
-      enqueue(flight, dispatch);
+    if (!closed
+        && successor == null
+        && !isOverloaded()
+        && limit.isFarOff(queue.size())
+        && !isFetching(key)) {
+      var unused = startUnasked(key, dispatch);
     }
+  }
+
+  private Flight startUnasked(Key key, Dispatch dispatch) {
+    Flight flight = new Flight(key);
+    flight.cause = FetchCause.REFRESH;
+    // If it finds every connection busy, it goes with the next batch.
+    flight.wantedUntilNanos = clock.nanos() + limits.deadlineNanos();
+    flights.put(key, flight);
+    enqueue(flight, dispatch);
+    return flight;
   }
 
   /** Ends the batches and waiters that have had their time, and queued keys that nobody wants. */
@@ -335,6 +385,9 @@ public final class Fetcher {
       for (Flight flight : List.copyOf(flights.values())) {
         if (!flight.stillWanted(nowNanos)
             && (flight.stage == Stage.QUEUED || flight.stage == Stage.MINOR)) {
+          if (flight.stage == Stage.QUEUED) {
+            overload.heldBackInVain(nowNanos);
+          }
           abandon(flight, dispatch);
         } else if (flight.bar.isOver(nowNanos)) {
           lift(flight, dispatch);
@@ -342,8 +395,14 @@ public final class Fetcher {
         }
       }
     }
-    limit.tick(nowNanos);
-    minors.tick();
+    limit.budget.tick(nowNanos);
+    overload.tick(health.isAiling(nowNanos), nowNanos);
+    if (overload.isPriced()) {
+      recorder.begin(Condition.OVERLOADED, "servers refuse the pages that need the most fetches");
+    } else {
+      recorder.end(Condition.OVERLOADED);
+    }
+    minors.tick(isOverloaded() || overload.isClimbing());
     drainQueue(dispatch);
     headroom.tick(
         recorder.total(Counter.FETCHES_ENDED),
@@ -351,7 +410,7 @@ public final class Fetcher {
         limits.deadlineNanos(),
         nowNanos);
     SpotChecks checks = freshness.checks();
-    if (!limit.isLowered()
+    if (!isOverloaded()
         && !freshness.hasLostEntries()
         && headroom.allowsSpotCheck(checks.isFollowingUp(), limits.deadlineNanos(), nowNanos)) {
       refetch(checks.take(nowNanos), dispatch);
@@ -424,10 +483,15 @@ public final class Fetcher {
       return List.of(); // Its waiters have been failed, and nothing would expire a batch.
     }
     List<Flight> going =
-        queue.take(page, limits.deadlineNanos(), clock.nanos(), it -> forget(it, running));
+        queue.take(
+            page,
+            overload.isPriced(),
+            limits.deadlineNanos(),
+            clock.nanos(),
+            it -> forget(it, running));
     shedExcess(running);
     if (!minors.isEmpty()) {
-      int room = queue.size() > 0 ? 0 : limit.room(BackendLimit.MOST_RESERVE, 1) - going.size();
+      int room = queue.size() > 0 ? 0 : limit.room(false) - going.size();
       going.addAll(
           minors.take(room, limits.deadlineNanos(), clock.nanos(), it -> giveWay(it, running)));
     }
@@ -440,7 +504,7 @@ public final class Fetcher {
   }
 
   private void giveWay(Flight flight, Dispatch dispatch) {
-    failWaiters(flight, GIVES_WAY, dispatch);
+    failWaiters(flight, Failure.GIVES_WAY, dispatch);
     forget(flight, dispatch);
   }
 
@@ -448,9 +512,10 @@ public final class Fetcher {
     SourceBatch batch = new SourceBatch(this, going);
     for (Flight flight : going) {
       flight.sendIn(batch);
+      health.sent(flight.key, limits.deadlineNanos(), batch.beganNanos);
     }
-    health.sent(limits.deadlineNanos(), batch.beganNanos);
-    limit.batchSent(going.size(), batch.beganNanos);
+    limit.batchSent(going.size());
+    overload.sent(going.size(), batch.beganNanos);
     sent.add(batch);
     return batch;
   }
@@ -462,7 +527,8 @@ public final class Fetcher {
     headroom.answered(flight.key, tookNanos);
     times.add(tookNanos, nowNanos);
     minors.answered(tookNanos, limits.deadlineNanos());
-    limit.answered(batch.beganNanos, freshness.hasLostEntries(), nowNanos);
+    limit.answered();
+    overload.answered(batch.beganNanos, freshness.hasLostEntries(), nowNanos);
     health.answered(tookNanos, limit.inFlight() > 1, limits.deadlineNanos(), nowNanos);
     List<Waiter> waiters = flight.waiters;
     for (int i = waiters.size() - 1; i >= 0; i--) {
@@ -480,16 +546,13 @@ public final class Fetcher {
 
   /** Takes a fetch's failure. How long that took says nothing of how long a value would. */
   synchronized void fetchFailed(Flight flight, Failure failure, Dispatch dispatch) {
-    if (failure.kind() != Kind.UNREACHED) {
-      limit.notPutOff();
-    }
-    failWaiters(flight, failure, dispatch);
+    failFetch(flight, failure, dispatch);
     endFetch(flight, dispatch);
   }
 
   /** Fails the waiters of a fetch that stays outstanding, and so keeps its place in the limit. */
   synchronized void fetchLost(Flight flight, String reason, Dispatch dispatch) {
-    failWaiters(flight, new Failure(Kind.LOST, reason), dispatch);
+    failFetch(flight, new Failure(Kind.LOST, reason), dispatch);
     flight.stage = Stage.LOST;
   }
 
@@ -499,7 +562,7 @@ public final class Fetcher {
    */
   synchronized void fetchFailedAtGateway(
       SourceBatch batch, Flight flight, Failure failure, Dispatch dispatch) {
-    failWaiters(flight, failure, dispatch);
+    failFetch(flight, failure, dispatch);
     long nowNanos = clock.nanos();
     flight.bar(Stage.LOST, batch.bar(nowNanos));
     if (nowNanos - batch.beganNanos > Math.max(SLOWEST_REFUSAL_NANOS, 2 * times.usualNanos())) {
@@ -514,7 +577,7 @@ public final class Fetcher {
   synchronized void fetchPutOff(
       SourceBatch batch, Flight flight, Failure failure, long forNanos, Dispatch dispatch) {
     long untilNanos = clock.nanos() + forNanos;
-    limit.putOff(batch.keys().get(0), untilNanos);
+    health.putOff(batch.keys().get(0), untilNanos);
     failWaiters(flight, failure, dispatch);
     if (flights.size() < MAX_QUEUED) {
       // The key may point into a whole page's request.
@@ -559,9 +622,10 @@ public final class Fetcher {
   private void freePlace(Flight flight, Dispatch dispatch) {
     flight.batch = null;
     limit.fetchEnded();
+    overload.ended(flight.sentNanos);
     minors.ended(flight, clock.nanos());
     // Waiting for room lets queued keys leave in batches, not one for each answer.
-    if (hasQueued() && limit.room(0, 1) >= limit.inFlight() / 3) {
+    if (hasQueued() && limit.room(false) >= limit.inFlight() / 3) {
       drainQueue(dispatch);
     }
   }
@@ -598,6 +662,7 @@ public final class Fetcher {
   private void refetchIfIdle(Dispatch dispatch) {
     if (!hasQueued()
         && headroom.allowsRefetch(limit.inFlight())
+        && !isOverloaded()
         && limit.isFarOff(0)
         && limits.refresh()) {
       Key key = refetcher.take(homes::isFleetHome);
@@ -657,6 +722,12 @@ public final class Fetcher {
   private void abandon(Flight flight, Dispatch dispatch) {
     dequeue(flight);
     forget(flight, dispatch);
+  }
+
+  private void failFetch(Flight flight, Failure failure, Dispatch dispatch) {
+    health.failed(failure, clock.nanos() - flight.sentNanos, limits.deadlineNanos());
+    overload.ended(flight.sentNanos);
+    failWaiters(flight, failure, dispatch);
   }
 
   private static void failWaiters(Flight flight, Failure failure, Dispatch dispatch) {

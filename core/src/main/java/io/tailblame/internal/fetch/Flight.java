@@ -117,9 +117,4 @@ final class Flight {
     }
     return highest;
   }
-
-  /** Returns whether it renews a key that is being hit, or has been asked for more than once. */
-  boolean isHot() {
-    return waiters.size() != 1;
-  }
 }

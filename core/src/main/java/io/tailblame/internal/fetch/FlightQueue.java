@@ -15,18 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Otherwise it is served newest first: some lookups are then quick and the rest fail, where oldest
  * first would make all of them late.
  *
- * <p>As a budget runs out, flights are held back in this order: those that have waited already,
- * those of a page that needs several, those of a page that needs one, those that many need, and
- * those of {@linkplain Standing major} pages. A major page's flight also leaves the queue before
- * any other.
+ * <p>A {@linkplain Standing major} page's flight leaves the queue before any other.
  */
 final class FlightQueue {
-  /** What a page's misses must leave in reserve, for each after the first. */
-  private static final double RESERVE_A_MISS = 0.25;
-
-  /** A major page's flights go until they alone have used up the budget and all the slack twice. */
-  private static final double MAJOR_RESERVE = -2;
-
   private final BackendLimit limit;
   private final FetchTimes times;
   private @Nullable Flight oldest;
@@ -50,7 +41,7 @@ final class FlightQueue {
   /** Returns whether no overload is known of, and the longest wait can still end in time. */
   boolean servesOldestFirst(long deadlineNanos, long nowNanos) {
     return oldest != null
-        && !limit.isLowered()
+        && !limit.budget.isSet()
         && nowNanos - oldest.queuedNanos + times.meanNanos() < 0.8 * deadlineNanos;
   }
 
@@ -58,17 +49,22 @@ final class FlightQueue {
    * Removes and returns the flights that may go now.
    *
    * @param page flights that have just been added together
+   * @param priced whether they have passed a price. If not, a budget still lets all go or none.
    * @param unwanted takes those that were removed because nobody waits for them any more
    */
   List<Flight> take(
-      List<Flight> page, long deadlineNanos, long nowNanos, Consumer<Flight> unwanted) {
+      List<Flight> page,
+      boolean priced,
+      long deadlineNanos,
+      long nowNanos,
+      Consumer<Flight> unwanted) {
     List<Flight> going = new ArrayList<>(page.size());
     page.forEach(flight -> flight.awaitsDispatch = false);
     if (majors > 0) {
       takeMajors(going, nowNanos, unwanted);
     }
     if (size <= page.size() || !servesOldestFirst(deadlineNanos, nowNanos)) {
-      int room = limit.room(reserveFor(page), page.size());
+      int room = limit.room(priced || limit.room(false) > 0);
       for (Flight flight : page) {
         if (flight.stage == Stage.QUEUED && going.size() < room) {
           remove(flight);
@@ -77,7 +73,7 @@ final class FlightQueue {
       }
     }
 
-    int room = size == 0 ? 0 : limit.room(BackendLimit.MOST_RESERVE, 1);
+    int room = size == 0 ? 0 : limit.room(false);
     boolean oldestFirst = servesOldestFirst(deadlineNanos, nowNanos);
     Flight next = oldestFirst ? oldest : newest;
     while (next != null && going.size() < room) {
@@ -91,7 +87,7 @@ final class FlightQueue {
   }
 
   private void takeMajors(List<Flight> going, long nowNanos, Consumer<Flight> unwanted) {
-    int room = limit.room(MAJOR_RESERVE, 1);
+    int room = limit.room(true);
     for (Flight next = oldest; next != null && majors > 0 && going.size() < room; ) {
       Flight flight = next;
       next = flight.newer;
@@ -109,15 +105,6 @@ final class FlightQueue {
     } else {
       unwanted.accept(flight);
     }
-  }
-
-  private static double reserveFor(List<Flight> page) {
-    for (Flight flight : page) {
-      if (flight.isHot()) {
-        return -BackendLimit.MOST_RESERVE;
-      }
-    }
-    return Math.min(BackendLimit.MOST_RESERVE, RESERVE_A_MISS * (page.size() - 1));
   }
 
   /** Adds a flight as the newest. */

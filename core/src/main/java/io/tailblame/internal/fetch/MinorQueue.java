@@ -28,9 +28,7 @@ final class MinorQueue {
   private static final double GAIN = 0.5;
   private static final double AIM_OF_CALM = 1.5;
 
-  // What is kept at each tick: of the recent latency, of a calm latency that is lower than that,
-  // and
-  // of a window that is not needed.
+  // What each tick keeps of the recent latency, of a lower calm latency, and of an unused window.
   private static final double RECENT_KEPT = 0.875;
   private static final double CALM_KEPT = 0.99;
   private static final double UNUSED_KEPT = 0.98;
@@ -133,13 +131,18 @@ final class MinorQueue {
 
   /**
    * A higher latency becomes the calm one only while this queue's own flights cannot be its cause.
+   * That is slow, unless the rise shows no sign of being any queue's.
    */
-  void tick() {
+  void tick(boolean mayBeQueueing) {
     if (!times.isEmpty()) {
       double medianNanos = (double) times.medianNanos();
       recentNanos = recentNanos == 0 ? medianNanos : toward(medianNanos, recentNanos, RECENT_KEPT);
       if (calmNanos == 0 || recentNanos < calmNanos) {
         calmNanos = recentNanos;
+      } else if (window == LEAST_WINDOW && !mayBeQueueing) {
+        recentNanos = medianNanos;
+        calmNanos = medianNanos;
+        window = 1;
       } else if (!isHoldingBack || window == LEAST_WINDOW) {
         calmNanos = toward(recentNanos, calmNanos, CALM_KEPT);
       }

@@ -21,11 +21,24 @@ public final class Standing {
   /** The store is told of the uses of one minor page in this many. */
   private static final int MINOR_DISCOUNT = 16;
 
+  private static final double PURSE_A_RANK = 64;
+
+  /** Pages that cost the same do not all turn too dear at one price. */
+  private static final double PURSE_SPREAD = 0.1;
+
   private Standing() {}
 
   /** Takes a number that differs from page to page, from which the lot is drawn. */
   public static int of(int rank, long pagesOwn) {
     return rank * LOTS + (int) ((pagesOwn * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - Byte.SIZE));
+  }
+
+  /**
+   * Returns how much a page may spend on its fetches at {@linkplain Overload overloaded} backends.
+   */
+  public static double purse(int standing) {
+    double lot = (double) Math.floorMod(standing, LOTS) / LOTS;
+    return Math.pow(PURSE_A_RANK, Math.floorDiv(standing, LOTS)) * (1 + PURSE_SPREAD * (lot - 0.5));
   }
 
   public static boolean isMinor(int standing) {

@@ -38,6 +38,14 @@ public abstract class Waiter {
     return Standing.USUAL;
   }
 
+  /** Returns whether it must be told the price of a fetch, and agree, before the fetch is made. */
+  public boolean asksPrice() {
+    return false;
+  }
+
+  /** Learns the price, in place of a value. Called with no lock held, and only if it asks. */
+  public void quoted(double price) {}
+
   /** Returns why it needs a fetch, or null if it is a plain miss, which the store can explain. */
   public @Nullable FetchCause cause() {
     return isRetry() ? FetchCause.RETRY : skipsCaches() ? FetchCause.FRESH_READ : null;

@@ -126,6 +126,7 @@ final class Ask {
    * Its age is the greatest that {@link #arrival} turns into evidence that the search will take.
    */
   Need needOf(Search search) {
+    boolean current = peer.format >= PeerStatus.FLEET_WIDE_FORMAT;
     return new Need(
         (sentNanos - search.oldestNanos) / 101 * 100,
         search.expiresNanos - sentNanos,
@@ -134,7 +135,8 @@ final class Ask {
         !ZstdCompressor.AVAILABLE,
         search.isAskerAiling(sentNanos),
         search.isRetry(),
-        peer.format >= PeerStatus.FLEET_WIDE_FORMAT ? search.standing() : Standing.USUAL,
+        current && search.asksPrice(),
+        current ? search.standing() : Standing.USUAL,
         search.traceParent());
   }
 

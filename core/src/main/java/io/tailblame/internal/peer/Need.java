@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * What an ask says of one key. In a frame it takes 8 bytes:
  *
  * <pre>
- * 1 | leg 1 bit | flags 6 bits | remaining time 16 bits, in steps of 100 µs | whether a standing follows 1 bit | greatest age 39 bits, in µs
+ * 1 | leg 1 bit | flags 6 bits | remaining time 16 bits, in steps of 100 µs | whether a standing follows 1 bit | whether it asks the price 1 bit | greatest age 38 bits, in µs
  * </pre>
  *
  * <p>The leg's bit and one of the flags give the {@link Leg}. Release 0.8.0 knows only the two legs
- * whose bit is 0, and no standing.
+ * whose bit is 0, and no standing or price.
  *
  * @param maxAgeNanos how old the value's evidence may be when the ask arrives
  * @param remainingNanos how long the asker would still wait as it sent the ask
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param askerAiling whether the backend gives the asker no timely values either. An ailing home
  *     then fetches all the same, so that a backend in trouble is still asked for each key once.
  * @param retry whether the asker's own fetch has failed or is overdue.
+ * @param asksPrice whether an overloaded backend's price must be told in place of a fetch
  * @param standing its page's. Any but the usual one takes 2 more bytes.
  * @param page the span of the page that waits, if it is being traced. That takes 24 more bytes.
  */
@@ -34,6 +35,7 @@ record Need(
     boolean plainOnly,
     boolean askerAiling,
     boolean retry,
+    boolean asksPrice,
     int standing,
     @Nullable TraceParent page) {
 
@@ -41,7 +43,8 @@ record Need(
   private static final long AMONG_CELLS = 1L << 62;
   private static final int AGE_BITS = 40;
   private static final long HAS_STANDING = 1L << (AGE_BITS - 1);
-  private static final long MAX_AGE_STEPS = HAS_STANDING - 1;
+  private static final long ASKS_PRICE = HAS_STANDING >>> 1;
+  private static final long MAX_AGE_STEPS = ASKS_PRICE - 1;
   private static final long AGE_STEP_NANOS = 1000;
   private static final long MAX_REMAINING_STEPS = 0xffff;
   private static final long REMAINING_STEP_NANOS = 100_000;
@@ -65,6 +68,7 @@ record Need(
         (word & PLAIN_ONLY) != 0,
         (word & ASKER_AILING) != 0,
         (word & RETRY) != 0,
+        (word & ASKS_PRICE) != 0,
         (word & HAS_STANDING) == 0 ? Standing.USUAL : in.getShort(),
         (word & TRACED) == 0 ? null : new TraceParent(in.getLong(), in.getLong(), in.getLong()));
   }
@@ -88,6 +92,7 @@ record Need(
         | (background ? BACKGROUND : 0)
         | legBits()
         | (retry ? RETRY : 0)
+        | (asksPrice ? ASKS_PRICE : 0)
         | (standing != Standing.USUAL ? HAS_STANDING : 0)
         | (page != null ? TRACED : 0)
         | (plainOnly ? PLAIN_ONLY : 0)

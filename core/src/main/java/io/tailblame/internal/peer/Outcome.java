@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a reply says of one key of an ask. In a frame it is the key's place in the ask (2 bytes), a
- * code (1), and then nothing for a declined key, a reason's length (2) and text for a failed one,
- * or else:
+ * code (1), and then nothing for a declined key, a float (4) for a price, a reason's length (2) and
+ * text for a failed one, or else:
  *
  * <pre>
  * length 4 | size 4 | {@link ValueTag} | bytes | age 8 | kind of position 1 | epoch 8 | logs 2 | offsets 8 each
@@ -29,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  * @param ageNanos how old the value's evidence was when the ask arrived: negative if it came later
  * @param goodAt a feed position up to which the value reflects every change, if one is known
  * @param failure why the backend refused the peer, if it did
+ * @param price what the fetch would cost, or 0 if that is not why there is no value
  */
 record Outcome(
     int index,
     @Nullable Value value,
     long ageNanos,
     @Nullable Position goodAt,
-    @Nullable Failure failure) {
+    @Nullable Failure failure,
+    float price) {
   private static final byte DECLINED = 0;
   private static final byte FAILED = 1;
   private static final byte NOT_FOUND = 2;
@@ -46,6 +48,9 @@ record Outcome(
 
   /** Failed, because its page's priority is too low. */
   private static final byte GAVE_WAY = 5;
+
+  /** Not fetched until the asker has agreed to a price. */
+  private static final byte QUOTED = 6;
 
   /** Found, with a tag. */
   private static final byte TAGGED = 32;
@@ -62,7 +67,14 @@ record Outcome(
     int index = in.getShort();
     byte code = in.get();
     if (code == DECLINED) {
-      return new Outcome(index, null, 0, null, null);
+      return new Outcome(index, null, 0, null, null, 0);
+    }
+    if (code == QUOTED) {
+      float price = in.getFloat();
+      if (!(price > 0)) {
+        throw new IllegalArgumentException("a reply's price is damaged");
+      }
+      return new Outcome(index, null, 0, null, null, price);
     }
     if (code == FAILED || code == BUSY || code == GAVE_WAY) {
       byte[] reason = Frame.readBytes(in, in.getShort(), Short.MAX_VALUE);
@@ -72,7 +84,7 @@ record Outcome(
             case GAVE_WAY -> Failure.Kind.GAVE_WAY;
             default -> Failure.Kind.BACKEND;
           };
-      return new Outcome(index, null, 0, null, new Failure(kind, new String(reason, UTF_8)));
+      return new Outcome(index, null, 0, null, new Failure(kind, new String(reason, UTF_8)), 0);
     }
     int length = in.getInt();
     int sizeBytes = in.getInt();
@@ -89,9 +101,10 @@ record Outcome(
     Position goodAt = readPosition(in);
     if (value.encoding() > ZstdCompressor.ENCODING) {
       return new Outcome(
-          index, null, 0, null, null); // A later release's encoding is as if declined.
+          index, null, 0, null, null, 0); // A later release's encoding is as if declined.
     }
-    return new Outcome(index, code == NOT_FOUND ? Value.NOT_FOUND : value, ageNanos, goodAt, null);
+    return new Outcome(
+        index, code == NOT_FOUND ? Value.NOT_FOUND : value, ageNanos, goodAt, null, 0);
   }
 
   /** Returns false only if the peer had its evidence from a fetch, and not from a feed. */
@@ -236,6 +249,10 @@ record Outcome(
       for (int log = 0; log < logs; log++) {
         out.putLong(position.offsetIn(log));
       }
+    }
+
+    void quoted(double price) {
+      restart(QUOTED, 0).putFloat((float) price);
     }
 
     void declined() {

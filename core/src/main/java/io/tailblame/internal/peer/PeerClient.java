@@ -138,6 +138,12 @@ final class PeerClient {
         if (!fetched && ask.kind == MessageKind.ASK) {
           search.pooled.recorder.count(Counter.PEER_HITS);
         }
+      } else if (outcome.price() > 0 && search.asksPrice()) {
+        search.pooled.fetcher().suspectQueue();
+        if (ask.isAwaitedBy(search, nowNanos)) {
+          ask.release(search, nowNanos);
+          dispatch.later(() -> search.quoted(outcome.price()));
+        }
       } else if (ask.isAwaitedBy(search, nowNanos)) {
         search.firstError = outcome.failure();
         Setback setback = outcome.failure() == null ? Setback.DECLINED : Setback.FAILED;

@@ -349,6 +349,20 @@ final class PeerServer {
       }
     }
 
+    @Override
+    public boolean asksPrice() {
+      return need.asksPrice();
+    }
+
+    @Override
+    public void quoted(double price) {
+      synchronized (lock) {
+        begin();
+        out.quoted(price);
+        network.send(request.from(), frame);
+      }
+    }
+
     private void begin() {
       long waitedNanos = clock.nanos() - request.arrivedNanos();
       frame

@@ -130,6 +130,12 @@ public abstract class Search extends Waiter {
     return deadlineNanos() / 5;
   }
 
+  /** Readies it to follow its route again, after a price has ended the first try. */
+  protected final void startAgain() {
+    asked = false;
+    leftBy = Leg.START;
+  }
+
   /** Returns the names of the servers that it has left. */
   final List<String> tried() {
     return tried;

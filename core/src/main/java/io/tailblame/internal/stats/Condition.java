@@ -42,11 +42,14 @@ public enum Condition {
   NO_RELAY("has its feed from stand-ins, and not from a relay"),
 
   /** Its server should read the feed to stand in for the relays, and cannot. */
-  CANNOT_STAND_IN("has a stand-in for the relays that cannot read its feed");
+  CANNOT_STAND_IN("has a stand-in for the relays that cannot read its feed"),
 
-  /** Those that raise a notice. */
+  /** Its fetches have a price, since it cannot serve them all. */
+  OVERLOADED("seems overloaded");
+
+  /** Those that raise a notice in their own words. */
   public static final List<Condition> NOTICED =
-      Stream.of(values()).filter(each -> each != IMMUTABLE).toList();
+      Stream.of(values()).filter(each -> each != IMMUTABLE && each != OVERLOADED).toList();
 
   /** A longer reason is cut short. */
   static final int MAX_REASON_CHARS = 300;

@@ -26,6 +26,7 @@ class OutcomeTest {
           false,
           false,
           true,
+          true,
           -300,
           null);
 
@@ -56,7 +57,9 @@ class OutcomeTest {
   @ParameterizedTest
   @EnumSource(names = "START", mode = EnumSource.Mode.EXCLUDE)
   void anAskCarriesItsLeg(Leg leg) {
-    assertThat(sent(new Need(0, 0, false, leg, false, false, false, Standing.USUAL, null)).leg())
+    assertThat(
+            sent(new Need(0, 0, false, leg, false, false, false, false, Standing.USUAL, null))
+                .leg())
         .isEqualTo(leg);
   }
 
@@ -70,7 +73,7 @@ class OutcomeTest {
   @Test
   void anAskerWithNoNativeLibraryGetsThePlainBytesAndTheVersion() {
     Need plainOnly =
-        sent(new Need(0, 0, false, Leg.HOME, true, false, false, Standing.USUAL, null));
+        sent(new Need(0, 0, false, Leg.HOME, true, false, false, false, Standing.USUAL, null));
 
     Value value = replyTo(plainOnly, ZstdCompressor.INSTANCE.pack(VALUE)).value();
 

@@ -252,7 +252,8 @@ final class Notices {
   }
 
   private void addIfOverloaded(String name, BackendStatus backend) {
-    if (backend.fetchBudget() > 0 && !backend.down()) {
+    boolean priced = backend.conditions().containsKey(Condition.OVERLOADED.label());
+    if ((priced || backend.fetchBudget() > 0) && !backend.down()) {
       add(
           "overloaded",
           Level.WARNING,

@@ -246,7 +246,8 @@ class OverloadOrFaultTest {
     fleet.run(20);
     backend.millis = outage ? 200 : 55;
     backend.hungPart = outage ? 1 : 0;
-    assertThat(fleet.run(10).backends().get("a").fetchBudget()).isPositive();
+    BackendStatus troubled = fleet.run(10).backends().get("a");
+    assertThat(outage ? troubled.down() : troubled.fetchBudget() > 0).isTrue();
     backend.workers = 0;
     backend.millis = 200;
     backend.hungPart = 0.33;

@@ -476,6 +476,7 @@ public final class VirtualFleet implements Scheduler {
     Server server = servers.get(name);
     if (server != null) {
       server.reporter().receive(directive, nanos);
+      server.engine().backends().forEach(backend -> backend.pace(directive.pacing()));
       if (directive.policy() != null && !name.equals(stuck)) {
         server.engine().apply(directive.policy());
       }
