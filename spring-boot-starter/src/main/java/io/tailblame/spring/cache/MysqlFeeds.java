@@ -120,10 +120,11 @@ final class MysqlFeeds implements AppFeeds {
     boolean hasTriggers = exists(table.signOfChangeTable());
     if (hasTriggers && problem != null) {
       LOG.warn(
-          "The triggers that are in place still show {}, since the binary log cannot: {}. To keep them, and to let the app update them, set {}.mysql.triggers=true",
+          "The triggers that are in place still show {}, since the binary log cannot: {}. To keep them, and to let the app update them, set {}.mysql.triggers=true. To move off them, an administrator gives the rights with:\n{}",
           what,
           problem,
-          PREFIX);
+          PREFIX,
+          binlog.sql());
       return followTriggers(what, byTriggers);
     }
     if (hasTriggers) {

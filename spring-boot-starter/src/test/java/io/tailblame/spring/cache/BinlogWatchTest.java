@@ -152,7 +152,9 @@ class BinlogWatchTest {
       unproven.sell(7);
       letTheBoundPass();
       assertThat(lasts(() -> unproven.find(2L))).isFalse();
-      assertThat(log.toString(UTF_8)).contains("GRANT REPLICATION CLIENT ON *.* TO app");
+      assertThat(log.toString(UTF_8))
+          .contains(
+              "GRANT REPLICATION CLIENT ON *.* TO app", "GRANT SELECT ON `tailblame_evictions`");
       eventually().until(() -> count("tailblame_evictions WHERE cache_key LIKE 'sales%'") == 0);
       try (Shop declared = Shop.start(db.url() + "?assumePrimary=true", "app", WATCH)) {
         declared.awaitRenewals();
