@@ -48,3 +48,22 @@ We suspected the saved refetches, but taking them out changed little. A backend 
 | Grants by risk alone, which probe | 10.4% | 0.61% |
 | All three parts, which probe | 15.3% | 0.71% |
 | **All three, with no such probe** | 6.9% | 0.37% |
+
+## The misses that were left
+
+With all that, `short-goal.yaml` still had 0.25% slow pages, and half of them came from the backend with ample room. No constant moved that much, so it was no matter of timing.
+
+A key that changed while its fetch was in flight joined the line, and left it again when that fetch's value arrived, though the value was already old. By arithmetic that is 0.6 keys a second at that backend, which matched the misses.
+Such a value now puts its key back in the line. That took slow pages to 0.05%, for 0.5% more fetches.
+
+## What it costs
+
+Figures are windows over the goal / slow pages / fetches for each 100 lookups, in percent. Rows marked † ran before that last mend.
+
+| | before | now |
+| --- | --- | --- |
+| `short-goal` | 100 / 2.6 / 4.75 | 0 / 0.050 / 4.77 |
+| `lean-sale` | 0 / 0 / 5.96 | 0 / 0 / 5.98 |
+| `lean-repricing` † | 0 / 0 / 8.15 | 0 / 0 / 8.15 |
+| `lean-few-feeds` † | 0 / 0.062 / 15.07 | 0 / 0.054 / 15.08 |
+| `lean-cells` † | 0 / 0.009 / 1.07 | 0 / 0.007 / 1.07 |

@@ -89,6 +89,20 @@ class RefetchTest {
   }
 
   @Test
+  void aKeyThatChangesWhileItsRefetchIsInFlightIsRefetchedAgain() {
+    Server server = warm(true);
+    server.fetchReplies.hold();
+    origin.write(KEYS[0]);
+    time.pass(SECOND);
+    origin.write(KEYS[0]);
+    time.pass(300 * MS);
+    server.fetchReplies.heal();
+    time.pass(5 * SECOND);
+
+    assertThat(server.read(origin, KEYS[0])).matches(read -> read.hit && read.content.equals("v2"));
+  }
+
+  @Test
   void aBackendSlowEnoughToHoldUpPagesGetsThemOneAtATime() {
     assertThat(refetchesOnceSlowedTo(warm(true), 100 * MS)).isBetween(40L, 50L);
   }

@@ -177,7 +177,11 @@ final class Admission {
     if (!hasStored) {
       hasStored = true;
     }
-    listener.settled(key);
+    if (overtaken) {
+      listener.changed(key);
+    } else {
+      listener.settled(key);
+    }
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes(), handedOver);
     return best;
   }
