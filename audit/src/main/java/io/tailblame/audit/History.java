@@ -80,7 +80,7 @@ public final class History {
       this(server, read, kind, sent, arrived, reply.answers(), reply.error());
     }
 
-    double tookMs() {
+    public double tookMs() {
       return arrived - sent;
     }
 

@@ -1,9 +1,14 @@
 package io.tailblame.audit;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.tailblame.audit.History.Answer;
+import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Shortage;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Judges what a page's kind adds to the promises: its optional parts and its priority. */
@@ -28,6 +33,8 @@ final class KindJudge {
       }
     }
     history.shortages.forEach(judge::priorities);
+    Map<Key, List<Fetch>> fetches = history.fetches.stream().collect(groupingBy(Fetch::key));
+    history.shortages.forEach(shortage -> judge.wholePages(shortage, fetches));
   }
 
   private void part(Answer answer, Page page) {
@@ -89,6 +96,32 @@ final class KindJudge {
     for (int rank = 1; rank < lost.size(); rank++) {
       boolean kept = lost.get(rank) <= STRAY_SHARE || lost.get(rank) < lost.get(rank - 1);
       verdict.check(Promise.PRIORITY, kept, () -> figures);
+    }
+  }
+
+  /** Only HTTP backends record their fetches. A key that another page wanted proves nothing. */
+  private void wholePages(Shortage shortage, Map<Key, List<Fetch>> fetches) {
+    Map<Key, Long> askers =
+        shortage.pages().stream()
+            .flatMap(page -> page.answers().stream().map(Answer::key))
+            .filter(key -> key.backend().isHttp())
+            .collect(groupingBy(key -> key, counting()));
+    for (Page page : shortage.pages()) {
+      boolean refusedAtOnce = !page.error().isEmpty() && page.tookMs() <= PageJudge.SLACK_MS;
+      List<Key> own =
+          page.answers().stream()
+              .map(Answer::key)
+              .filter(key -> askers.getOrDefault(key, 0L) == 1)
+              .toList();
+      if (refusedAtOnce && !own.isEmpty()) {
+        List<Fetch> wasted =
+            own.stream()
+                .flatMap(key -> fetches.getOrDefault(key, List.of()).stream())
+                .filter(fetch -> fetch.arrived() >= page.sent())
+                .filter(fetch -> fetch.arrived() <= page.sent() + page.kind().deadlineMs)
+                .toList();
+        verdict.check(Promise.WHOLE_PAGES, wasted.isEmpty(), () -> wasted + " for " + page.brief());
+      }
     }
   }
 

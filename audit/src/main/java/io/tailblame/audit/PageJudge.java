@@ -28,7 +28,7 @@ public final class PageJudge {
       Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.FEED_CUT);
 
   /** A server counts from when it reads the request, and shares its cores with this process. */
-  static final double SLACK_MS = 100;
+  public static final double SLACK_MS = 100;
 
   /**
    * A fetch that a fault swallowed holds its key for its 2 s lifetime; then links are redialled.

@@ -10,6 +10,8 @@ public enum Promise {
   OPTIONAL("an optional part fails no page"),
   PART_WAIT("a page waits no longer than its limit for an optional part"),
   PART_FILLED("the fetch of a part that was left out fills the cache"),
+  WHOLE_PAGES("a page that a jam refuses at once costs the backend no fetch"),
+  FAILS_FAST("once a backend is silent, its misses fail at once"),
   PRIORITY("when pages must be refused, less important kinds lose more"),
   IN_ORDER("pipelined replies come in order"),
   SKIP_CACHE("TB.FRESH sees every acknowledged write"),

@@ -107,6 +107,17 @@ class KindsTest {
     assertBroken(Promise.PRIORITY);
   }
 
+  @Test
+  void aPageThatIsRefusedAtOnceCostsNoFetch() {
+    List<Answer> answers = List.of(new Answer(OPTIONAL, Answer.OVERLOADED));
+    var page = new Page("s", Read.PLAIN, Kind.CRAWLER, 10, 11, answers, "OVERLOADED");
+    history.shortages.add(new Shortage("a test", List.of(page)));
+    history.fetches.add(new History.Fetch("s.1", OPTIONAL, 9, 20));
+    assertBroken();
+    history.fetches.add(new History.Fetch("s.1", OPTIONAL, 12, 20));
+    assertBroken(Promise.WHOLE_PAGES);
+  }
+
   private void shortage(int... percentsLost) {
     List<Page> pages = new ArrayList<>();
     for (int rank = 0; rank < percentsLost.length; rank++) {

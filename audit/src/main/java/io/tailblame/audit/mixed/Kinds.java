@@ -46,6 +46,8 @@ final class Kinds {
   private static final int SLOWER_MS = 700;
 
   private static final int HUNG_MS = 60_000;
+  private static final int SILENT_BY_MS = 6000;
+  private static final int SILENT_PERIOD_MS = 100;
 
   // A jam's clients ask for about three times what the backend can give, and checkouts for half.
   private static final int JAMMED_KEYS_PER_SECOND = 200;
@@ -87,6 +89,9 @@ final class Kinds {
     kinds.whileTaking(HUNG_MS, Effect.BACKEND_DOWN, kinds::readEachKind);
     kinds.whileFailing();
     kinds.jam();
+    kinds.whileTaking(
+        HUNG_MS, Effect.BACKEND_DOWN, Threads.forEach(kinds.readers, kinds::readUntilSilent));
+    kinds.whileTaking(1, Effect.NONE, kinds::readEachKind);
     Overload.ofKinds(fleet, history, random.split());
   }
 
@@ -145,6 +150,31 @@ final class Kinds {
       boolean whole = later.answers().stream().allMatch(answer -> answer.version() >= Answer.NIL);
       verdict.check(Promise.PART_FILLED, whole, () -> later.answers() + " in " + later.brief());
     }
+  }
+
+  /** Each server has had 16 keys go unanswered well before the pages that are judged. */
+  private void readUntilSilent(PageReader reader) {
+    List<Page> judged = new ArrayList<>();
+    double start = History.now();
+    while (History.now() < start + 2 * SILENT_BY_MS) {
+      Page page = reader.read(Read.PLAIN, Kind.PRODUCT, coldKeys());
+      history.pages.add(page);
+      if (page.sent() > start + SILENT_BY_MS) {
+        judged.add(page);
+      }
+      Threads.sleep(SILENT_PERIOD_MS);
+    }
+    long quick = judged.stream().filter(page -> page.tookMs() <= PageJudge.SLACK_MS).count();
+    verdict.check(
+        Promise.FAILS_FAST,
+        !judged.isEmpty() && quick >= 0.9 * judged.size(),
+        () ->
+            "%d of %d were quick, from %.0f: %s"
+                .formatted(
+                    quick,
+                    judged.size(),
+                    start,
+                    judged.stream().limit(2).map(Page::brief).toList()));
   }
 
   private List<Key> coldKeys() {
