@@ -34,8 +34,8 @@ import java.util.stream.Collectors;
 /** Rehearses pages over HTTP, in each version and each form of reply. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write shows as a missing reply.
 final class RehearsedHttp {
-  /** One page in so many goes over HTTP/2, which fewer apps use and costs more to rehearse. */
-  private static final int HTTP_2_ONE_IN = 4;
+  /** One page in so many goes over HTTP/2. */
+  private static final int HTTP_2_ONE_IN = 3;
 
   private static final int PAGES_A_CONNECTION = 50;
 

@@ -38,6 +38,12 @@ final class RehearsedSidecar implements Rehearsal.Front {
   /** A page may wait for a hundred methods to be compiled, on a part of a core. */
   private static final int TIMEOUT_MILLIS = 60_000;
 
+  /**
+   * HTTP's code is then compiled, and what runs for each key is optimised. Optimising the rest too
+   * would add half to every start. See journal/pages-over-http.md.
+   */
+  private static final int HTTP_ONE_TURN_IN = 8;
+
   private record Client(Socket socket, BufferedReader in) {}
 
   private final Rehearsal rehearsal;
@@ -47,6 +53,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
   private final Engine engine;
   private final InetSocketAddress port;
   private final RehearsedHttp http;
+  private int turns;
 
   RehearsedSidecar(Rehearsal rehearsal) {
     this.rehearsal = rehearsal;
@@ -99,7 +106,9 @@ final class RehearsedSidecar implements Rehearsal.Front {
       add("MGET", rehearsal.pageSize());
       send(client);
     }
-    http.send(Stream.generate(this::key).limit(rehearsal.pageSize()).toList());
+    if (turns++ % HTTP_ONE_TURN_IN == 0) {
+      http.send(Stream.generate(this::key).limit(rehearsal.pageSize()).toList());
+    }
     for (Client client : clients) {
       skipReplies(client, 1);
     }

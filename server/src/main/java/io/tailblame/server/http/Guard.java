@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.server.net.Authorization;
 import io.tailblame.server.sidecar.Sidecar;
+import java.util.regex.Pattern;
 
 /**
  * Checks the head of each request on one socket. Every request must give the secret, since a proxy
@@ -14,6 +15,7 @@ import io.tailblame.server.sidecar.Sidecar;
  */
 final class Guard {
   static final String PATH = "/v1/page";
+  private static final Pattern WHOLE_URL = Pattern.compile("https?://[^/]+" + PATH);
 
   private final Security security;
   private boolean authenticated;
@@ -42,7 +44,7 @@ final class Guard {
           HttpResponseStatus.FORBIDDEN,
           "BADREQUEST a request with an Origin header comes from a browser, and is refused");
     }
-    if (!head.uri().equals(PATH)) {
+    if (!head.uri().equals(PATH) && !WHOLE_URL.matcher(head.uri()).matches()) {
       throw new Problem(
           HttpResponseStatus.NOT_FOUND,
           "BADREQUEST POST pages to " + PATH + ", with no query. Status is on the --http port");

@@ -159,12 +159,15 @@ final class Http2Conversation implements Conversation {
     return true;
   }
 
-  /** Netty resets a closed stream only if its request has not ended, and else sends all it has. */
+  /**
+   * Netty resets a closed stream only if its request has not ended, and else sends all it has. The
+   * code is not CANCEL, which Node takes for a normal end.
+   */
   private static final class ResetOnClose extends ChannelOutboundHandlerAdapter {
     @Override
     public void close(ChannelHandlerContext context, ChannelPromise promise) {
       if (context.channel().isOpen()) {
-        context.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.CANCEL));
+        context.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.INTERNAL_ERROR));
       }
       context.close(promise);
     }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ByteProcessor;
 import io.tailblame.server.sidecar.Connection;
 import io.tailblame.server.sidecar.Conversation;
 import io.tailblame.server.sidecar.Limits;
@@ -24,7 +25,10 @@ import java.util.stream.Stream;
 public final class HttpOpening extends ByteToMessageDecoder {
   private static final String HTTP_2 = "PRI * HTTP/2";
   private static final List<String> OPENINGS =
-      List.of(HTTP_2, "POST /", "GET /", "HEAD /", "PUT /", "DELETE /", "OPTIONS /", "PATCH /");
+      List.of(HTTP_2, "POST ", "GET /", "HEAD /", "PUT /", "DELETE /", "OPTIONS /", "PATCH /");
+
+  /** A connection stops reading when too much is waiting, where Netty's limit would close it. */
+  private static final int UNLIMITED_DEPTH = Integer.MAX_VALUE;
 
   private final Connection connection;
 
@@ -53,6 +57,8 @@ public final class HttpOpening extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    int first = in.forEachByte(ByteProcessor.FIND_NON_CRLF); // Both protocols ignore empty lines.
+    in.readerIndex(first < 0 ? in.writerIndex() : first);
     int length = Math.min(in.readableBytes(), HTTP_2.length());
     String start = in.toString(in.readerIndex(), length, ISO_8859_1);
     if (start.equals(HTTP_2)) {
@@ -62,7 +68,7 @@ public final class HttpOpening extends ByteToMessageDecoder {
       context
           .pipeline()
           .addAfter(context.name(), null, new HttpServerExpectContinueHandler())
-          .addAfter(context.name(), null, new HttpServerCodec(limits));
+          .addAfter(context.name(), null, new HttpServerCodec(limits, UNLIMITED_DEPTH));
       connection.switchTo(new HttpConversation(connection, new Guard(connection.sidecar())));
     } else if (OPENINGS.stream().anyMatch(opening -> opening.startsWith(start))) {
       return;

@@ -223,7 +223,7 @@ final class AdmissionQueue {
 
   private void admit(long beganNanos) {
     service = Service.FULL;
-    boolean few = places.size() <= FEW && !gate.isStrict(beganNanos);
+    boolean few = !places.isEmpty() && places.size() <= FEW && !gate.isStrict(beganNanos);
     long endNanos = beganNanos + Math.max(SLICE_NANOS, few ? overtimeNanos(beganNanos) : 0);
     for (long nowNanos = beganNanos;
         !places.isEmpty() && nowNanos < endNanos && gate.isOpen(nowNanos);

@@ -529,7 +529,8 @@ public final class Connection extends ChannelInboundHandlerAdapter
   void drop(String reason) {
     if (!closed) {
       sidecar.clients().dropped.increment();
-      LOG.warn("Closed client {}: {}", channel.remoteAddress(), reason);
+      LOG.warn(
+          "Closed {}client {}: {}", stream ? "a stream of " : "", channel.remoteAddress(), reason);
       closed = true;
       ending = true;
       // A socket closes from below TLS, which would first encrypt all that is unsent.

@@ -80,7 +80,11 @@ final class Sender {
     }
     suspended = true;
     if (readTimer == null) {
-      Runnable giveUp = () -> connection.drop("it is not reading its replies");
+      String reason =
+          connection.isStream()
+              ? "its reply could not leave while it was fresh"
+              : "it is not reading its replies";
+      Runnable giveUp = () -> connection.drop(reason);
       readTimer = channel.eventLoop().schedule(giveUp, patienceNanos(), NANOSECONDS);
     }
     written.addListener(

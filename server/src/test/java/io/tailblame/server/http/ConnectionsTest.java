@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.handler.codec.http2.Http2Error;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
 import io.tailblame.server.Programs;
@@ -94,6 +95,8 @@ class ConnectionsTest {
       await().until(() -> rig.server.clients().dropped() == 1);
       stuck.channel.config().setAutoRead(true);
       assertThatThrownBy(stuck::body).hasMessageContaining("cut");
+      // Node takes CANCEL for the normal end of a stream.
+      assertThat(stuck.resetCode).isEqualTo(Http2Error.INTERNAL_ERROR.code());
       client.stalls = false;
       assertThat(client.post("{'keys':['reviews:2']}").body()).contains("whole");
     }
@@ -122,6 +125,26 @@ class ConnectionsTest {
         client.send(String.valueOf(each));
       }
       assertThat(rest(client)).containsSubsequence("200 OK", "b25l", "200 OK", "close", "dHdv");
+    }
+  }
+
+  @Test
+  void aLongPipelineIsAnsweredInFull() throws Exception {
+    try (Rig rig = new Rig()) {
+      RawClient client = rig.connect();
+      client.send(REQUEST.repeat(300));
+      client.socket.shutdownOutput();
+      assertThat(rest(client).split("200 OK", -1)).hasSize(301);
+    }
+  }
+
+  @Test
+  void aFirstRequestMayFollowAnEmptyLineAndGiveAWholeUrl() throws Exception {
+    try (Rig rig = new Rig()) {
+      RawClient client = rig.connect();
+      client.send("\r\n" + REQUEST.replace("/v1", "http://cache:6380/v1"));
+      client.socket.shutdownOutput();
+      assertThat(rest(client)).startsWith("HTTP/1.1 200 OK");
     }
   }
 

@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2GoAwayFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2ResetFrame;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.tailblame.cluster.link.Network;
@@ -52,6 +53,7 @@ final class PageClient implements AutoCloseable {
     /** Follows only the first few lines. */
     volatile String soFar = "";
 
+    volatile long resetCode = -1;
     Channel channel;
 
     int status() throws Exception {
@@ -186,6 +188,13 @@ final class PageClient implements AutoCloseable {
       if (message instanceof LastHttpContent) {
         answers.remove().whole.complete(body.toString());
         body.setLength(0);
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof Http2ResetFrame reset) {
+        answers.forEach(each -> each.resetCode = reset.errorCode());
       }
     }
 

@@ -39,6 +39,14 @@ class AdmissionQueueTest {
   private long hitsMicros = 50;
 
   @Test
+  void aTurnMayHaveNothingButMajorPages() {
+    List<String> started = new ArrayList<>();
+    queue.join(() -> started.add("checkout"), 1);
+    drain();
+    assertThat(started).containsExactly("checkout");
+  }
+
+  @Test
   void nothingIsShedJustBelowCapacity() {
     offer(950, 5);
     assertThat(count(Service.FULL)).isEqualTo(served.size()).isEqualTo(4750);
