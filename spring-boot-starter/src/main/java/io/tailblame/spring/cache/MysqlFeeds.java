@@ -33,6 +33,8 @@ final class MysqlFeeds implements AppFeeds {
       Values last under 2 s, since the binary log cannot show {}: {}. They will last as soon as that is mended. An administrator gives the rights with:
       {}To keep those rights from the app's user, set {}.mysql.binlog-user and binlog-password. Or set {}.mysql.triggers=true. Triggers can give a write's driver a wrong LAST_INSERT_ID, hold up writes during LOCK TABLES, deadlock a transaction while they are made, and keep an ordinary user from loading a dump.""";
 
+  private static final int DENIED = 1142;
+
   private final AppMysql database;
   private final AppLogin login;
   private final CacheableProperties.Mysql settings;
@@ -44,6 +46,9 @@ final class MysqlFeeds implements AppFeeds {
   private final TriggerFeeds trimmers;
 
   private final List<OpenFeed> logs = new CopyOnWriteArrayList<>();
+
+  /** Whether evictions stay in their table, for the change table's readers to remove. */
+  private volatile boolean onlyInserts;
 
   MysqlFeeds(
       AppMysql database,
@@ -64,11 +69,30 @@ final class MysqlFeeds implements AppFeeds {
   public void install() throws SQLException {
     if (settings.triggers()) {
       triggers.install();
+      onlyInserts = true;
+    } else if (exists(keys.signOfChangeTable())) {
+      onlyInserts = !mayDelete();
     } else if (!exists(keys.table())) {
       try (Connection connection = connections.any()) {
         connection.setReadOnly(false);
         Jdbc.execute(connection, keys.createSql());
       }
+    }
+  }
+
+  private boolean mayDelete() throws SQLException {
+    try (Connection connection = connections.any()) {
+      connection.setReadOnly(false);
+      var unused = Jdbc.rows(connection, "EXPLAIN " + keys.deleteSql(), MysqlKeyTable.newId());
+      return true;
+    } catch (SQLException e) {
+      if (e.getErrorCode() != DENIED) {
+        throw e;
+      }
+      LOG.warn(
+          "The app cannot remove its evictions. Before you drop the triggers, run this and restart it:\n{}",
+          keys.sql(login.user()));
+      return false;
     }
   }
 
@@ -180,7 +204,7 @@ final class MysqlFeeds implements AppFeeds {
 
   @Override
   public void insert(Connection connection, List<String> rows) throws SQLException {
-    if (settings.triggers()) {
+    if (onlyInserts) {
       triggers.insert(connection, rows);
       return;
     }

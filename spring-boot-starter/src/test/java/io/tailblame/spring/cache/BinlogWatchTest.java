@@ -167,6 +167,24 @@ class BinlogWatchTest {
   }
 
   @Test
+  void aUserThatMayNotDeleteFromAChangeTableStillStartsAndEvicts() {
+    try (Shop owner = Shop.start(db.url(), ScratchMysql.USER, TRIGGERS)) {
+      db.sql(
+          "CREATE USER reader; GRANT SELECT ON shop.* TO reader; GRANT INSERT ON tailblame_evictions TO reader");
+      try (Shop writer = Shop.start(db.url(), "reader")) {
+        owner.awaitRenewals();
+        UUID before = owner.find(1L);
+
+        writer.sales().write(1, () -> {});
+
+        letTheBoundPass();
+        assertThat(owner.find(1L)).isNotEqualTo(before);
+        assertThat(log.toString(UTF_8)).contains("GRANT SELECT, INSERT, DELETE");
+      }
+    }
+  }
+
+  @Test
   void anOpenTransactionsEvictionsHoldUpNoOtherWriter() throws SQLException {
     for (boolean hasTriggers : List.of(false, true)) {
       if (hasTriggers) {
