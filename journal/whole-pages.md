@@ -70,10 +70,17 @@ A server needs both a climb and extra fetches. These false alarms shaped that:
 
 - Pages with three keys made chance look like a surge, so the margin counts batches.
 - A noisy delay made three steps at once and then none, so a plateau ends a climb.
+- A server that was short of cores timed its own delay as a queue at a healthy Redis. It now starts no price while its timers run 4 ms late.
 - An outage lowered the usual rate, and a new server's first fetches all counted as extra.
 
 After a crash, servers that started 0.7 s late timed only the queue, took that for calm, and never charged. A peer's price now tells them better. That alone took the crash from 88, 52, 38 and 25% to 83, 51, 33 and 16%.
 
+At a thousand values a second, the calm latency followed a growing queue, so no climb showed. It now takes at least 0.4 s to follow.
+
+An audit found that one in seven refused pages had still had some of its keys fetched. A server whose price is 0 for a moment now names a token price, so that the page still decides.
+
 ## A backend that answers nothing
 
 Sixteen keys must go unanswered, since a few hung keys at a backend that otherwise always hits look just like an outage. The trials are in the background. The cost is that lookups fail for about one trial's time after the backend is back.
+
+The audit found that silence could outlast a lull: the first miss afterwards went, and made the old silence news again. `SilentBackendTest.theFirstMissesAfterALullAreNotFailedByOldNews` covers that.

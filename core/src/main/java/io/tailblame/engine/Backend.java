@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ public final class Backend {
       BackendRecorder recorder,
       MemoryBudget memory,
       Scheduler scheduler,
+      LongSupplier lateNanos,
       long seed) {
     this.settings = settings;
     Source source = ImmutableSource.ifNeeded(settings.source(), settings.feed());
@@ -120,6 +122,7 @@ public final class Backend {
                     homes,
                     recorder,
                     scheduler,
+                    lateNanos,
                     seed));
     this.fetcher = pooled.fetcher();
     this.vouchedNanos = new AtomicLong(addedNanos);

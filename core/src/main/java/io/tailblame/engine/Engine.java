@@ -134,7 +134,15 @@ public final class Engine implements AutoCloseable {
     String name = settings.name();
     BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
     Backend backend =
-        new Backend(settings, store, repacker, counts, memory, scheduler, seed + name.hashCode());
+        new Backend(
+            settings,
+            store,
+            repacker,
+            counts,
+            memory,
+            scheduler,
+            gate::lateNanos,
+            seed + name.hashCode());
     Remains earlier = remains.remove(backend.identity);
     if (earlier != null) {
       backend.inherit(earlier);

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page's kind sets its deadline, what it can do without, and whose fetches go first. */
 class PageKindsTest {
@@ -150,6 +151,19 @@ class PageKindsTest {
     sendForSeconds(3);
 
     List<Read> crawls = sendForSeconds(3);
+    time.pass(SECOND);
+
+    assertThat(served(crawls)).isEqualTo(crawls.size());
+  }
+
+  @Test
+  @ExpectedToFail("the minor pages' window starts at one fetch, and must see answers to grow")
+  void aBurstOfMinorPagesIsServedByASlowBackendThatHasRoom() {
+    start(1);
+    asker.fetchReplies.delay(150 * MS, 0);
+    sendForSeconds(5);
+    List<Read> crawls = new ArrayList<>();
+    IntStream.range(0, 6).forEach(page -> crawls.addAll(send(CRAWLER, prices, 4)));
     time.pass(SECOND);
 
     assertThat(served(crawls)).isEqualTo(crawls.size());

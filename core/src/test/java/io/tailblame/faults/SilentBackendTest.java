@@ -51,14 +51,18 @@ class SilentBackendTest {
   }
 
   @Test
-  void theFirstMissAfterALullIsNotFailedByOldNews() {
+  void theFirstMissesAfterALullAreNotFailedByOldNews() {
     start(1);
     silence(servers);
     miss(3 * SECOND);
     servers.get(0).fetchRequests.heal();
     time.pass(1100 * MS);
 
-    assertThat(servers.get(0).read(origin, "first").content).isEqualTo("v0");
+    List<Read> reads = new ArrayList<>(servers.get(0).send(origin, "first"));
+    reads.addAll(servers.get(0).send(origin, "second"));
+    time.pass(SECOND);
+
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tailblame.policy.PageKinds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ class WholePagesTest {
 
     assertThat(part(small, WholePagesTest::isQuick)).isGreaterThan(0.93);
     assertThat(part(large, WholePagesTest::isRefusedAtOnce)).isBetween(0.6, 0.85);
-    assertThat(part(large, page -> isQuick(page) || isRefusedAtOnce(page))).isGreaterThan(0.85);
+    assertThat(part(large, page -> isQuick(page) || isRefusedAtOnce(page))).isGreaterThan(0.93);
     assertThat(quickFetchesPerSecond(5)).isGreaterThan(0.85 * 400);
     assertThat(conditions()).containsKey(Condition.OVERLOADED);
   }
@@ -120,6 +121,24 @@ class WholePagesTest {
     time.pass(SECOND);
 
     assertThat(large).allMatch(page -> page.stream().allMatch(WholePagesTest::isServed));
+  }
+
+  @Test
+  void aServerThatIsShortOfCoresDoesNotBlameTheBackend() {
+    start(1);
+    Server server = servers.get(0);
+    origin.serviceNanos = 0;
+    Random order = new Random(1);
+    for (int turn = 0; turn < 40; turn++) {
+      server.fetchReplies.delay(Math.min(15L * turn, 200) * MS, 0);
+      assertThat(server.engine.gate().isOpen(3, server.host.nanos())).isTrue();
+      server.host.pause();
+      surge(25 * MS);
+      server.host.resume(order);
+      surge(MS);
+    }
+
+    assertThat(large).noneMatch(WholePagesTest::isRefusedAtOnce);
   }
 
   @Test

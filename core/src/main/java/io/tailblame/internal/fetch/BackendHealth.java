@@ -84,6 +84,9 @@ public final class BackendHealth {
     if (ailingFromNanos == NEVER || nowNanos - lastSentNanos >= AILMENT_LASTS_NANOS) {
       ailingFromNanos = nowNanos + patienceNanos(deadlineNanos);
     }
+    if (nowNanos >= silentFromNanos && nowNanos - lastSentNanos >= SILENCE_LASTS_NANOS) {
+      heard();
+    }
     lastSentNanos = nowNanos;
     if (unansweredKeys < KEYS_OF_A_SILENCE) {
       addUnanswered(key.hash());

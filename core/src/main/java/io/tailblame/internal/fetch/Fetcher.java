@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ public final class Fetcher {
       KeyHomes homes,
       BackendRecorder recorder,
       Clock clock,
+      LongSupplier lateNanos,
       long seed) {
     this.source = source;
     this.hasFallback = source.hasFallback();
@@ -99,7 +101,7 @@ public final class Fetcher {
     this.recorder = recorder;
     this.clock = clock;
     this.limit = new BackendLimit(source.concurrency(), this::limitsInForce, times, health, clock);
-    this.overload = new Overload(limit);
+    this.overload = new Overload(limit, lateNanos);
 
     this.queue = new FlightQueue(limit, times);
   }

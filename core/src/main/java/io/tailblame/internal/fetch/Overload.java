@@ -1,9 +1,11 @@
 package io.tailblame.internal.fetch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.policy.Allocation;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +35,15 @@ final class Overload {
   /** Pages can bear a wait of this many aims, so a shorter burst refuses none. */
   private static final double BEARABLE_AIMS = 1.75;
 
+  /** A server whose timers run this late may itself be why values are slow. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(4);
+
   /** A price under this is not worth a round trip. */
   private static final double FREE = 1 / 64.0;
 
   private final BackendLimit limit;
   private final Budget budget;
+  private final LongSupplier lateNanos;
   private final FetchWaits waits = new FetchWaits();
   private final QueueSigns signs = new QueueSigns();
   private boolean pacing = true;
@@ -51,7 +57,9 @@ final class Overload {
 
   private long chargedNanos;
 
-  Overload(BackendLimit limit) {
+  /** Takes what tells how late this server's timers run. */
+  Overload(BackendLimit limit, LongSupplier lateNanos) {
+    this.lateNanos = lateNanos;
     this.limit = limit;
     this.budget = limit.budget;
   }
@@ -111,6 +119,7 @@ final class Overload {
   private void beginIfUnbearable(long nowNanos) {
     double bearableNanos = BEARABLE_AIMS * aimNanos();
     if (pacing
+        && lateNanos.getAsLong() < LATE_NANOS
         && own == null
         && !budget.isSet()
         && waits.seenNanos(nowNanos) > bearableNanos
@@ -135,11 +144,14 @@ final class Overload {
     if (pages == null) {
       return 0;
     }
-    double part = Math.max(ownPrice(nowNanos), budget.price(limit.inFlight())) * pages.add(key);
+    double price = Math.max(ownPrice(nowNanos), budget.price(limit.inFlight()));
+    boolean idle = own != null && own.isIdle();
+    // Even a fetch that is free here must wait for its page, which may cost too much elsewhere.
+    double part = Math.max(price, idle ? 0 : FREE) * pages.add(key);
     if (part < FREE) {
       return 0;
     }
-    if (own == null || !own.isIdle()) {
+    if (price > 0 && !idle) {
       chargedNanos = nowNanos;
     }
     waits.doubt(nowNanos);

@@ -1,5 +1,6 @@
 package io.tailblame.internal.fetch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
@@ -27,7 +28,9 @@ final class QueueSigns {
   /** A climb is over after this many values with no step, if they took two round trips. */
   private static final int VALUES_OF_A_PLATEAU = 32;
 
+  // The calm latency is a mean of this many values, or over this long if that is more.
   private static final double CALM_VALUES = 16;
+  private static final double CALM_NANOS = (double) MILLISECONDS.toNanos(400);
 
   /** Only fetches above this many times the usual rate are extra. */
   private static final double ALLOWANCE = 1.25;
@@ -46,6 +49,7 @@ final class QueueSigns {
   private static final double MOST_EXTRA_SECONDS = 2;
 
   private long values;
+  private long answeredNanos;
   private double meanNanos;
   private double calmNanos;
   private double topNanos;
@@ -133,9 +137,12 @@ final class QueueSigns {
       steps = 0;
     }
     if (!suspected && !isClimbing()) {
-      calmNanos += (tookNanos - calmNanos) / CALM_VALUES;
+      calmNanos +=
+          (tookNanos - calmNanos)
+              * Math.min(1 / CALM_VALUES, (nowNanos - answeredNanos) / CALM_NANOS);
     }
     calmNanos = Math.min(calmNanos, meanNanos);
+    answeredNanos = nowNanos;
   }
 
   /** Returns whether the wait has made at least the start of a climb. */
