@@ -8,7 +8,7 @@
 slept through what was undone. It then reuses log positions, and the other relay joined that epoch.
 
 **Fix.** An epoch is a hash of the server's start time, its last crash, the database's OID and the proof. Every relay works it out for
-itself, so announcing and joining are deleted, and no slot is resumed in a later run. No proof could keep entries through a restart, since a
+itself, so announcing and joining are deleted, and no slot is resumed in a later run. No epoch can safely [span a restart](../clean-restarts.md), since a
 restore erases the very run that would have to be found.
 
 **Cost.** A clean restart of PostgreSQL now drops that backend's entries. A virtual machine that goes back to a snapshot with its memory
