@@ -40,7 +40,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
 
   /**
    * HTTP's code is then compiled, and what runs for each key is optimised. Optimising the rest too
-   * would add half to every start. See journal/pages-over-http.md.
+   * would lengthen every start further. See journal/pages-over-http.md.
    */
   private static final int HTTP_ONE_TURN_IN = 8;
 
