@@ -58,7 +58,7 @@ We meant the price to replace the budget, and built that: the controller only sa
 | --- | --- | --- | --- |
 | Budgets alone | 41.5; 50.9% | 48.7; 55.4% | 0; 20.7% |
 | The price alone | 47.9; 61.7% | 56.9; 70.2% | 3.0; 21.4% |
-| **Both** | 41.8; 50.3% | 47.4; 56.0% | 0.05; 20.7% |
+| **Both** | 42.3; 50.5% | 48.0; 57.3% | 0; 20.7% |
 
 A price that aims at a wait must know the calm latency, and a backend that has lost capacity has a new one. Every rule for raising it also fired by chance in a true overload. The longer queue then confirmed the mistake: 12 ms became 68 and then 200, and nearly every page was slow.
 A budget of fetches in flight needs no such figure. So the server's own price is kept for the case in which the calm latency is known, because its own extra fetches are the cause. It never raises its aim, and can only end.

@@ -62,8 +62,8 @@ public final class Fetcher {
   final BackendRecorder recorder;
   final KeyHomes homes;
   final Clock clock;
+  final boolean hasFallback;
 
-  private final boolean hasFallback;
   private final Refetcher refetcher;
   private final FetchTimes times = new FetchTimes();
   private final BackendLimit limit;
@@ -71,6 +71,7 @@ public final class Fetcher {
   private final FlightQueue queue;
   private final MinorQueue minors = new MinorQueue(times);
   private final Headroom headroom;
+  private final Prospects prospects;
   private final BackendHealth health = new BackendHealth(times);
   private final Map<Key, Flight> flights = new HashMap<>();
   private final Set<SourceBatch> sent = new LinkedHashSet<>();
@@ -104,6 +105,7 @@ public final class Fetcher {
     this.overload = new Overload(limit, lateNanos);
 
     this.queue = new FlightQueue(limit, times);
+    this.prospects = new Prospects(this, flights, queue, limit, times);
   }
 
   public FetchLimits limits() {
@@ -140,7 +142,7 @@ public final class Fetcher {
     drainQueue(dispatch);
   }
 
-  private boolean isOverloaded() {
+  boolean isOverloaded() {
     return overload.isPriced() || limit.budget.isSet();
   }
 
@@ -229,6 +231,10 @@ public final class Fetcher {
         && queue.servesOldestFirst(limits.deadlineNanos(), clock.nanos());
   }
 
+  public Prospects prospects() {
+    return prospects;
+  }
+
   public BackendHealth health() {
     return health;
   }
@@ -245,7 +251,8 @@ public final class Fetcher {
         flight != null
             && flight.stage == Stage.SENT
             && health.mayYetAnswer(flight.sentNanos, deadlineNanos, nowNanos);
-    boolean hopeful = waiter.isRetry() ? mayServeRetry(nowNanos) : !health.isAiling(nowNanos);
+    boolean hopeful =
+        waiter.isRetry() ? prospects.mayServeRetry(nowNanos) : !health.isAiling(nowNanos);
     if (slowKey || peerAiling || hopeful) {
       join(waiter, dispatch);
       return true;
@@ -256,92 +263,9 @@ public final class Fetcher {
     return false;
   }
 
-  /** Returns whether a fetch here may succeed where another server's has not. */
-  public boolean mayServeRetry(long nowNanos) {
-    return !health.isAiling(nowNanos) || hasFallback;
-  }
-
   /** Returns whether the key is being fetched, or is waiting to be. */
   public synchronized boolean isFetching(Key key) {
     return flights.containsKey(key);
-  }
-
-  /** Returns whether the key has a fetch in flight whose value would be new enough. */
-  public synchronized boolean isFetchingFor(Waiter waiter) {
-    Flight flight = flights.get(waiter.key);
-    return flight != null && flight.stage == Stage.SENT && flight.sentNanos >= waiter.oldestNanos;
-  }
-
-  /**
-   * Returns whether the key's fetch in flight began too early for the waiter, and a second one
-   * would be in time only if it began before the first has ended.
-   */
-  public synchronized boolean needsSecondServer(Waiter waiter) {
-    Flight flight = flights.get(waiter.key);
-    if (flight == null || flight.stage != Stage.SENT || flight.sentNanos >= waiter.oldestNanos) {
-      return false;
-    }
-    long nowNanos = clock.nanos();
-    long outNanos = nowNanos - flight.sentNanos;
-    long usualNanos = times.medianNanos();
-    // Only fetches of 60 to 90% of the deadline matter here, so one that runs long may take 90%.
-    long fetchNanos =
-        outNanos < usualNanos ? usualNanos : Math.max(outNanos, limits.deadlineNanos() * 9 / 10);
-    return flight.sentNanos + 2 * fetchNanos + fetchNanos / 20 > waiter.expiresNanos
-        && nowNanos + Math.max(outNanos, usualNanos) < waiter.expiresNanos;
-  }
-
-  /** Returns whether the key's fetch has taken longer than this, though most take less. */
-  public synchronized boolean isUnusuallySlow(Key key, long nanos) {
-    Flight flight = flights.get(key);
-    return flight != null
-        && flight.stage == Stage.SENT
-        && clock.nanos() - flight.sentNanos > nanos
-        && times.medianNanos() < nanos;
-  }
-
-  /** Returns whether the backend is overloaded, or has asked not to get this key yet. */
-  public synchronized boolean isSparing(Key key) {
-    Flight flight = flights.get(key);
-    return isOverloaded() || limit.isPaused() || (flight != null && flight.stage == Stage.PUT_OFF);
-  }
-
-  /** Returns whether a new fetch would go at once and probably take less than this. */
-  public synchronized boolean answersWithin(long nanos) {
-    return !isOverloaded() && queue.size() < limit.room(false) && times.medianNanos() < nanos;
-  }
-
-  /**
-   * Returns whether the waiter would have to sit out a fetch that began too early for it, and may
-   * then have no time left for its own.
-   */
-  public synchronized boolean isStuck(Waiter waiter) {
-    Flight flight = flights.get(waiter.key);
-    return flight != null
-        && flight.stage == Stage.SENT
-        && flight.sentNanos < waiter.oldestNanos
-        && (times.isEmpty() || isTooLate(waiter, flight.sentNanos + 2 * times.medianNanos()));
-  }
-
-  /** The margin is for a peer, which may wait before it asks and gives up before the deadline. */
-  private boolean isTooLate(Waiter waiter, long answeredNanos) {
-    return answeredNanos > waiter.expiresNanos - limits.deadlineNanos() * 7 / 20;
-  }
-
-  /**
-   * Returns how long a stuck waiter should wait before it asks a peer for a second fetch. The first
-   * waits a fifth of the deadline and the rest go with it, since one fetch can serve them all.
-   */
-  public synchronized long nanosToSecondAsk(Key key) {
-    Flight flight = flights.get(key);
-    if (flight == null) {
-      return 0;
-    }
-    long nowNanos = clock.nanos();
-    if (flight.secondAskNanos <= nowNanos) {
-      flight.secondAskNanos = nowNanos + limits.deadlineNanos() / 5;
-    }
-    return flight.secondAskNanos - nowNanos;
   }
 
   /**

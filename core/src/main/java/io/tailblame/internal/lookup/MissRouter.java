@@ -36,7 +36,7 @@ public final class MissRouter {
    */
   public boolean direct(PooledBackend backend, Search search) {
     Pooling through = backend.pool();
-    boolean stuck = backend.fetcher().isStuck(search);
+    boolean stuck = backend.fetcher().prospects().isStuck(search);
     search.fetchHere(dispatch);
     if (stuck && through != null) {
       through.askSecond(search);

@@ -146,7 +146,7 @@ final class PeerServer {
       return;
     }
     Errand errand = new Errand(request, index, key, need, oldestNanos, backend);
-    boolean stuck = errand.skipsCaches() && backend.fetcher().isStuck(errand);
+    boolean stuck = errand.skipsCaches() && backend.fetcher().prospects().isStuck(errand);
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
     if (!stuck
         && !leftToPeer

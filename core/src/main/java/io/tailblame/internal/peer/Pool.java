@@ -191,9 +191,9 @@ public final class Pool implements Pooling {
   @Override
   public void askSecond(Search search) {
     scheduler.schedule(
-        search.pooled.fetcher().nanosToSecondAsk(search.key),
+        search.pooled.fetcher().prospects().nanosToSecondAsk(search.key),
         () -> {
-          if (search.pooled.fetcher().isStuck(search)) {
+          if (search.pooled.fetcher().prospects().isStuck(search)) {
             owned((nowNanos, dispatch) -> route.freshReads.askNext(search, nowNanos));
           }
         });
@@ -213,7 +213,11 @@ public final class Pool implements Pooling {
     scheduler.schedule(
         0,
         () -> {
-          if (search.pooled.fetcher().isUnusuallySlow(search.key, search.quickNanos())) {
+          if (search
+              .pooled
+              .fetcher()
+              .prospects()
+              .isUnusuallySlow(search.key, search.quickNanos())) {
             retryAtPeer(search);
           } else {
             owned((nowNanos, dispatch) -> route.askHomesAgain(search, nowNanos));

@@ -252,7 +252,7 @@ public final class PooledBackend implements KeyHomes {
    * for it, no feed will vouch for that value, and the next fetch here would end too late.
    */
   boolean isTooLateFor(Waiter lookup, long nowNanos) {
-    return !(hasFeed && feedIsCurrent(nowNanos)) && fetcher.needsSecondServer(lookup);
+    return !(hasFeed && feedIsCurrent(nowNanos)) && fetcher.prospects().needsSecondServer(lookup);
   }
 
   /** Returns whether its entries last long enough to be worth moving between servers. */

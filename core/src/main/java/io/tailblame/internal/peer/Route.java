@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
-import io.tailblame.internal.fetch.Fetcher;
+import io.tailblame.internal.fetch.Prospects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +125,7 @@ final class Route implements Setback.Listener {
     if (rightful == null
         || (rightful == members.self && !members.doubtsItsRank())
         || search.leftBy == Leg.WITNESS
-        || search.pooled.fetcher().isFetchingFor(search)) {
+        || search.pooled.fetcher().prospects().isFetchingFor(search)) {
       return null;
     }
     Peer witness = fleet.firstOutside(members.self.zone, rightful.zone, search.key);
@@ -151,7 +151,7 @@ final class Route implements Setback.Listener {
     if (search.isBackground() && setback != Setback.SILENT && setback != Setback.REROUTED) {
       return;
     }
-    Fetcher here = search.pooled.fetcher();
+    Prospects here = search.pooled.fetcher().prospects();
     switch (setback) {
       case REROUTED -> seek(search, nowNanos, dispatch);
       case SILENT, DECLINED -> {
@@ -181,7 +181,7 @@ final class Route implements Setback.Listener {
 
   /** Has another home fetch for a search that this server's own fetch may not serve. */
   void retryAtPeer(Search search, long nowNanos, Dispatch dispatch) {
-    if (search.isBackground() || search.pooled.fetcher().isSparing(search.key)) {
+    if (search.isBackground() || search.pooled.fetcher().prospects().isSparing(search.key)) {
       return;
     }
     Retry retry = Retry.atPeerOf(members.self, search);
