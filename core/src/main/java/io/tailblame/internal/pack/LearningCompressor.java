@@ -4,6 +4,7 @@ import io.tailblame.data.Value;
 import io.tailblame.internal.store.Partition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ final class LearningCompressor {
 
   private final Compressor alone;
   private final Partition partition;
+  private final Executor turns;
 
   // Guarded by this.
   private List<Value> samples = new ArrayList<>();
@@ -36,7 +38,9 @@ final class LearningCompressor {
 
   private volatile @Nullable Compressor withDictionary;
 
-  LearningCompressor(Compressor alone, Partition partition) {
+  /** Takes what decides when its training starts. */
+  LearningCompressor(Compressor alone, Partition partition, Executor turns) {
+    this.turns = turns;
     this.alone = alone;
     this.partition = partition;
     byte[] inherited = partition.dictionary();
@@ -65,8 +69,9 @@ final class LearningCompressor {
     samples.add(plain);
     sampledBytes += plain.sizeBytes();
     if (sampledBytes >= SAMPLE_BYTES) {
-      int tests = samples.size() / 5;
-      learn(samples.subList(tests, samples.size()), samples.subList(0, tests));
+      List<Value> all = samples;
+      int tests = all.size() / 5;
+      turns.execute(() -> learn(all.subList(tests, all.size()), all.subList(0, tests)));
       samples = new ArrayList<>();
     }
   }

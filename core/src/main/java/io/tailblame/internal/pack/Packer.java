@@ -58,7 +58,8 @@ public final class Packer {
   private long dice;
 
   public Packer(Repacker repacker, Partition partition, BackendRecorder recorder) {
-    this.compressor = new LearningCompressor(repacker.compressor, partition);
+    this.compressor =
+        new LearningCompressor(repacker.compressor, partition, repacker.trainings::add);
     this.repacker = repacker;
     this.partition = partition;
     this.recorder = recorder;

@@ -22,13 +22,14 @@ public final class Repacker {
   private static final int REST_NANOS_A_BYTE = 10;
 
   /** A timer may be this late on an idle server. */
-  private static final long USUAL_LATENESS_NANOS = MILLISECONDS.toNanos(2);
+  static final long USUAL_LATENESS_NANOS = MILLISECONDS.toNanos(2);
 
   private static final int REST_FOR_LATENESS = 20;
   private static final long LONGEST_REST_NANOS = SECONDS.toNanos(1);
 
   final Compressor compressor;
   final Scheduler scheduler;
+  final TrainingTurns trainings;
 
   /** Guarded by this. */
   final Shortage shortage = new Shortage();
@@ -43,6 +44,7 @@ public final class Repacker {
   public Repacker(Compressor compressor, Scheduler scheduler) {
     this.compressor = compressor;
     this.scheduler = scheduler;
+    this.trainings = new TrainingTurns(scheduler);
   }
 
   /** Starts on whatever has come due for these backends. */

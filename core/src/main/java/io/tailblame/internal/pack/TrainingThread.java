@@ -6,13 +6,12 @@ import io.tailblame.time.Tasks;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
-/**
- * Trains dictionaries, on a thread that lives only while it has work. Each takes about 30 ms, and
- * all of a server's backends want theirs at once, so the thread rests for a second after each.
- */
+/** Trains dictionaries, on a thread that lives only while it has work. */
 final class TrainingThread implements Executor {
+  private static final String NAME = "tailblame-dictionary";
+
   private final Executor thread =
       new ThreadPoolExecutor(
           0,
@@ -20,14 +19,25 @@ final class TrainingThread implements Executor {
           0,
           SECONDS,
           new LinkedBlockingQueue<>(),
-          task -> Tasks.daemons("tailblame-dictionary").newThread(task));
+          task -> Tasks.daemons(NAME).newThread(task));
 
   @Override
   public void execute(Runnable training) {
-    thread.execute(
+    thread.execute(training);
+  }
+
+  /**
+   * Makes a native call at the lowest priority, and waits for it. Java code must not run there,
+   * since a collection stops every thread until that one has had a core. On Linux the priority
+   * counts only with the options in jvm/server.options.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  static <T> T callYielding(Supplier<T> nativeCall) {
+    return Tasks.callOnOwnThread(
         () -> {
-          training.run();
-          LockSupport.parkNanos(SECONDS.toNanos(1));
+          Thread.currentThread().setName(NAME);
+          Thread.currentThread().setPriority(Thread.MIN_PRIORITY);
+          return nativeCall.get();
         });
   }
 }

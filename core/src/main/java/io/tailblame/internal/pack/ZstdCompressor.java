@@ -145,13 +145,24 @@ public final class ZstdCompressor implements Compressor {
     int sampledBytes = samples.stream().mapToInt(sample -> sample.bytes().length).sum();
     ByteBuffer together = ByteBuffer.allocate(sampledBytes);
     samples.forEach(sample -> together.put(sample.bytes()));
-    Value packed = INSTANCE.pack(Value.wrap(together.array()));
-    if (packed == null || 4L * packed.sizeBytes() > 3L * sampledBytes) {
+    if (4 * bytesPackedInRuns(together.array()) > 3L * sampledBytes) {
       throw new IllegalArgumentException("the samples have too little in common");
     }
     ZstdDictTrainer trainer = new ZstdDictTrainer(sampledBytes, DICTIONARY_BYTES, LEVEL);
     samples.forEach(sample -> trainer.addSample(sample.bytes()));
-    return trainer.trainSamples();
+    return TrainingThread.callYielding(trainer::trainSamples);
+  }
+
+  /** On average, as much of its run comes before a sample as a dictionary could hold. */
+  private static long bytesPackedInRuns(byte[] samples) {
+    int runBytes = 2 * DICTIONARY_BYTES;
+    long bytes = 0;
+    for (int from = 0; from < samples.length; from += runBytes) {
+      byte[] run = Arrays.copyOfRange(samples, from, Math.min(samples.length, from + runBytes));
+      Value packed = INSTANCE.pack(Value.wrap(run));
+      bytes += packed == null ? run.length : packed.sizeBytes();
+    }
+    return bytes;
   }
 
   @Override

@@ -21,7 +21,7 @@ class LearningCompressorTest {
   private final Partition partition = store.open("b");
   private final Queue<Runnable> training = new ArrayDeque<>();
   private final LearningCompressor compressor =
-      new LearningCompressor(new ZstdCompressor(training::add), partition);
+      new LearningCompressor(new ZstdCompressor(training::add), partition, Runnable::run);
 
   private static Value product(int sku) {
     String json =
@@ -92,7 +92,9 @@ class LearningCompressorTest {
     learnFrom(LearningCompressorTest::product);
     Value stored = compressor.pack(product(0)).withVersion(1);
 
-    assertThat(new LearningCompressor(ZstdCompressor.INSTANCE, store.open("c")).plain(stored))
+    assertThat(
+            new LearningCompressor(ZstdCompressor.INSTANCE, store.open("c"), Runnable::run)
+                .plain(stored))
         .isNull();
   }
 }

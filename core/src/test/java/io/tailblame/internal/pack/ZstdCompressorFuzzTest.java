@@ -104,6 +104,19 @@ class ZstdCompressorFuzzTest {
     assertThatThrownBy(ZSTD.train(noise)::join).hasMessageContaining("too little in common");
   }
 
+  @Test
+  void samplesWhoseRepeatsAreTooManyForADictionaryAreNotTrainedOn() {
+    byte[] noise = new byte[80_000];
+    new SplittableRandom(1).nextBytes(noise);
+    List<Value> eachTwice =
+        IntStream.range(0, 320)
+            .map(number -> number * 500 % noise.length)
+            .mapToObj(from -> Value.wrap(Arrays.copyOfRange(noise, from, from + 500)))
+            .toList();
+
+    assertThatThrownBy(ZSTD.train(eachTwice)::join).hasMessageContaining("too little in common");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 65_535, 65_536, 65_537, 131_072, 131_073, 1_999_999})
   void aValueOfAnyLengthComesBackWhetherOrNotItShrinks(int length) {
