@@ -17,6 +17,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [attribution](attribution.md) | How is blame counted, and what more space would do? |
 | | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
 | | [late refresh](late-refresh.md) | When should a key be fetched with no lookup waiting? |
+| | [refetching for the tail](refetching-for-the-tail.md) | How many refetches is a slow page worth? |
 | | [pacing](pacing.md) | What can be saved when a backend is past its ceiling anyway? |
 | | [backend limit](backend-limit.md) | Can one limit do the work of four? |
 | | [pool](pool.md) | Who fetches, and when is a peer given up on? |
@@ -56,6 +57,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [MySQL](mysql.md) | How are MySQL and MariaDB read and followed? |
 | | [binary log](binlog.md) | How are MySQL and MariaDB followed with no triggers? |
 | | [replicas](replicas.md) | How does a read replica prove that it is fresh enough? |
+| | [clean restarts](clean-restarts.md) | Can a database's clean restart keep its entries? |
 | | [Kafka](kafka.md) | How can a Kafka topic prove that an entry is fresh? |
 | | [Redis Cluster](redis-cluster.md) | How does a reader of a Redis Cluster know that its primary is still the primary? |
 | | [failover logins](failover-logins.md) | What shows that a primary has not moved, when logins fail? |
@@ -73,6 +75,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [links](links.md) | Why one kind of link? |
 | | [identity](fleet-identity.md) | How does a fleet tell itself from another with its secret? |
 | | [relay fan-out](relay-fan-out.md) | What does every change to every server cost? |
+| | [stand-ins](stand-ins.md) | Who serves a feed when every relay is lost? |
 | | [telling the truth](operator-truth.md) | How are failures, silence and gaps shown? |
 | | [reporting cost](reporting-cost.md) | What do reports cost? |
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
@@ -82,17 +85,22 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [plain caches](plain-caches.md) | Which of Spring's caches can be served safely? |
 | | [tracing](tracing.md) | How does a fetch find the trace that caused it? |
 | | [evictions beside writes](evictions-beside-writes.md) | How can an eviction commit with a write, and never fail it? |
+| | [Spring on the binary log](spring-on-the-binary-log.md) | How does a Spring app follow MySQL with no trigger, beside instances that have them? |
 | | [library versions](library-versions.md) | How does it live with Spring Boot's libraries? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
 | | [page cost](page-cost.md) | What does it add to a page with misses? |
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
+| | [lean path](lean-path.md) | Where does a lookup's processor time go? This is still open. |
 | | [clients](sidecar-clients.md) | What can a client do to it? |
 | | [MGET errors](mget-errors.md) | How does an MGET tell of a failed key? |
 | | [kinds in the sidecar](kinds-in-the-sidecar.md) | How does a Redis client name a kind of page, and hear what was left out? |
+| | [pages over HTTP](pages-over-http.md) | How does a page go over HTTP? |
+| | [balanced tier](balanced-tier.md) | How does a tier stay balanced? |
 | | [deadlines](deadlines.md) | Why were pages late under chaos? |
 | | [cold start](cold-start.md) | What does a just-started server spend its first second on? |
 | | [warm-up](warm-up.md) | Can a server finish compiling before it is ready? |
+| | [background work](background-work.md) | When should a server train a dictionary? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [large failures](large-failures-in-the-lab.md) | How are lost relays, cuts, kinds of page and retries played? |
 | | [the allocator's fixes](allocator-fixes-measured.md) | What did mending the allocator's measurements cost? |

@@ -82,6 +82,7 @@
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
 | [cache-bean-evictions-are-lost](cache-bean-evictions-are-lost.md) | Evictions through a Cache bean reached nothing |
 | [cache-loader-deadlocks-pool](cache-loader-deadlocks-pool.md) | An app with a CacheLoader froze |
+| [cached-method-keeps-left-out-part](cached-method-keeps-left-out-part.md) | A cached method kept a part that was left out |
 | [cacheput-lets-loader-keep-old-row](cacheput-lets-loader-keep-old-row.md) | A loader kept the row that it read before a put's commit |
 | [caffeine-beans-expiry-is-ignored](caffeine-beans-expiry-is-ignored.md) | An expiry that the app set in Java became 10 minutes |
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
@@ -187,6 +188,7 @@
 | [early-key-lookup-loses-inner-commit](early-key-lookup-loses-inner-commit.md) | A key that was worked out early lost a confirmed inner write |
 | [early-key-lookup-rolls-write-back](early-key-lookup-rolls-write-back.md) | A key that was worked out at a suspension rolled the write back |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
+| [edit-replaces-kinds-in-code](edit-replaces-kinds-in-code.md) | An edit of the fleet file replaced the kinds that were declared in code |
 | [edited-backend-passes-fetch-cap](edited-backend-passes-fetch-cap.md) | A backend that an edit opens anew gets twice `max_fetches` |
 | [editions-lose-zeros](editions-lose-zeros.md) | gRPC's JSON lost zeros in files that use Protobuf's editions |
 | [ehcache-template-writer-deletes-rows](ehcache-template-writer-deletes-rows.md) | The writer of an Ehcache template was not recognised |
@@ -587,6 +589,7 @@
 | [put-deletes-map-stores-rows](put-deletes-map-stores-rows.md) | A put deleted its row from a write-through cache |
 | [put-if-absent-deletes-redis-entry](put-if-absent-deletes-redis-entry.md) | putIfAbsent deleted the entry that Redis had |
 | [put-off-keys-keep-requests](put-off-keys-keep-requests.md) | Keys that `Retry-After` held back kept their whole requests alive |
+| [put-only-cache-loses-puts](put-only-cache-loses-puts.md) | A cache that only @CachePut named lost its puts |
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quick-connector-hides-its-restarts](quick-connector-hides-its-restarts.md) | A connector that started quickly hid its later restarts |
 | [quick-not-founds-feed-wrong-backend](quick-not-founds-feed-wrong-backend.md) | After a flood of quick answers, a healthy backend looks overloaded and takes others' space |
@@ -761,6 +764,7 @@
 | [slow-shard-throttles-good-keys](slow-shard-throttles-good-keys.md) | A slow shard got the healthy one throttled |
 | [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still failed the others' lookups |
 | [slower-after-outage-throttled](slower-after-outage-throttled.md) | A backend that came back slower was throttled |
+| [slower-backend-shuts-minor-pages-out](slower-backend-shuts-minor-pages-out.md) | A backend that merely slows shuts minor pages out |
 | [small-burst-in-one-partition-drops-entries](small-burst-in-one-partition-drops-entries.md) | A small burst in one partition dropped every entry |
 | [spare-events-hide-uncaptured-table](spare-events-hide-uncaptured-table.md) | Spare events hid a table that had left Debezium's list |
 | [spring-app-on-mysql-driver-stops](spring-app-on-mysql-driver-stops.md) | An app on MySQL's own driver could not start where TLS is required |
@@ -812,7 +816,7 @@
 | [suspend-hides-failover](suspend-hides-failover.md) | A suspend hid a failover |
 | [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
 | [suspended-server-ignores-drops](suspended-server-ignores-drops.md) | A server that had been suspended ignored the drops and verdicts that it missed |
-| [suspended-write-not-evicted](suspended-write-not-evicted.md) | A write in a NOT_SUPPORTED scope was evicted only when its method ended |
+| [suspended-write-not-evicted](suspended-write-not-evicted.md) | A write in a NOT_SUPPORTED scope could lose its eviction |
 | [swapped-table-is-scanned](swapped-table-is-scanned.md) | After an online schema change, each MySQL fetch scanned the table |
 | [switchover-seal-breaks-replication](switchover-seal-breaks-replication.md) | After a switchover, the feed wrote to the demoted primary |
 | [sync-callers-queue-singly](sync-callers-queue-singly.md) | Callers with sync = true loaded one after another |

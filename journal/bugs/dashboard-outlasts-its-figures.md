@@ -14,7 +14,7 @@ The chart of feed ages also reaches past 2 s, a silent feed's cell is marked, ba
 
 **Rejected.** Saying "no" whenever a status has no fetches. Where the keys nearly fit, five seconds pass with none by chance, and the answer flickered.
 
-**Left.** After a change in traffic, "if shared" still takes a minute or two. A page that waits behind a slower one on a shared connection is still blamed on "(outside)", which the page now explains.
+**Left.** After a change in traffic, "if shared" still takes a minute or two. The blame on "(outside)" for a wait on a shared connection was [mended later](../pages-over-http.md#shared-connections).
 
 **Cost.** None. The allocator's decisions do not use these figures.
 

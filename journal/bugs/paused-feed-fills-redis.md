@@ -8,7 +8,7 @@
 
 A second model-run test still failed writes: with four backends on one Redis, and under `volatile-lru` with no key that expires. So the feed now wants 32 MB for each tracking client, and counts a volatile policy as evicting only if most keys expire. An app's own tracking clients counted too, which [stopped feeds needlessly](others-tracking-stops-redis-feed.md). `FeedGuardsTest.eachFeedNeedsRoomForItsOwnBuffer` failed without that.
 
-**Assumed.** A Redis that evicts is always full, so the same rule would take away its feed for good. No client can lower its own buffer's limit, and a paused one cannot hang up. `FeedGuardsTest.aPausedFeedMakesRedisEvictNothing` is expected to fail. So is `FeedGuardsTest.aPausedFeedFailsNoWriteOfARedisThatFillsUpMeanwhile`, where the room runs out after the feed has checked it.
+**Open.** A Redis that evicts is always full, so the same rule would take away its feed for good. No client can lower its own buffer's limit, and a paused one cannot hang up. `FeedGuardsTest.aPausedFeedMakesRedisEvictNothing` is expected to fail. So is `FeedGuardsTest.aPausedFeedFailsNoWriteOfARedisThatFillsUpMeanwhile`, where the room runs out after the feed has checked it.
 
 A paused process can neither learn that Redis is filling nor act on it, so only something that it set up beforehand could help. Redis offers nothing that bounds bytes:
 
@@ -21,7 +21,7 @@ A paused process can neither learn that Redis is filling nor act on it, so only 
 
 No lease could bring the bytes to nothing. Redis builds a command's invalidations before any reader can take them, so one large write fills the buffer of a reader that is not paused at all.
 
-So the promises assume that Redis has room for these buffers, whose limit is the operator's setting.
+So Redis needs room for these buffers, whose limit is the operator's setting. It stays a known issue, since a lease could shrink them.
 
 **Cost.** A small or nearly full Redis with `noeviction` has no lasting hits.
 

@@ -8,7 +8,7 @@
 
 A separate feed also renews nothing that was fetched once its evidence was 2 s old, since no reader saw the catalog then. Servers know such a feed by the kind in its positions. Entries from before the outage stay.
 
-**Assumed.** No cache with a table owner's rights could know the rest, so the promises assume it away. Take two histories between the same two looks. In one, a policy or a hiding table is made and dropped, and the source reads under it. In the other, nothing happens.
+**Open.** A separate feed with a table owner's rights cannot know the rest. It stays a known issue, since a superuser's event trigger could. Take two histories between the same two looks. In one, a policy or a hiding table is made and dropped, and the source reads under it. In the other, nothing happens.
 The catalog, the change table and the source's later answers are the same in both, and a separate feed sees nothing else.
 A table that hides a watched table is also just a table that the source reads and `watch` does not list, which the promises already assume away.
 
