@@ -49,7 +49,8 @@ Six more real servers in three zones read PostgreSQL, MariaDB and Redis. These a
 | The binary log | 2.8 s | 4.4 s | 0.7 s | 1.4 s |
 
 We had not reckoned with the 2 s for which a database's feed slept at its start. That wait protects a server that enters a new history, whose source may still read the old primary. A server that is in the history already needs no wait.
-So the feed now holds back only its resets, and a stand-in starts its log from its first reader's position. Kafka's feeds keep their wait, and their stand-ins were not run against a real broker.
+So the feed now holds back only its resets, and a stand-in starts its log from its first reader's position. Kafka's feeds keep their wait.
+With a real broker and both relays hung for 12 s, an outbox's feed was silent for 3 s, and was not reset. Debezium's stand-ins also served with no reset, but that fleet was still starting, so the run shows no time.
 
 Four servers were also rolled up from 0.8.0 and back, with Redis and PostgreSQL's replication. The old relays were hung half way, and killed at the end. No feed was reset, and none of 91,180 reads was stale.
 
