@@ -12,6 +12,7 @@ import io.tailblame.server.http.HttpOpening;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.resp.MgetErrors;
 import io.tailblame.server.resp.RespConversation;
+import io.tailblame.server.sidecar.Balancing;
 import io.tailblame.server.sidecar.Sidecar;
 import io.tailblame.server.sidecar.SidecarPort;
 import io.tailblame.server.status.ServerStatus;
@@ -60,7 +61,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
     engine = rehearsal.newEngine(new LoopScheduler(network.loops(), rehearsal.scheduler()));
     rehearsal.addBackends(engine);
     probeOnce();
-    Sidecar sidecar = Sidecar.of(network, engine, MAX_CONNECTIONS, null);
+    Sidecar sidecar = Sidecar.of(network, engine, MAX_CONNECTIONS, Balancing.NONE);
     var redis =
         RespConversation.protocol(
             MgetErrors.WHOLE,

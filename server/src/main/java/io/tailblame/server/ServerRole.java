@@ -10,6 +10,7 @@ import io.tailblame.server.config.Fleet;
 import io.tailblame.server.http.HttpOpening;
 import io.tailblame.server.resp.MgetErrors;
 import io.tailblame.server.resp.RespConversation;
+import io.tailblame.server.sidecar.Balancing;
 import io.tailblame.server.sidecar.Clients;
 import io.tailblame.server.sidecar.Sidecar;
 import io.tailblame.server.sidecar.SidecarPort;
@@ -38,7 +39,12 @@ final class ServerRole implements Role {
     if (trace) {
       CacheTracing.install(server.engine());
     }
-    sidecar = Sidecar.of(node.network(), server.engine(), node.fleet().maxConnections(), balancer);
+    sidecar =
+        Sidecar.of(
+            node.network(),
+            server.engine(),
+            node.fleet().maxConnections(),
+            Balancing.behind(balancer));
     sidecar.setGoalNanos(node.fleet().goalNanos());
     var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
     port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param balancer where clients dial the tier, if the operator has said so
  */
 public record Balancing(Duration age, @Nullable Address balancer) {
+  /** For a port whose clients would not reconnect. */
+  public static final Balancing NONE = new Balancing(Duration.ofDays(36_500), null);
+
   private static final Duration USUAL_AGE = Duration.ofSeconds(20);
 
   /** Connections last longer where there are many, since each new one may take a TLS handshake. */

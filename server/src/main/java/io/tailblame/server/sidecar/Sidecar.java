@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Backend;
@@ -17,7 +16,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** What all the connections of one server share. Any thread may call it. */
 public final class Sidecar {
@@ -64,12 +62,12 @@ public final class Sidecar {
 
   /** Returns one with the usual limits, for a network's event loops. */
   public static Sidecar of(
-      Network network, Engine engine, int maxConnections, @Nullable Address balancer) {
+      Network network, Engine engine, int maxConnections, Balancing balancing) {
     return new Sidecar(
         engine,
         network.security(),
         Limits.standard(maxConnections),
-        Balancing.behind(balancer),
+        balancing,
         LoopPlacement.of(network, engine.scheduler().nanos()),
         Port::sinceDataNanos);
   }
