@@ -28,6 +28,8 @@ public final class LatencyModel implements Inheritable {
   /** How far the spread may stray from the usual one, beyond sampling noise, with no queue. */
   private static final double SHAPE_TOLERANCE = 0.2;
 
+  private static final double FAILING = 0.01;
+
   /** A queue that grows or drains can pass for a slowdown, but not this many windows in a row. */
   private static final int STEADY_WINDOWS = 3;
 
@@ -64,6 +66,9 @@ public final class LatencyModel implements Inheritable {
   private double slowdown = 1;
   private boolean queueing;
   private long queuedWindows;
+
+  /** The windows in a row in which servers held its fetches back. */
+  private long heldWindows;
 
   private double lastStretch = 1;
   private long steadyWindows;
@@ -189,6 +194,7 @@ public final class LatencyModel implements Inheritable {
     queueing = looksQueued && stretch > CALM * calm;
     windowsSinceQueue = queueing ? 0 : windowsSinceQueue + 1;
     queuedWindows = queueing ? queuedWindows + 1 : 0;
+    heldWindows = windowHeldBack > FAILING * count ? heldWindows + 1 : 0;
     double perSecond = count / windowSeconds;
     well.provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
     if (wholeFleet) {
@@ -253,7 +259,7 @@ public final class LatencyModel implements Inheritable {
   }
 
   private boolean isFailing(double count) {
-    return windowFailures + windowHeldBack > 0.01 * count;
+    return windowFailures + windowHeldBack > FAILING * count;
   }
 
   /** Counts the windows in a row that look alike, and returns whether this one looks queued. */
@@ -280,7 +286,9 @@ public final class LatencyModel implements Inheritable {
     if (queuedWindows > 1) {
       servedWhileQueueing.add(perSecond, windowSeconds, 1);
     }
-    if (queuedWindows > 1 || queuedAtColdStart()) {
+    // Servers that hold fetches back keep the queue too short to see, but that shows a ceiling too.
+    boolean heldAtItsProof = heldWindows > 1 && CALM * perSecond > well.provenPerSecond;
+    if (queuedWindows > 1 || queuedAtColdStart() || heldAtItsProof) {
       well.queuedAtPerSecond = well.provenPerSecond;
     }
   }

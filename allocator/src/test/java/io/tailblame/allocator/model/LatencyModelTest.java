@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.allocator.observe.ToyFleet;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.LatencyScale;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LatencyModelTest {
   private LatencyModel speed = new LatencyModel();
   private final Random random = new Random(1);
+  private double heldBackPerSecond;
 
   @Test
   void aSlowdownWithNoQueueProvesCapacity() {
@@ -168,6 +170,26 @@ class LatencyModelTest {
     assertThat(speed.isQueueing()).isTrue();
   }
 
+  @Test
+  void fetchesThatAreHeldBackShowTheCeilingThoughTheQueueIsShort() {
+    heldBackPerSecond = 200;
+    run(5, 300, 1, 10);
+    heldBackPerSecond = 0;
+    run(30, 100, 1, 0);
+
+    assertThat(speed.hasKnownCeiling()).isTrue();
+    assertThat(speed.provenPerSecond()).isCloseTo(300, withinPercentage(20));
+  }
+
+  @Test
+  void fetchesThatAreHeldBackFarUnderTheProofShowNoCeiling() {
+    run(30, 1000, 1, 0);
+    heldBackPerSecond = 200;
+    run(5, 300, 1, 0);
+
+    assertThat(speed.hasKnownCeiling()).isFalse();
+  }
+
   private void handOver() {
     var numbers = new ArrayDeque<Double>();
     speed.exchange(number -> numbers.add(number) ? number : 0);
@@ -191,7 +213,8 @@ class LatencyModelTest {
         double millis = waitMillis + 10 * slowdown * Math.exp(0.5 * random.nextGaussian());
         latencies[LatencyScale.bucket((long) (millis * 1e6))]++;
       }
-      speed.learn(ToyFleet.seen(Map.of(), latencies, 0), 1, true, false);
+      Map<Counter, Double> counts = Map.of(Counter.FAILED_LOOKUPS, heldBackPerSecond);
+      speed.learn(ToyFleet.seen(counts, latencies, 0), 1, true, heldBackPerSecond > 0);
     }
   }
 }
