@@ -1,5 +1,7 @@
 # A cache that outlives its process
 
+This is the first design, which kept a cache only through a clean stop. [Crash recovery](crash-recovery.md) has since replaced its trailer, its checksum and its rule on releases.
+
 ## The problem
 
 A deploy emptied each server. When the twenty servers of `deploys.yaml` were deployed in place, four at a time, over 90% of pages were slow for
