@@ -29,6 +29,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [parts in Java](parts-in-java.md) | How does a Java app read an optional part? |
 | | [kinds in the allocator](kinds-in-the-allocator.md) | What does each kind of page cost the allocator? |
 | | [whole pages](whole-pages.md) | Which pages should get the fetches, when a backend cannot serve them all? |
+| | [ceilings under a price](ceilings-under-a-price.md) | How is a ceiling learned when a price hides the queue? |
 | | [hubs](hubs.md) | How can hops share messages, and how far is that from the floor? |
 | | [ticks](ticks.md) | What does a server gain by waking less, and why is a third of the time out of reach? |
 | | [spares](spares.md) | How does the pool survive servers that come and go? |
@@ -43,6 +44,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [dictionaries](dictionaries.md) | How can short values be packed? |
 | | [when to pack](when-to-pack.md) | Which values are worth packing? |
 | | [reattach](reattach.md) | How does a cache outlive its process? |
+| | [crash recovery](crash-recovery.md) | How does a cache outlive a kill at any instruction? |
 | | [a cold store](cold-store.md) | What does the store cost with cold processor caches? |
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
 | | [embedded speed](embedded-speed.md) | Where does a lookup's time go? |
