@@ -139,3 +139,34 @@ But each had bad windows before that. The worst lost 12% of its pages with the s
 The shipped fleet had all but finished compiling by 35 and 40 s. With speculation that took until 50 to 80 s, and 0.6.0 never had a window within the goal.
 
 One more pair, at `3be0226d`, ran `versus --data 1GB --duration 700ms` beside another benchmark. It gave 61,000 pages a second against 0.6.0's 63,800 at 200 B, 34,200 against 38,900 at 2 KB, and 7,300 against 7,100 at 20 KB. The ranges overlap.
+
+## Can a start take 6 s?
+
+Not by trimming. One sidecar on one core got 1,500 pages a second of 50 keys from Redis as soon as it was ready, and every value was checked. The machine had a load of 60 to 110 on 32 cores,
+so these cores ran at about half speed, and one build's starts ranged from 27 to 40 core-seconds. Only runs that were side by side can be compared, and each pair ran once.
+
+Of 33 core-seconds, the optimiser took 14 and the quick compiler 3. The JVM took about 6 to reach the first turn, with the first touch of the heap. The rest was the pages. In a start of 37 s, the last 4,000 turns took 6 s.
+
+| change | core-seconds to be ready, without and with | first second's p99, ms | |
+| --- | --- | --- | --- |
+| No optimising of the code that loads classes | 31.4, 29.9 | 7, 8 | Kept. One method of the JDK's bytecode writer took 1.4 s. |
+| A class-data archive | 31.4, 28.8 | 8, 28 | Dropped. Of that gain, 1.7 s was the kernel's, which varies by more. The archive takes 40 MB and 7 s to make, for each JDK and build. |
+| Half the inlining | 27.0, 21.8 | 20, 12 | Dropped again, for its cost to a warm loop. |
+| Fewer loop optimisations | 27.0, 25.9, one after the other | 20, 15 | Dropped: within the noise. |
+| The optimiser's threshold at 2,500 | 27.0, 24.6, one after the other | 20, 14 | Dropped. The next second's p99 was 42 ms. |
+| No waiting for the compiler in the first 1,500 turns | 31.8, 38.5 | 62, 21 | A wrong guess. On two cores it was ready in 28 s against 31. |
+| 400 turns | 27.0, 15.3, one after the other | 20, 26 | Dropped. It left 1.2 core-seconds of compiling for the first 3 s, and the core was full. |
+
+What shipped is the first row, and a rehearsal that is better aimed:
+
+- **2,800 turns, not 5,500.** The late turns mostly served to bring the rare commands and HTTP to the quick compiler's threshold. Those now come twice as often, so there are as many of them.
+- **One scrape of `/metrics`.** The first real scrape then took 0.09 to 0.17 core-seconds, against 0.24 to 0.61.
+- **A store of 2 MB that fills and evicts.** A real cache's first fill used to compile the index's splitting and moving. In the one log that was read, only `Ranking.learn` was left of the store's code.
+
+| the same runs, in order | core-seconds to be ready | first second's p99, ms | methods compiled in the first 3 s |
+| --- | --- | --- | --- |
+| Before | 26.6, 27.2, 40.0, 28.1, 29.7 | 9, 13, 31, 12, 20 | 121, 115, 100, 99, 117 |
+| After | 27.0, 33.9, 22.4 | 10, 50, 32 | 87, 102, 89 |
+
+No page failed. The start is perhaps a tenth shorter. The first second cannot be ranked on so busy a machine.
+Overlapping the rehearsal with the recovery of a cache was not tried. A start of 6 s needs less code on a page's path, or a JVM that keeps compiled code.

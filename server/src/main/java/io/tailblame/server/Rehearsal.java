@@ -63,12 +63,13 @@ final class Rehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
 
   /** A method is optimised after 1,000 calls, and many are not called in every turn. */
-  private static final int TURNS = 5500;
+  private static final int TURNS = 2800;
 
   /** So many load the code, and are played even past the limit. */
   private static final int FEWEST_TURNS = 800;
 
-  private static final int OTHER_PAGES_ONE_IN = 20;
+  /** A method is first compiled after 256 calls. */
+  private static final int OTHER_PAGES_ONE_IN = 10;
 
   /** On a starved machine it is cut short, since a start must end. */
   private static final long USUAL_LIMIT_NANOS = SECONDS.toNanos(45);
@@ -168,6 +169,9 @@ final class Rehearsal {
         scheduler.schedule(leftNanos, eager::close);
       }
       sendPages(front, formed, Math.max(endNanos, scheduler.nanos()));
+      if (!stopping && scheduler.nanos() < endNanos) {
+        RehearsedStore.fill();
+      }
     }
   }
 

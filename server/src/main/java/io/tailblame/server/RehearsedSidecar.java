@@ -4,10 +4,12 @@ import static io.tailblame.server.Rehearsal.BACKEND;
 import static io.tailblame.server.Rehearsal.PAGES_A_TURN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Engine;
+import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.server.http.HttpOpening;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.resp.MgetErrors;
@@ -15,6 +17,7 @@ import io.tailblame.server.resp.RespConversation;
 import io.tailblame.server.sidecar.Balancing;
 import io.tailblame.server.sidecar.Sidecar;
 import io.tailblame.server.sidecar.SidecarPort;
+import io.tailblame.server.status.Prometheus;
 import io.tailblame.server.status.ServerStatus;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -27,6 +30,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +47,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
    * HTTP's code is then compiled, and what runs for each key is optimised. Optimising the rest too
    * would lengthen every start further. See journal/pages-over-http.md.
    */
-  private static final int HTTP_ONE_TURN_IN = 8;
+  private static final int HTTP_ONE_TURN_IN = 4;
 
   private record Client(Socket socket, BufferedReader in) {}
 
@@ -60,30 +64,40 @@ final class RehearsedSidecar implements Rehearsal.Front {
     this.rehearsal = rehearsal;
     engine = rehearsal.newEngine(new LoopScheduler(network.loops(), rehearsal.scheduler()));
     rehearsal.addBackends(engine);
-    probeOnce();
     Sidecar sidecar = Sidecar.of(network, engine, MAX_CONNECTIONS, Balancing.NONE);
-    var redis =
-        RespConversation.protocol(
-            MgetErrors.WHOLE,
-            () -> ServerStatus.of(BACKEND, engine, sidecar.clients(), 0, 0).info());
+    Supplier<ServerStatus> status = () -> ServerStatus.of(BACKEND, engine, sidecar.clients(), 0, 0);
+    probeAndScrape(status.get());
+    var redis = RespConversation.protocol(MgetErrors.WHOLE, () -> status.get().info());
     Address address =
         new SidecarPort(network, Rehearsal.ANY_PORT, sidecar, HttpOpening.orElse(redis)).address();
     port = new InetSocketAddress(address.host(), address.port());
     http = new RehearsedHttp(network, port, TIMEOUT_MILLIS);
   }
 
-  /** The classes that the first probe loads would otherwise undo much of Netty's compiled code. */
-  private void probeOnce() {
-    try (HttpPort probed = new HttpPort(network, Rehearsal.ANY_PORT, () -> true);
-        Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(
-          new InetSocketAddress(probed.address().host(), probed.address().port()), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.getOutputStream().write("GET /ready HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
-      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+  /** The classes that the first of each loads would otherwise undo much of the compiled code. */
+  private void probeAndScrape(ServerStatus status) {
+    MeterBinder figures =
+        registry -> {
+          status.register(registry);
+          new CacheMetrics(engine).bindTo(registry);
+        };
+    try (Prometheus prometheus = new Prometheus();
+        HttpPort admin = new HttpPort(network, Rehearsal.ANY_PORT, () -> true)) {
+      admin.route("/metrics", Prometheus.CONTENT_TYPE, () -> prometheus.scrape(figures, true));
+      get(admin.address(), "/ready");
+      get(admin.address(), "/metrics");
     } catch (IOException e) {
       close();
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void get(Address address, String path) throws IOException {
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.getOutputStream().write(("GET " + path + " HTTP/1.1\r\n\r\n").getBytes(ISO_8859_1));
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
     }
   }
 
