@@ -168,5 +168,6 @@ What shipped is the first row, and a rehearsal that is better aimed:
 | Before | 26.6, 27.2, 40.0, 28.1, 29.7 | 9, 13, 31, 12, 20 | 121, 115, 100, 99, 117 |
 | After | 27.0, 33.9, 22.4 | 10, 50, 32 | 87, 102, 89 |
 
-No page failed. The start is perhaps a tenth shorter. The first second cannot be ranked on so busy a machine.
+No page failed. One more pair ran side by side once the machine was quiet: 23.9 core-seconds before and 25.9 after, with a p99 of 6 and 8 ms, and 117 and 96 methods.
+So the start is not shown to be shorter, since the scrape and the store use what the turns saved. Nor can the first second be ranked.
 Overlapping the rehearsal with the recovery of a cache was not tried. A start of 6 s needs less code on a page's path, or a JVM that keeps compiled code.
