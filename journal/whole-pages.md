@@ -79,6 +79,9 @@ At a thousand values a second, the calm latency followed a growing queue, so no 
 
 An audit found that one in seven refused pages had still had some of its keys fetched. A server whose price is 0 for a moment now names a token price, so that the page still decides.
 
+In `short-goal.yaml`, a backend takes 75 ms, and servers that started in an overload took it for a quick one. They refused a third of the pages for good, and 54 to 60% were slow.
+A price now ends if the wait stays a quarter over its aim for 8 s, and the server then keeps the latency that it saw. That gave 0.046%. Only that scenario shows the fault; it has no test.
+
 ## A backend that answers nothing
 
 Sixteen keys must go unanswered, since a few hung keys at a backend that otherwise always hits look just like an outage. The trials are in the background. The cost is that lookups fail for about one trial's time after the backend is back.

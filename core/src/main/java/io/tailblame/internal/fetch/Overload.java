@@ -103,7 +103,7 @@ final class Overload {
     waits.answered(tookNanos, nowNanos);
     signs.answered(tookNanos, isPriced() || nowNanos < suspectedUntilNanos, nowNanos);
     if (own != null) {
-      own.answered(waits.seenNanos(nowNanos) < aimNanos(), nowNanos);
+      own.answered(signs.meanNanos(), aimNanos(), nowNanos);
     } else if (tookNanos > briefNanos() && signs.showQueue(entriesWereLost, nowNanos)) {
       beginIfUnbearable(nowNanos);
     }

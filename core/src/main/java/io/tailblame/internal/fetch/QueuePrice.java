@@ -16,7 +16,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * <p>A backend that has a queue serves all that it can. So if values come more slowly than a floor,
  * the price is only leaving workers idle, and it ends. It thus takes back little more than the
- * fetches that the server has added.
+ * fetches that the server has added. It also ends if the wait is stuck above the aim, as at a
+ * backend that is slower than was thought.
  */
 final class QueuePrice {
   private static final double FIRST_LEVEL = 0.3;
@@ -48,6 +49,13 @@ final class QueuePrice {
   /** A price needs this long to show in the wait, and in the rate of values. */
   private static final long SETTLING_NANOS = SECONDS.toNanos(1);
 
+  // A wait is stuck if its mean stays well over the aim, and moves little, for so many values and
+  // so long.
+  private static final double NEAR_AIM = 1.25;
+  private static final double MOVED = 1.5;
+  private static final int STUCK_VALUES = 16;
+  private static final long STUCK_NANOS = SECONDS.toNanos(8);
+
   private final FetchWaits waits;
   private final long beganNanos;
   private double level = FIRST_LEVEL;
@@ -56,6 +64,9 @@ final class QueuePrice {
   private long shortNanos;
   private long sentNanos;
   private double floorPerSecond;
+  private double stuckAtNanos;
+  private long stuckSinceNanos;
+  private int stuckValues;
 
   /** The values that have come above the floor. */
   private double credit;
@@ -76,10 +87,21 @@ final class QueuePrice {
     sentNanos = nowNanos;
   }
 
-  /** Notes a value, after which the wait was or was not under the aim. */
-  void answered(boolean isShort, long nowNanos) {
+  /** Notes a value, after which the last few have this mean. */
+  void answered(double meanNanos, double aimNanos, long nowNanos) {
     credit++;
-    shortNanos = isShort ? nowNanos : shortNanos;
+    shortNanos = waits.seenNanos(nowNanos) < aimNanos ? nowNanos : shortNanos;
+    boolean helps =
+        meanNanos < NEAR_AIM * aimNanos
+            || meanNanos < stuckAtNanos / MOVED
+            || meanNanos > stuckAtNanos * MOVED;
+    if (helps) {
+      stuckAtNanos = meanNanos;
+      stuckSinceNanos = nowNanos;
+      stuckValues = 0;
+    } else if (++stuckValues >= STUCK_VALUES && nowNanos - stuckSinceNanos > STUCK_NANOS) {
+      credit = Double.NEGATIVE_INFINITY;
+    }
   }
 
   /** Returns whether the wait has lately been short enough with no price. */

@@ -56,6 +56,7 @@ final class QueueSigns {
   private long valuesAtTop;
   private long toppedNanos;
   private int steps;
+  private boolean hasTriedInVain;
 
   private double usualPerSecond;
   private double observedNanos;
@@ -80,7 +81,7 @@ final class QueueSigns {
 
   /** A server that starts while others report a queue has timed only that queue. */
   void capCalmIfNew(double nanos) {
-    calmNanos = isNew() ? Math.min(calmNanos, nanos) : calmNanos;
+    calmNanos = isNew() && !hasTriedInVain ? Math.min(calmNanos, nanos) : calmNanos;
   }
 
   /** Returns the mean time of the last few values. */
@@ -96,6 +97,7 @@ final class QueueSigns {
   void startAfresh(boolean wasVain) {
     steps = 0;
     extra = 0;
+    hasTriedInVain |= wasVain;
     calmNanos = wasVain ? meanNanos : calmNanos;
   }
 
