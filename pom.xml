@@ -19,6 +19,7 @@
 
   <modules>
     <module>api</module>
+    <module>disk</module>
     <module>core</module>
     <module>fuzz</module>
     <module>allocator</module>
