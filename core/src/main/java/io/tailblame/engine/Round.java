@@ -168,7 +168,7 @@ public final class Round {
             Math.max(
                 droppedNanos, backend.freshness.neededNanos(key, entry, oldestNanos, endsNanos)),
             droppedNanos != Long.MIN_VALUE);
-    miss.revivable = entry.renewed();
+    miss.revivable = entry.renewed() || backend.freshness.disk().mayHold(key);
     miss.newCopy = tier == Tier.COPY && !entry.present();
     return miss;
   }

@@ -131,6 +131,10 @@ public final class Freshness {
     return packer;
   }
 
+  public DiskStop disk() {
+    return DiskStop.NONE;
+  }
+
   public SpotChecks checks() {
     return checks;
   }

@@ -18,8 +18,11 @@ public final class MissRouter {
   private final List<Search> forHomes = new ArrayList<>(16);
   private @Nullable Pooling pool;
 
-  /** Routes a miss to its key's home, or to the backend if the key is not pooled. */
+  /** Routes a miss to the disk, and then its key's home, or the backend if it is not pooled. */
   public void viaHome(PooledBackend backend, Search search) {
+    if (search.stopsAtDisk()) {
+      return;
+    }
     Pooling through = backend.poolFor(search.key);
     if (through == null) {
       search.fetchHere(dispatch);

@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.freshness.DiskStop;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
@@ -59,7 +60,8 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
       boolean lacked = !backend.isWorthMoving(held, nowNanos) || backend.freshness.holdsCopy(key);
       // One that is held still learns of its uses, if it is about to be asked for in earnest.
       boolean wanted = (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses);
-      if (wanted && lacked) {
+      DiskStop disk = backend.freshness.disk();
+      if (lacked && !disk.mayHold(key) && (wanted || disk.wants(sizeBytes, uses))) {
         client.ask(MessageKind.PULL, from, new Pull(backend, key, kind, nowNanos), nowNanos);
       }
     }

@@ -206,7 +206,11 @@ final class PeerClient {
               && search.leftBy != Leg.WITNESS
               && search.takes(arrival)
               && search.pooled.passesOverCellCopy(search.key);
-      return passedOver ? arrival : search.keep(arrival);
+      if (passedOver) {
+        search.pooled.freshness.disk().offer(search.key, arrival);
+        return arrival;
+      }
+      return search.keep(arrival);
     }
     if (trustedNanos == Lease.NO_EVIDENCE) {
       return null;

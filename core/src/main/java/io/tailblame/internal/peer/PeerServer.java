@@ -150,7 +150,9 @@ final class PeerServer {
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
     if (!stuck
         && !leftToPeer
-        && (route.askNextServer(errand, request.arrivedNanos()) || errand.joinFetch(dispatch))) {
+        && (errand.stopsAtDisk()
+            || route.askNextServer(errand, request.arrivedNanos())
+            || errand.joinFetch(dispatch))) {
       owingUntilNanos = stopping ? owingUntilNanos : Math.max(owingUntilNanos, errand.expiresNanos);
       out.omit();
     } else {

@@ -13,6 +13,7 @@ import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.policy.Reach;
+import io.tailblame.time.Clock;
 import io.tailblame.time.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ public final class PooledBackend implements KeyHomes {
 
   final boolean hasFeed;
   final KeptEntries kept;
+  final Clock clock;
   final RetryBudget retries = new RetryBudget();
   final Redundancy redundancy;
   final Donors donors = new Donors();
@@ -90,6 +92,7 @@ public final class PooledBackend implements KeyHomes {
     this.hasFeed = hasFeed;
     this.freshness = freshness;
     this.kept = kept;
+    this.clock = scheduler;
     this.recorder = recorder;
     this.redundancy = new Redundancy(recorder);
     this.refreshes = new Refreshes(this, scheduler);

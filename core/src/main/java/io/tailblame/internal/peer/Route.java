@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *                                            the best of a third zone
  * </pre>
  *
+ * <p>Each of those servers {@linkplain Search#stopsAtDisk tries its disk} before the miss goes on.
+ *
  * <p>A server that finds itself next skips that hop. A place that declines or is silent has cost
  * the backend nothing, so the miss moves to the next in rank, where the rest of the fleet's misses
  * of the key meet it again.

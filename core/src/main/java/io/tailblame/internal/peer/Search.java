@@ -7,6 +7,7 @@ import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.fetch.Waiter;
+import io.tailblame.internal.freshness.DiskStop;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
@@ -162,6 +163,37 @@ public abstract class Search extends Waiter {
       dispatch.answer(this, entry.vouchFor(sink.value()), 0);
     }
     return found;
+  }
+
+  /**
+   * Stops at this server's disk if that may have the key, and returns whether it has. The search
+   * then either ends there or goes on by itself. Every server that takes a search calls this first.
+   */
+  public final boolean stopsAtDisk() {
+    DiskStop disk = pooled.freshness.disk();
+    if (!disk.mayHold(key) || skipsCaches()) {
+      return false;
+    }
+    long beganNanos = pooled.clock.nanos();
+    return disk.read(
+        key,
+        oldestNanos,
+        deadlineNanos(),
+        found -> Dispatch.after(dispatch -> leaveDisk(found, beganNanos, dispatch)));
+  }
+
+  private void leaveDisk(@Nullable Evidenced found, long beganNanos, Dispatch dispatch) {
+    long nowNanos = pooled.clock.nanos();
+    peerNanos += nowNanos - beganNanos; // The wait was not the backend's.
+    Evidenced answer = found == null ? null : keep(found);
+    Pooling pool = pooled.poolFor(key);
+    if (answer != null && takes(answer)) {
+      dispatch.answer(this, answer, 0);
+    } else if (pool == null) {
+      fetchHere(dispatch);
+    } else {
+      pool.ask(List.of(this), dispatch);
+    }
   }
 
   /** Turns to the backend, as no peer will answer. */

@@ -1,0 +1,36 @@
+package io.tailblame.internal.freshness;
+
+import io.tailblame.data.Key;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One backend's part of this server's disk, as a stop on a miss's route. Any thread may call. */
+public interface DiskStop {
+  /** That of a server with no disk. */
+  DiskStop NONE = new DiskStop() {};
+
+  /** Returns whether the disk has a value for the key that the feed renews. It does no I/O. */
+  default boolean mayHold(Key key) {
+    return false;
+  }
+
+  /** Returns whether a value of this size, whose key has had so many uses, would be written. */
+  default boolean wants(int sizeBytes, int uses) {
+    return false;
+  }
+
+  /**
+   * Starts a read, or returns false if that could give no value with evidence from {@code
+   * oldestNanos} on. It does not block.
+   *
+   * @param then is given the value, or null if there is none within a small part of the deadline.
+   *     That happens once, never inside this call, and with no lock held.
+   */
+  default boolean read(
+      Key key, long oldestNanos, long deadlineNanos, Consumer<@Nullable Evidenced> then) {
+    return false;
+  }
+
+  /** Offers a home entry that memory is not offered. */
+  default void offer(Key key, Evidenced arrival) {}
+}
