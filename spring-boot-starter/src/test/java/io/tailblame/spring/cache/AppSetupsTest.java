@@ -86,6 +86,7 @@ class AppSetupsTest {
   void makeTables() {
     postgres.sql("DROP SCHEMA IF EXISTS tailblame, \"Shop\" CASCADE; DROP TABLE IF EXISTS sales");
     postgres.sql(Shop.SCHEMA);
+    postgres.sql(EvictionHistory.SCHEMA);
   }
 
   private static Shop start(Object... extras) {
@@ -97,7 +98,7 @@ class AppSetupsTest {
   }
 
   private static boolean isEvicted(String row) {
-    return count("tailblame.evictions WHERE key = '" + row + "'") > 0;
+    return count("history WHERE key = '" + row + "'") > 0;
   }
 
   static class Seeder {
@@ -123,9 +124,7 @@ class AppSetupsTest {
   void aWriteAsTheAppStartsCommitsWithItsEviction() {
     start(Seeder.class).close();
 
-    assertThat(
-            count(
-                "tailblame.evictions e JOIN sales s ON e.xid::xid = s.xmin WHERE key = 'sales::{0}'"))
+    assertThat(count("history e JOIN sales s ON e.xid::xid = s.xmin WHERE key = 'sales::{0}'"))
         .isOne();
   }
 
@@ -283,7 +282,7 @@ class AppSetupsTest {
     try (Shop shop = start(setup)) {
       shop.sell(2);
 
-      assertThat(count("tailblame.evictions e JOIN sales s ON e.xid::xid = s.xmin")).isOne();
+      assertThat(count("history e JOIN sales s ON e.xid::xid = s.xmin")).isOne();
       shop.awaitRenewals();
     }
   }
@@ -782,7 +781,7 @@ class AppSetupsTest {
             "spring.datasource.driver-class-name=" + TracingDriver.class.getName())) {
       shop.sell(2);
 
-      assertThat(count("tailblame.evictions e JOIN sales s ON e.xid::xid = s.xmin")).isOne();
+      assertThat(count("history e JOIN sales s ON e.xid::xid = s.xmin")).isOne();
       shop.awaitRenewals();
     }
   }

@@ -37,15 +37,6 @@ import org.springframework.transaction.support.TransactionSynchronization;
 @Timeout(value = 120, threadMode = ThreadMode.SEPARATE_THREAD)
 @TestInstance(PER_CLASS)
 class BesideCaffeineTest {
-  /** Keeps each eviction and its transaction, which the change table does only for a while. */
-  static final String HISTORY =
-      """
-      CREATE TABLE history (key text, xid xid8);
-      CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS
-        'BEGIN INSERT INTO public.history VALUES (NEW.key, NEW.xid); RETURN NULL; END';
-      CREATE TRIGGER keep AFTER INSERT ON tailblame.evictions FOR EACH ROW EXECUTE FUNCTION keep()
-      """;
-
   private ScratchPostgres postgres;
   private ScratchMysql mariaDb;
   private Pair onPostgres;
@@ -114,8 +105,8 @@ class BesideCaffeineTest {
     postgres.sql(Shop.SCHEMA);
     postgres.sql("ALTER TABLE sales ADD xid xid8 DEFAULT pg_current_xact_id()");
     postgres.sql("CREATE ROLE tenant; GRANT ALL ON sales TO tenant");
+    postgres.sql(EvictionHistory.SCHEMA);
     onPostgres = new Pair(postgres.url(), ScratchPostgres.USER);
-    postgres.sql(HISTORY);
     mariaDb = new ScratchMysql(ScratchMysql.Flavour.MARIADB, "--binlog-format=ROW");
     mariaDb.sql(Shop.SCHEMA + "; CREATE DATABASE tenant");
     onMariaDb = new Pair(mariaDb.url(), ScratchMysql.USER);

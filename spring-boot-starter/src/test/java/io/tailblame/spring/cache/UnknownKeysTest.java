@@ -129,9 +129,9 @@ class UnknownKeysTest {
     postgres = new ScratchPostgres();
     postgres.sql(
         "CREATE TABLE sales (id bigint PRIMARY KEY INITIALLY DEFERRED, xid xid8 DEFAULT pg_current_xact_id())");
+    postgres.sql(EvictionHistory.SCHEMA);
     shop = start(Writes.class);
     writes = shop.context().getBean(Writes.class);
-    postgres.sql(BesideCaffeineTest.HISTORY + "; ALTER TABLE history ADD place serial");
   }
 
   @AfterAll
