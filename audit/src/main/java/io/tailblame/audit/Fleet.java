@@ -27,7 +27,11 @@ public abstract class Fleet {
   /** The manual allows a server this long to start, with its warm-up. */
   private static final int START_S = 115;
 
-  public static final String NAME = "fleet: audit\n";
+  /**
+   * Audits that run side by side are other fleets, or their servers would end each other's caches.
+   */
+  public static final String NAME = "fleet: audit-" + ProcessHandle.current().pid() + "\n";
+
   public static final String BACKEND_PASSWORD = UUID.randomUUID().toString();
 
   /** {@code upgrading} says that it starts on an older release, which the app cannot embed. */

@@ -77,7 +77,11 @@ class ReattachTest {
   private Running sidecar() {
     ServerCommand command = new ServerCommand();
     Main.configure(new CommandLine(command))
-        .parseArgs(file.toString(), "--id=s", "--listen=0", "--shared-memory=" + place);
+        .parseArgs(
+            file.toString(),
+            "--id=" + place.getFileName(),
+            "--listen=0",
+            "--shared-memory=" + place);
     return command.open();
   }
 
@@ -92,7 +96,7 @@ class ReattachTest {
   @Test
   void anEmbeddedServerServesWhatDidNotChange() {
     EmbeddedServer.Builder builder =
-        EmbeddedServer.builder(file, "s").sharedMemory(place.toString());
+        EmbeddedServer.builder(file, place.getFileName().toString()).sharedMemory(place.toString());
     try (EmbeddedServer first = builder.open()) {
       readBeforeTheStop(reader(first));
     }

@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -56,17 +57,22 @@ final class CacheDirectory {
     }
   }
 
-  /** Deletes the file that a server left in {@code parent}. */
-  static void discard(Path parent, String server) {
-    try {
-      if (Files.isDirectory(parent)
-          && Files.exists(directoryOf(parent, user()).resolve(fileNameOf(server)))) {
-        try (SharedFile file = new CacheDirectory(parent).lock(server)) {
-          Files.delete(file.path);
-        }
-      }
-    } catch (IOException e) {
-      LOG.warn("The cache that {} kept in {} was not deleted: {}", server, parent, e.toString());
+  static boolean existsIn(Path parent) throws IOException {
+    return Files.isDirectory(directoryOf(parent, user()));
+  }
+
+  /** Returns where a server's file would be, were {@code parent} its place. */
+  static Path fileIn(Path parent, String server) throws IOException {
+    return directoryOf(parent, user()).resolve(fileNameOf(server));
+  }
+
+  Path resolve(String name) {
+    return directory.resolve(name);
+  }
+
+  List<Path> links() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.filter(Files::isSymbolicLink).toList();
     }
   }
 
@@ -89,13 +95,13 @@ final class CacheDirectory {
   /** Returns a server's policy file, which it renames if the fleet has changed since the save. */
   Path claimPolicyFile(CacheMemory.Owner owner) throws IOException {
     String start = fileNameOf(owner.id()) + POLICY_MARK;
-    String fleet = PolicyNames.of(owner);
+    String fleet = FleetTags.of(owner);
     Path own = directory.resolve(start + fleet);
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*[0-9a-f]")) {
       for (Path path : paths) {
         String name = path.getFileName().toString();
         if (name.startsWith(start)
-            && PolicyNames.areOfOneFleet(name.substring(start.length()), fleet)
+            && FleetTags.areOfOneFleet(name.substring(start.length()), fleet)
             && !Files.exists(own)) {
           Files.move(path, own);
         }

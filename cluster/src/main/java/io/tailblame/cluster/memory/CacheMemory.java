@@ -30,7 +30,8 @@ public final class CacheMemory implements AutoCloseable {
   /** The environment variable that replaces the usual place. */
   public static final String VARIABLE = "TAILBLAME_SHARED_MEMORY";
 
-  private static final String DEFAULT_PLACE = "/dev/shm";
+  static final Path DEFAULT_PLACE = Path.of("/dev/shm");
+
   private static final Logger LOG = LoggerFactory.getLogger(CacheMemory.class);
 
   /** This much of the tmpfs stays free, for the policy's file and its replacement. */
@@ -88,14 +89,13 @@ public final class CacheMemory implements AutoCloseable {
    */
   public static CacheMemory open(@Nullable String place, Owner owner, long capacityBytes) {
     String chosen =
-        place != null ? place : Objects.toString(System.getenv(VARIABLE), DEFAULT_PLACE);
+        place != null ? place : Objects.toString(System.getenv(VARIABLE), DEFAULT_PLACE.toString());
     Path policyFile = null;
-    if (chosen.equals(OFF)) {
-      // Entries that were kept before this run will not hear of its drops.
-      CacheDirectory.discard(Path.of(usualPlace()), owner.id());
-    } else {
+    Path parent = chosen.equals(OFF) ? null : Path.of(chosen);
+    Signposts.endOtherCaches(owner, parent);
+    if (parent != null) {
       try {
-        var directory = new CacheDirectory(Path.of(chosen));
+        var directory = new CacheDirectory(parent);
         policyFile = directory.claimPolicyFile(owner);
         return attach(directory, owner, capacityBytes, policyFile);
       } catch (IOException e) {
@@ -109,17 +109,12 @@ public final class CacheMemory implements AutoCloseable {
     return new CacheMemory(new ArenaStore(capacityBytes), null, policyFile);
   }
 
-  /** Returns where a run that kept its cache would have left it, unless it was told otherwise. */
-  static String usualPlace() {
-    String named = System.getenv(VARIABLE);
-    return named == null || named.equals(OFF) ? DEFAULT_PLACE : named;
-  }
-
   /** The file holds the store's arena, then its annex, and then a page that ends with the seal. */
   private static CacheMemory attach(
       CacheDirectory directory, Owner owner, long wantedBytes, Path policyFile) throws IOException {
     SharedFile file = directory.lock(owner.id());
     try {
+      Signposts.put(owner, directory, file.path);
       long roomBytes =
           SharedFile.inHugePages(ArenaStore.annexBytes(wantedBytes) + POLICY_ROOM_BYTES);
       long capacityBytes = fit(directory, wantedBytes, roomBytes);

@@ -2,6 +2,7 @@ package io.tailblame.cluster.memory;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,7 +65,12 @@ class CacheMemoryTest {
   Path place;
 
   private CacheMemory open(String server) {
-    return CacheMemory.open(place.toString(), new Owner(server, ""), CAPACITY_BYTES);
+    return CacheMemory.open(place.toString(), owner(server, place), CAPACITY_BYTES);
+  }
+
+  /** Each test has a fleet of its own, or it would end the caches of tests that run beside it. */
+  private static Owner owner(String server, Object place) {
+    return new Owner(server, "", List.of(place.toString()));
   }
 
   private Path file(String server) {
@@ -119,7 +125,7 @@ class CacheMemoryTest {
 
   private List<Path> files() throws IOException {
     try (Stream<Path> all = Files.walk(place)) {
-      return all.filter(Files::isRegularFile).toList();
+      return all.filter(path -> Files.isRegularFile(path, NOFOLLOW_LINKS)).toList();
     }
   }
 
@@ -196,7 +202,7 @@ class CacheMemoryTest {
     private Killed() {}
 
     public static void main(String[] arguments) throws InterruptedException {
-      fill(CacheMemory.open(arguments[0], new Owner("a", ""), CAPACITY_BYTES).store());
+      fill(CacheMemory.open(arguments[0], owner("a", arguments[0]), CAPACITY_BYTES).store());
       Thread.sleep(Long.parseLong(arguments[1]));
       Runtime.getRuntime().halt(0);
     }
@@ -235,10 +241,11 @@ class CacheMemoryTest {
 
   @Test
   void aSecondProcessStartsEmptyAndEndsTheFirstsFileButNotItsEntries() {
-    stopCleanly("a");
+    long keptBytes = stopCleanly("a").toFile().length();
+    assertThat(keptBytes).as("the arena and the least annex").isEqualTo((6 << 20) - (128 << 10));
     try (CacheMemory first = open("a")) {
       open("b").close();
-      assertThat(file("a")).exists();
+      assertThat(file("a")).hasSize(keptBytes);
       stopCleanly("a");
       assertThat(file("a")).as("it would miss the second process's drops").doesNotExist();
       assertThat(inheritedBy("a")).isZero();
@@ -269,7 +276,7 @@ class CacheMemoryTest {
     for (int capacityBytes : new int[] {1 << 20, 4 << 20}) {
       stopCleanly("a");
       try (CacheMemory memory =
-          CacheMemory.open(place.toString(), new Owner("a", ""), capacityBytes)) {
+          CacheMemory.open(place.toString(), owner("a", place), capacityBytes)) {
         assertThat(inherited(memory.store())).isZero();
       }
     }
@@ -402,15 +409,17 @@ class CacheMemoryTest {
 
     public static void main(String[] arguments) throws IOException {
       Path place = Path.of(arguments[0]);
-      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 16 << 20)) {
+      try (CacheMemory memory =
+          CacheMemory.open(arguments[0], owner("a", arguments[0]), 16 << 20)) {
         fillAndKeep(memory.store());
       }
       Files.write(place.resolve("filler"), new byte[(int) place.toFile().getUsableSpace()]);
       if (!arguments[1].equals("a")) {
-        CacheMemory.open(arguments[0], new Owner(arguments[1], ""), 24 << 20).close();
+        CacheMemory.open(arguments[0], owner(arguments[1], arguments[0]), 24 << 20).close();
         Files.delete(place.resolve("filler"));
       }
-      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 16 << 20)) {
+      try (CacheMemory memory =
+          CacheMemory.open(arguments[0], owner("a", arguments[0]), 16 << 20)) {
         System.out.println("kept: " + inherited(memory.store()));
       }
     }
@@ -447,14 +456,15 @@ class CacheMemoryTest {
     public static void main(String[] arguments) throws IOException {
       Path filler = Path.of(arguments[0], "filler");
       for (int left = Integer.parseInt(arguments[1]); left > 0; left--) {
-        Owner owner = new Owner("a".repeat(left), "");
+        Owner owner = owner("a".repeat(left), arguments[0]);
         try (CacheMemory memory = CacheMemory.open(arguments[0], owner, 16 << 20)) {
           fillAndKeep(memory.store());
           Files.write(filler, new byte[(int) filler.getParent().toFile().getUsableSpace()]);
         }
         Files.delete(filler);
       }
-      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 16 << 20)) {
+      try (CacheMemory memory =
+          CacheMemory.open(arguments[0], owner("a", arguments[0]), 16 << 20)) {
         System.out.println("kept: " + inherited(memory.store()));
       }
     }
@@ -469,7 +479,8 @@ class CacheMemoryTest {
     private SavesPolicy() {}
 
     public static void main(String[] arguments) throws IOException {
-      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 64 << 20)) {
+      try (CacheMemory memory =
+          CacheMemory.open(arguments[0], owner("a", arguments[0]), 64 << 20)) {
         Path policy = Files.write(memory.policyFile(), new byte[40_000]);
         Files.copy(policy, Path.of(policy + ".new"));
         System.out.println("saved");
@@ -488,7 +499,7 @@ class CacheMemoryTest {
     private Crowded() {}
 
     public static void main(String[] arguments) throws IOException {
-      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 8 << 20)) {
+      try (CacheMemory memory = CacheMemory.open(arguments[0], owner("a", arguments[0]), 8 << 20)) {
         Partition partition = memory.store().open("stock");
         for (int key = 0; key < 10_000; key++) {
           partition.write(Key.of("key-" + key), Value.wrap(new byte[1000]), 1, Tier.HOME);
@@ -564,22 +575,49 @@ class CacheMemoryTest {
         default -> System.arraycopy(good, 0, bad, 1 + inArena, 4096);
       }
       rot(file("a"), bad);
-      noticed += inheritedBy("a") < KEYS ? 1 : 0;
+      try (CacheMemory memory = open("a")) {
+        noticed += inherited(memory.store()) < KEYS ? 1 : 0;
+        assertThat(memory.store().usage().get("stock").heldBytes())
+            .as("seed %d", seed)
+            .isBetween(0L, (long) CAPACITY_BYTES);
+      }
     }
     assertThat(noticed).isGreaterThan(seeds.length / 60);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"off", "/dev/shm", "another", "missing/place"})
+  void aRunThatKeepsItsCacheElsewhereOrNowhereEndsWhatAnEarlierRunKept(String between)
+      throws IOException {
+    Files.createDirectory(place.resolve("another"));
+    stopCleanly("a");
+    stopCleanly("b");
+
+    String elsewhere = between.equals("off") ? between : place.resolve(between).toString();
+    CacheMemory.open(elsewhere, owner("a", place), CAPACITY_BYTES).close();
+
+    assertThat(inheritedBy("a")).isZero();
+    assertThat(inheritedBy("b")).isEqualTo(KEYS);
+  }
+
   @Test
-  void aRunThatKeepsNothingEndsWhatAnEarlierRunKept() {
+  void aRunThatKeepsNothingEndsWhatWasKeptInTheUsualPlace() {
     var owner = new Owner(place.getFileName().toString(), "");
-    try (CacheMemory first = CacheMemory.open(CacheMemory.usualPlace(), owner, CAPACITY_BYTES)) {
+    try (CacheMemory first = CacheMemory.open("/dev/shm", owner, CAPACITY_BYTES)) {
       fillAndKeep(first.store());
     }
 
     CacheMemory.open(CacheMemory.OFF, owner, CAPACITY_BYTES).close();
 
-    try (CacheMemory third = CacheMemory.open(CacheMemory.usualPlace(), owner, CAPACITY_BYTES)) {
+    try (CacheMemory third = CacheMemory.open("/dev/shm", owner, CAPACITY_BYTES)) {
       assertThat(inherited(third.store())).isZero();
     }
+  }
+
+  @Test
+  void aNamesakeInAnotherFleetAndPlaceEndsNothing() {
+    stopCleanly("a");
+    CacheMemory.open(CacheMemory.OFF, owner("a", place + "-staging"), CAPACITY_BYTES).close();
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
   }
 }

@@ -7,19 +7,19 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The end of a policy file's name: hashes of its fleet's name, and then of each controller. */
-final class PolicyNames {
+/** The end of a file name that tells a fleet: hashes of its name, and then of each controller. */
+final class FleetTags {
   private static final String UNNAMED = hash("");
 
   /** More would not fit in a file's name. */
   private static final int MOST_CONTROLLERS = 8;
 
-  private PolicyNames() {}
+  private FleetTags() {}
 
   static String of(CacheMemory.Owner owner) {
     Stream<String> controllers = owner.controllers().stream().limit(MOST_CONTROLLERS);
     return Stream.concat(Stream.of(owner.fleetName()), controllers)
-        .map(PolicyNames::hash)
+        .map(FleetTags::hash)
         .collect(joining("-"));
   }
 
