@@ -23,12 +23,25 @@ const openers = {
   },
   http2() {
     let session;
-    // A request that was still unsent when GOAWAY came is refused by the client's own library.
+    const open = () => {
+      const opened = connect(`http://${host}:${port}`);
+      // The library refuses a request that is still unsent when GOAWAY comes. It sends at the
+      // end of the loop's turn, so only a request of that turn is sent again: no other refusal is.
+      return opened.on("goaway", () => {
+        opened.unsent ??= [...fresh];
+      });
+    };
+    const fresh = new Set();
     return function ask(key) {
-      if (!session || session.closed) session = connect(`http://${host}:${port}`);
-      const stream = session.request({ ":method": "POST", ":path": "/v1/page" });
+      if (!session || session.closed) session = open();
+      const own = session;
+      const stream = own.request({ ":method": "POST", ":path": "/v1/page" });
+      fresh.add(stream);
+      setImmediate(() => fresh.delete(stream));
       return text(stream.end(body(key))).then(firstValue, (error) =>
-        stream.rstCode === constants.NGHTTP2_REFUSED_STREAM ? ask(key) : Promise.reject(error),
+        stream.rstCode === constants.NGHTTP2_REFUSED_STREAM && own.unsent?.includes(stream)
+          ? ask(key)
+          : Promise.reject(error),
       );
     };
   },

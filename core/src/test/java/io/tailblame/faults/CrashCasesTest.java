@@ -13,6 +13,12 @@ class CrashCasesTest extends ReattachCasesTest {
     return server.crash();
   }
 
+  /** A kill loses what was sampled since the last save, which is made each minute. */
+  @Override
+  void awaitSaveOfSamples() {
+    time.pass(61 * SECOND);
+  }
+
   private boolean isAHitAfterCrashes(long secondsApart) {
     for (int crash = 0; crash < 3; crash++) {
       time.pass(secondsApart * SECOND);

@@ -71,12 +71,15 @@ class ReattachCasesTest {
     for (int key = 0; key < 10_000; key++) {
       server.read(origin, "k" + key % 7000);
     }
-    time.pass(61 * SECOND);
+    awaitSaveOfSamples();
     Counts before = missCurve();
     restart(() -> {}, settings -> settings);
     assertThat(before.sum()).isGreaterThan(7000 * 40);
     assertThat(missCurve()).isEqualTo(before);
   }
+
+  /** A clean stop saves them itself. */
+  void awaitSaveOfSamples() {}
 
   private Counts missCurve() {
     return server.engine.measure().backends().get("stock").get(Series.HOME_BYTES);

@@ -12,6 +12,7 @@ import io.tailblame.policy.Share;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -66,13 +67,25 @@ class ArenaStoreTest {
   }
 
   @Test
-  void restampingGivesEachEntrysOwnKey() {
+  void restampingMeetsEachEntryOnceAndGivesItsOwnKey() {
     for (int number = 0; number < 40_000; number++) {
       a.write(key(number), Value.standIn(TOKEN, TOKEN.length), number % 2, Tier.HOME);
     }
+    LongAdder met = new LongAdder();
+    LongAdder keysRead = new LongAdder();
 
-    a.restampAll((stamp, key) -> stamp == 1 ? key.get().hash() >>> 2 : stamp);
+    a.restampAll(
+        (stamp, key) -> {
+          met.increment();
+          if (stamp != 1) {
+            return stamp;
+          }
+          keysRead.increment();
+          return key.get().hash() >>> 2;
+        });
 
+    assertThat(met).hasValue(40_000);
+    assertThat(keysRead).hasValue(20_000);
     for (int number = 0; number < 40_000; number++) {
       assertThat(a.stamp(key(number))).isEqualTo(number % 2 * (key(number).hash() >>> 2));
     }
