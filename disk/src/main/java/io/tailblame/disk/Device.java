@@ -35,6 +35,9 @@ public interface Device extends Executor {
   /** Makes the writes that are done durable, and tells {@code done} in the same way. */
   void flush(Consumer<Boolean> done);
 
-  /** Lets go of the device. Calls that are under way may never end. */
+  /** Makes every byte zero, durably, by a means that may work when writes do not. */
+  void erase(Consumer<Boolean> done);
+
+  /** Lets go of the device, and alone may block. Calls that are under way may never end. */
   void close();
 }

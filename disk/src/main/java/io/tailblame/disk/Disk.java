@@ -1,5 +1,7 @@
 package io.tailblame.disk;
 
+import io.tailblame.time.Scheduler;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,6 +22,14 @@ import java.util.concurrent.CompletableFuture;
  * no lock held, and must not block.
  */
 public interface Disk {
+  /** Recovers what the device holds. It never fails, but stays pending while the device hangs. */
+  static CompletableFuture<Disk> open(Device device, Scheduler scheduler, DiskSettings settings) {
+    return LogDisk.open(device, scheduler, settings);
+  }
+
+  /** Returns the names of the shelves that have notes. */
+  Set<String> names();
+
   /**
    * Returns the shelf of that name, as the last process left it. A shelf that no caller asks for is
    * emptied, notes and all, as its space is needed.
@@ -29,9 +39,11 @@ public interface Disk {
   Shelf shelf(String name, Keeper keeper);
 
   /**
-   * Completes once every earlier call would survive a power cut. It stays pending for as long as
-   * the device hangs or fails, and fails only if the disk is closed first. Calls that overlap share
-   * their work, which is two flushes and about 12 KB of the budget. With nothing new it is free.
+   * Completes once every earlier call would survive a power cut. If the device fails, it completes
+   * once the log has been erased, so that nothing can be recovered. It stays pending while the
+   * device hangs or cannot be erased, and fails only if the disk is closed first. Calls that
+   * overlap share their work, which is two flushes and about 12 KB of the budget. With nothing new
+   * it is free.
    *
    * <p>Without it, calls become durable by themselves within {@link DiskSettings#lingerNanos}.
    */

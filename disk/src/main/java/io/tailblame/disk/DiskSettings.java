@@ -32,6 +32,11 @@ public record DiskSettings(
     }
   }
 
+  /** Returns a limit for the index: enough for values of 8 KB, or of 1 KB on a small disk. */
+  public static long indexBytesFor(long diskBytes, long cacheBytes) {
+    return Math.min(cacheBytes / 4, Math.max(diskBytes / 256, Math.min(diskBytes / 32, 16 << 20)));
+  }
+
   /**
    * Returns how long a change may wait to be written with others: half a second, or up to ten if
    * the budget is so small that part-filled blocks would take much of it.
