@@ -37,7 +37,11 @@ public record FleetSettings(
 
   /** Tells the network which fleet this server is in. */
   public void identify(Network network) {
-    network.identifyServer(controllers, cell == null ? List.of() : cell.seeds());
+    if (cell == null) {
+      network.identifyServer(controllers, List.of());
+    } else {
+      network.identifyServer(controllers, cell.seeds(), cell.otherSeeds().values());
+    }
   }
 
   public FleetSettings withStateDirectory(Path directory) {

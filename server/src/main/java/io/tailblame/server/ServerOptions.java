@@ -1,7 +1,8 @@
 package io.tailblame.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.cluster.FleetSettings;
-import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.cluster.peer.OwnAddress;
@@ -99,30 +100,14 @@ record ServerOptions(
       throw new ConfigException(
           "give " + prefix + "cell one of the file's cells: " + cells.keySet());
     }
-    var settings =
-        new CellSettings(
-            name,
-            peers,
-            advertise,
-            cells.getOrDefault(seeded, List.of()),
-            seedsOfOtherCells(cells, seeded, name, ownZone));
+    Map<String, List<Address>> others = new HashMap<>(cells);
+    List<Address> seeds = requireNonNullElse(others.remove(seeded), List.of());
+    var settings = new CellSettings(name, peers, advertise, seeds, others);
     try {
       return ownZone == null ? settings : settings.inZone(ownZone);
     } catch (IllegalArgumentException e) {
       throw new ConfigException("cannot use the zone '" + ownZone + "': " + e.getMessage());
     }
-  }
-
-  /** A file lists its cells by their zones or by their names. A name does not give a zone. */
-  private static Map<String, List<Address>> seedsOfOtherCells(
-      Map<String, List<Address>> cells, String ownKey, String ownName, @Nullable String ownZone) {
-    Map<String, List<Address>> others = new HashMap<>();
-    if (ownZone == null || ownZone.equals(ownKey)) {
-      String prefix = ownZone == null ? "" : ownName + ServerId.ZONE_MARK;
-      cells.forEach((key, seeds) -> others.put(prefix + key, seeds));
-      others.remove(prefix + ownKey);
-    }
-    return others;
   }
 
   /** A template that has no zone to give often leaves an empty one. */

@@ -82,6 +82,11 @@ final class Connection extends ByteToMessageDecoder implements Link {
   }
 
   @Override
+  public String protocolName() {
+    return handshake.protocolName();
+  }
+
+  @Override
   public int format() {
     return handshake.version();
   }

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ final class Handshake {
   private final FleetCheck fleet;
   private byte[] ownHello = {};
   private byte @Nullable [] remoteHello;
+  private @Nullable SocketAddress listening;
+  private String protocolName;
   private String remoteName = "";
   private int version;
 
@@ -50,17 +53,28 @@ final class Handshake {
     this.name = name;
     this.fleet = fleet;
     this.protocol = protocol;
+    this.protocolName = protocol.name();
     this.security = security;
     this.dialling = dialling;
     this.out = out;
   }
 
-  /** Sends the hello. It takes the listener's address, as this end sees it. */
+  /**
+   * Sends the hello, unless the listener's must first give the protocol's name. It takes the
+   * listener's address, as this end sees it.
+   */
   void start(@Nullable SocketAddress listening) {
+    this.listening = listening;
+    if (protocol.listeners() == null) {
+      sayHello();
+    }
+  }
+
+  private void sayHello() {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     ByteBuf hello = Unpooled.buffer().writeInt(MAGIC);
-    Wire.writeText(hello, protocol.name());
+    Wire.writeText(hello, protocolName);
     Wire.writeText(hello, name);
     fleet.write(hello.writeByte(protocol.version()).writeBytes(nonce), listening);
     ownHello = ByteBufUtil.getBytes(hello);
@@ -98,7 +112,12 @@ final class Handshake {
       throw new IllegalArgumentException("the other end does not speak tailblame");
     }
     String remoteProtocol = Wire.readText(hello);
-    if (!remoteProtocol.equals(protocol.name())) {
+    Predicate<String> listeners = protocol.listeners();
+    if (listeners != null) {
+      protocolName = listeners.test(remoteProtocol) ? remoteProtocol : protocolName;
+      sayHello();
+    }
+    if (!remoteProtocol.equals(protocolName)) {
       String printable = remoteProtocol.replaceAll("[^\\p{Print}]", "?");
       throw new IllegalArgumentException(
           "the other end speaks '" + printable + "', not '" + protocol.name() + "'");
@@ -110,6 +129,10 @@ final class Handshake {
           "the other end knows no format that this one does; upgrade it to release 0.8.0 first");
     }
     fleet.read(hello.skipBytes(NONCE_BYTES));
+  }
+
+  String protocolName() {
+    return protocolName;
   }
 
   String remoteName() {

@@ -3,6 +3,7 @@ package io.tailblame.cluster.link;
 import io.netty.buffer.ByteBuf;
 import io.tailblame.data.Key;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Identity {
   /** A process that has not said which fleet it is in. */
   static final Identity UNKNOWN =
-      new Identity(Role.UNKNOWN, List.of(), List.of(), List.of(), List.of());
+      new Identity(Role.UNKNOWN, List.of(), List.of(), List.of(), List.of(), List.of());
 
   private static final int MAX_ITEMS = 64;
 
@@ -37,6 +38,9 @@ public final class Identity {
 
   private final List<Long> seeds;
 
+  /** The seeds that its file lists for each other cell. They are not sent. */
+  private final List<List<Long>> otherSeeds;
+
   /** A controller's own random number, or those of the controllers that a server last reached. */
   private final List<Long> reached;
 
@@ -47,26 +51,33 @@ public final class Identity {
       Role role,
       List<Long> controllers,
       List<Long> seeds,
+      List<List<Long>> otherSeeds,
       List<Long> reached,
       List<Long> resolved) {
     this.resolved = resolved;
     this.role = role;
     this.controllers = controllers;
     this.seeds = seeds;
+    this.otherSeeds = otherSeeds;
     this.reached = reached;
   }
 
-  static Identity ofServer(List<Address> controllers, List<Address> seeds) {
-    return new Identity(Role.SERVER, hashes(controllers), hashes(seeds), List.of(), List.of());
+  static Identity ofServer(
+      List<Address> controllers, List<Address> seeds, Collection<List<Address>> otherSeeds) {
+    List<List<Long>> others = otherSeeds.stream().map(Identity::hashes).toList();
+    return new Identity(
+        Role.SERVER, hashes(controllers), hashes(seeds), others, List.of(), List.of());
   }
 
   public static Identity ofController(List<Address> controllers) {
     List<Long> self = List.of(new SecureRandom().nextLong());
-    return new Identity(Role.CONTROLLER, hashes(controllers), List.of(), self, List.of());
+    return new Identity(
+        Role.CONTROLLER, hashes(controllers), List.of(), List.of(), self, List.of());
   }
 
   public static Identity ofRelay(List<Address> controllers) {
-    return new Identity(Role.RELAY, hashes(controllers), List.of(), List.of(), List.of());
+    return new Identity(
+        Role.RELAY, hashes(controllers), List.of(), List.of(), List.of(), List.of());
   }
 
   private static List<Long> hashes(List<Address> addresses) {
@@ -89,13 +100,15 @@ public final class Identity {
     }
     List<Long> latest =
         Stream.concat(other.reached.stream(), reached.stream()).limit(MAX_ITEMS).toList();
-    return new Identity(role, controllers, seeds, latest, resolved);
+    return new Identity(role, controllers, seeds, otherSeeds, latest, resolved);
   }
 
   /** Returns this identity as it is once its list has been resolved to these machines. */
   Identity afterResolving(List<Address> machines) {
     List<Long> latest = hashes(machines);
-    return latest.equals(resolved) ? this : new Identity(role, controllers, seeds, reached, latest);
+    return latest.equals(resolved)
+        ? this
+        : new Identity(role, controllers, seeds, otherSeeds, reached, latest);
   }
 
   /**
@@ -136,7 +149,7 @@ public final class Identity {
     if (controllers.isEmpty() && (seeds.isEmpty() || peer.seeds.isEmpty())) {
       return "one of the two lists no controllers and no seeds";
     }
-    if (controllers.isEmpty() && !seeds.equals(peer.seeds)) {
+    if (controllers.isEmpty() && !seeds.equals(peer.seeds) && !otherSeeds.contains(peer.seeds)) {
       return "it lists other servers for the cell";
     }
     return Collections.disjoint(resolved, peer.resolved)
@@ -154,7 +167,8 @@ public final class Identity {
 
   static Identity read(ByteBuf in) {
     Role role = Role.values()[Wire.readCount(in, Role.values().length - 1)];
-    return new Identity(role, readItems(in), readItems(in), readItems(in), readItems(in));
+    return new Identity(
+        role, readItems(in), readItems(in), List.of(), readItems(in), readItems(in));
   }
 
   private static List<Long> readItems(ByteBuf in) {

@@ -11,6 +11,11 @@ public interface Link {
   /** Returns the name that the other end gave for itself. */
   String remoteName();
 
+  /** Returns the name of the {@link Protocol} that a handshake agreed on, or else an empty text. */
+  default String protocolName() {
+    return "";
+  }
+
   /** Returns the newest format that both ends know, which all its frames are in. */
   int format();
 

@@ -25,6 +25,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -32,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One process's event loops and security, shared by all its links. Any thread but an event loop may
@@ -205,11 +207,20 @@ public final class Network implements AutoCloseable {
    * is also known by what its list resolves to.
    */
   public void identifyServer(List<Address> controllers, List<Address> seeds) {
-    List<Address> listed = controllers.isEmpty() ? seeds : controllers;
+    identifyServer(controllers, seeds, List.of());
+  }
+
+  /** Does the same for a server whose file also lists the seeds of other cells. */
+  public void identifyServer(
+      List<Address> controllers, List<Address> seeds, Collection<List<Address>> otherSeeds) {
+    List<Address> listed =
+        controllers.isEmpty()
+            ? Stream.concat(seeds.stream(), otherSeeds.stream().flatMap(List::stream)).toList()
+            : controllers;
     fleetAddresses = List.copyOf(listed);
     List<Address> plain =
         listed.stream().filter(each -> each.onLoopback() || !each.isName()).toList();
-    Identity own = Identity.ofServer(controllers, seeds).afterResolving(plain);
+    Identity own = Identity.ofServer(controllers, seeds, otherSeeds).afterResolving(plain);
     if (identity.compareAndSet(Identity.UNKNOWN, own) && !plain.equals(listed)) {
       new Resolver(listed, dns, dnsThreads).follow(upkeepLoop(), () -> true, this::resolvedTo);
     }

@@ -1,5 +1,8 @@
 package io.tailblame.cluster.link;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a link carries. Both ends must give the same name.
  *
@@ -8,12 +11,19 @@ package io.tailblame.cluster.link;
  * @param maxFrameBytes the longest frame. A link may also have twice this much waiting to be sent.
  * @param carriesValues whether it does, and so must be proved to stay within its fleet
  * @param oldestVersion the oldest format that this end knows
+ * @param listeners for a dialler that is unsure of the name, those that it will take from a
+ *     listener
  */
 public record Protocol(
-    String name, int version, int maxFrameBytes, boolean carriesValues, int oldestVersion) {
+    String name,
+    int version,
+    int maxFrameBytes,
+    boolean carriesValues,
+    int oldestVersion,
+    @Nullable Predicate<String> listeners) {
   /** Describes a link in any format up to {@code version}. */
   public Protocol(String name, int version, int maxFrameBytes, boolean carriesValues) {
-    this(name, version, maxFrameBytes, carriesValues, 1);
+    this(name, version, maxFrameBytes, carriesValues, 1, null);
   }
 
   /** Describes a link that carries no values. */
@@ -23,6 +33,11 @@ public record Protocol(
 
   /** Returns the same, but refusing an end that knows only formats before this one. */
   public Protocol since(int oldestVersion) {
-    return new Protocol(name, version, maxFrameBytes, carriesValues, oldestVersion);
+    return new Protocol(name, version, maxFrameBytes, carriesValues, oldestVersion, listeners);
+  }
+
+  /** Returns the same, for a dialler that gives the listener's name if that passes this test. */
+  public Protocol namedBy(Predicate<String> listeners) {
+    return new Protocol(name, version, maxFrameBytes, carriesValues, oldestVersion, listeners);
   }
 }

@@ -102,7 +102,7 @@ public final class Cell implements AutoCloseable {
       try {
         listener =
             network.listen(
-                loop, settings.listen(), Records.protocol(settings.name()), self, new Links(null));
+                loop, settings.listen(), Records.protocol(settings.name()), self, new Links(false));
       } catch (RuntimeException e) {
         engine.leaveCell();
         throw e;
@@ -119,9 +119,9 @@ public final class Cell implements AutoCloseable {
               self,
               seeds,
               Clock.SYSTEM,
-              (addresses, cell, handler) ->
-                  network.dial(loop, addresses, Records.protocol(cell), self, handler),
-              Links::new);
+              (addresses, protocol, handler) ->
+                  network.dial(loop, addresses, protocol, self, handler),
+              new Links(true));
     }
     sweeps = Tasks.repeat(network.loops(), 1, 1, MINUTES, membership::forgetDeparted);
   }
@@ -322,22 +322,22 @@ public final class Cell implements AutoCloseable {
     listener.close();
   }
 
-  /** Handles the links that this server dialled to one cell, or all those that it accepted. */
+  /** Handles the links that this server dialled, or those that it accepted. */
   private final class Links implements LinkHandler {
-    private final @Nullable String dialledCell;
+    private final boolean dialled;
     private final Map<Link, PeerLink> open = new HashMap<>();
 
-    Links(@Nullable String dialledCell) {
-      this.dialledCell = dialledCell;
+    Links(boolean dialled) {
+      this.dialled = dialled;
     }
 
     @Override
     public void opened(Link link) {
       synchronized (Cell.this) {
-        PeerLink opened = router.opened(link, dialledCell != null);
+        PeerLink opened = router.opened(link, dialled);
         open.put(link, opened);
-        if (dialledCell != null) {
-          router.identify(opened, dialledCell);
+        if (dialled) {
+          router.identify(opened, Records.cellOfListener(link));
           sayHello(opened);
           memberChanged(opened.peer);
         }
@@ -469,7 +469,7 @@ public final class Cell implements AutoCloseable {
     @Override
     public void closed(Link link) {
       PeerLink closed = requireNonNull(open.remove(link));
-      if (!router.closed(closed) || dialledCell != null) {
+      if (!router.closed(closed) || dialled) {
         // First, since the pool ignores news of a server that is no longer a member.
         pool.unreachable(link.remoteName());
       }

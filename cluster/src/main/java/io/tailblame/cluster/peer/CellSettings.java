@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     the address from which it dials its controllers or seeds.
  * @param seeds some or all of the cell, this server included or not. They and the controllers name
  *     the rest.
- * @param otherSeeds the same for other cells, by their whole names. A controller names those too.
+ * @param otherSeeds the same for other cells, each under its name, its zone or both. A controller
+ *     names those too.
  */
 public record CellSettings(
     String name,

@@ -7,6 +7,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
+import io.tailblame.cluster.link.Protocol;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,36 +32,35 @@ final class Membership {
   private static final int MAX_DISCOVERED = Pool.MAX_SERVERS - 1;
   private static final long FORGOTTEN_NANOS = MINUTES.toNanos(10);
 
-  /** Dials the servers of one cell. */
   @FunctionalInterface
   interface Dialling {
-    Dialer dial(List<Address> addresses, String cell, LinkHandler handler);
+    Dialer dial(List<Address> addresses, Protocol protocol, LinkHandler handler);
   }
 
   private final String self;
   private final Clock clock;
   private final Dialling dialling;
-  private final Function<String, LinkHandler> handlers;
+  private final LinkHandler links;
   private final Map<String, Discovered> discovered = new HashMap<>();
   private final Set<String> seeded = new HashSet<>();
   private final List<Dialer> seeds = new ArrayList<>();
   private boolean closed;
   private boolean warned;
 
-  /** Passes on what happens on every link that it dials to the handler for that link's cell. */
+  /** Passes on what happens on every link that it dials. */
   Membership(
       String self,
       Map<String, List<Address>> seedsByCell,
       Clock clock,
       Dialling dialling,
-      Function<String, LinkHandler> handlers) {
+      LinkHandler links) {
     this.self = self;
     this.clock = clock;
     this.dialling = dialling;
-    this.handlers = handlers;
+    this.links = links;
     seedsByCell.forEach(
-        (cell, addresses) ->
-            seeds.add(dialling.dial(addresses, cell, new Seed(handlers.apply(cell)))));
+        (listing, addresses) ->
+            seeds.add(dialling.dial(addresses, Records.protocolOfSeeds(listing), new Seed())));
   }
 
   synchronized void discover(String name, String cell, Address address) {
@@ -120,12 +119,6 @@ final class Membership {
   }
 
   private final class Seed implements LinkHandler {
-    private final LinkHandler links;
-
-    Seed(LinkHandler links) {
-      this.links = links;
-    }
-
     @Override
     public void opened(Link link) {
       links.opened(link);
@@ -152,16 +145,14 @@ final class Membership {
   private final class Discovered implements LinkHandler {
     final String cell;
     final Address address;
-    final LinkHandler links;
     final Dialer dialer;
     long seenNanos = clock.nanos();
     int open;
 
     Discovered(String cell, Address address) {
       this.cell = cell;
-      this.links = handlers.apply(cell);
       this.address = address;
-      this.dialer = dialling.dial(List.of(address), cell, this);
+      this.dialer = dialling.dial(List.of(address), Records.protocol(cell), this);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.tailblame.cluster.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.control.ServerId;
+import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.internal.peer.Frame;
 
@@ -63,6 +65,8 @@ final class Records {
 
   static final int FORMAT = 4;
 
+  private static final String PREFIX = "cell/";
+
   /** That of release 0.8.0. */
   private static final int OLDEST_FORMAT = 3;
 
@@ -89,7 +93,31 @@ final class Records {
 
   /** Names the listener's cell, so that the handshake refuses a dialler who expects another. */
   static Protocol protocol(String cell) {
-    return new Protocol("cell/" + cell, FORMAT, Frame.MAX_BYTES, /* carriesValues= */ true)
+    return new Protocol(PREFIX + cell, FORMAT, Frame.MAX_BYTES, /* carriesValues= */ true)
         .since(OLDEST_FORMAT);
+  }
+
+  /** Is for dialling the seeds that are listed under a cell's name, its zone, or both. */
+  static Protocol protocolOfSeeds(String listing) {
+    return protocol(listing)
+        .namedBy(
+            name -> {
+              if (!name.startsWith(PREFIX)) {
+                return false;
+              }
+              String cell = name.substring(PREFIX.length());
+              return withoutZone(cell).equals(withoutZone(listing))
+                  || (!listing.isEmpty() && ServerId.zoneOf(cell).equals(listing));
+            });
+  }
+
+  /** Returns the cell of the server that accepted a link. */
+  static String cellOfListener(Link link) {
+    return link.protocolName().substring(PREFIX.length());
+  }
+
+  private static String withoutZone(String cell) {
+    int mark = cell.lastIndexOf(ServerId.ZONE_MARK);
+    return mark < 0 ? cell : cell.substring(0, mark);
   }
 }

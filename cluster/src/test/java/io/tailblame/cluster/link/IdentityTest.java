@@ -18,11 +18,11 @@ class IdentityTest {
   }
 
   private static Identity server(String... controllers) {
-    return Identity.ofServer(at(controllers), List.of()).afterResolving(at(controllers));
+    return Identity.ofServer(at(controllers), List.of(), List.of()).afterResolving(at(controllers));
   }
 
   private static Identity seeded(String... seeds) {
-    return Identity.ofServer(List.of(), at(seeds)).afterResolving(at(seeds));
+    return Identity.ofServer(List.of(), at(seeds), List.of()).afterResolving(at(seeds));
   }
 
   private static boolean link(Identity one, Identity other, boolean direct) {
@@ -98,7 +98,8 @@ class IdentityTest {
 
   @Test
   void survivesFuzzing() {
-    Identity full = Identity.ofServer(at("1", "2"), at("3")).afterMeeting(ofController(at()));
+    Identity full =
+        Identity.ofServer(at("1", "2"), at("3"), List.of()).afterMeeting(ofController(at()));
     Fuzz.parser(List.of(Fuzz.bytes(full::write)), Identity::read);
   }
 }
