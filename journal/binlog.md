@@ -47,12 +47,12 @@ The first tests of these repairs read through a cache, and passed with the repai
 
 ## Positions
 
-An offset is the file's number and the byte in it. An epoch is a hash of the server's run, the watched tables' columns and times of creation, and its count of `RESET` statements. Any two readers agree on both.
+An offset is the file and byte at which the last event begins, and 13 bits of that event's hash. An epoch is a hash of the server's run, the watched tables' columns and times of creation, and its count of `RESET` statements. Any two readers agree on both.
 
 - **No history of the schema is kept.** A change of definition starts an epoch, so one definition reads the whole epoch. Rows that are read with the wrong definition always share a round with the DDL, which resets.
 - **A database's restart starts an epoch**, as with our other feeds. GTIDs could tell a clean restart from a restore, but not from a crash that lost the log's tail and kept the data.
 - **A restarted relay learns where to start from its servers' polls.** Starting at the head of the current file would read up to 1 GB for each backend. Storing a position would need a disk.
-- **A machine's snapshot with its memory** keeps the run and uses offsets again. A reader that reconnects reads its last event again, and starts an epoch if that differs. Putting a hash of the last event in the offset would let a new reader check too. It was dropped: a reader that starts on an idle server cannot find the last event without reading its file, so two relays would give one place two numbers, and reset the servers that move between them.
+- **A machine's snapshot with its memory** keeps the run and uses places again. The hash in the offset [lets any reader notice](bugs/binlog-position-outlives-snapshot.md).
 
 ## Changes that are not in the log
 

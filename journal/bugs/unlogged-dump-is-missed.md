@@ -26,9 +26,13 @@ That left the rows that arrive over 2 s after the last trace, and the manual ask
 
 The count is of the second line, which is recorded once logging is off. Counting the first would leave a moment in which the count had risen and no loader showed.
 
-**Cost.** Three more grants on MySQL, one more query a round, and no lasting hits during a load.
+**Third fix.** A loader that starts in another database, and comes to ours by `USE`, was still missed. So the epoch now has the count in *every* database, the 25 ms question. It is affordable because it is seldom needed: a load reaches our database only by beginning there, which the quick count shows, or by a change of database, which `Com_change_db` shows. The slow count is taken when either has moved, and every 10 s so that readers agree on the epoch.
 
-**Assumed.** The count is missed if the table of digests is full, or if the loader's session was in another database. The older traces then start the wait, so only a dump of rows alone, with its GTIDs taken out or loaded while no reader runs, goes unseen.
+Some apps change database all the time. There the reader rests for fifty times as long as the count took, but at most 0.7 s, and dates its evidence by the last count. By the times above, that is at most 3.6% of a core for each reader.
+
+**Cost.** Three more grants on MySQL, two more queries a round, and no lasting hits during a load into any database of the server.
+
+**Assumed.** The count is missed if the table of digests is full. The older traces then start the wait.
 With the Performance Schema off, the server keeps nothing that tells of a load's end. A write that the user keeps out of the log by other means stays the user's to declare.
 
-**Tests.** `BinlogDumpTest`, five of whose cases failed without the second fix; `BinlogUnloggedTest.aViewThatADumpReplacesResetsTheFeed`, `aFunctionThatADumpMakesResetsTheFeed` and `aDumpOfRowsAloneResetsTheFeedByItsGtids`.
+**Tests.** `BinlogDumpTest`, five of whose cases failed without the second fix, and two without the third; `BinlogUnloggedTest.aViewThatADumpReplacesResetsTheFeed`, `aFunctionThatADumpMakesResetsTheFeed` and `aDumpOfRowsAloneResetsTheFeedByItsGtids`.

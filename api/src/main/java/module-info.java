@@ -26,6 +26,7 @@ module tailblame.api {
       tailblame.source.support;
   exports io.tailblame.internal.position to
       tailblame.core,
+      tailblame.source.mysql,
       tailblame.source.postgres,
       tailblame.source.support;
 

@@ -46,6 +46,14 @@ class UnwatchedFetchesTest {
   }
 
   @Test
+  void theBinaryLogDoesNotRenewWhatWasFetchedInItsOutage() {
+    follow((char) (1 << (FeedKind.BINARY_LOG_SHIFT - FeedKind.SHIFT)));
+    inAnOutage(() -> server.read(origin, "during"));
+
+    assertThat(server.read(origin, "during").hit).isFalse();
+  }
+
+  @Test
   void anyOtherFeedRenewsWhatWasFetchedInItsOutage() {
     follow('u');
     inAnOutage(() -> server.read(origin, "during"));

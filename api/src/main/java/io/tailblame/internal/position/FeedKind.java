@@ -9,7 +9,18 @@ public final class FeedKind {
   /** A feed that sees a change to the database's catalog only if it looks while that lasts. */
   public static final char POLLS_CATALOG = 't';
 
+  /** MySQL's binary log needs more bits than a letter leaves, so its top three bits are 001. */
+  public static final int BINARY_LOG_SHIFT = 61;
+
   private FeedKind() {}
+
+  /**
+   * Returns whether the feed can miss a change that is made and undone while no reader looks, such
+   * as a policy, or a write that a machine's snapshot takes back.
+   */
+  public static boolean missesWhatIsUndone(Position position) {
+    return of(position) == POLLS_CATALOG || position.offset() >>> BINARY_LOG_SHIFT == 1;
+  }
 
   public static long of(Position position) {
     return position.offset() >>> SHIFT;

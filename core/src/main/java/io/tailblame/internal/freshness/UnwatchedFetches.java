@@ -4,8 +4,8 @@ import io.tailblame.internal.position.FeedKind;
 import io.tailblame.source.Position;
 
 /**
- * Keeps a feed that polls a catalog from renewing what was fetched while it did not look. Such a
- * value may have been read under a policy, or from a table, that is gone by the feed's next look.
+ * Keeps some feeds from renewing what was fetched while they did not look. Such a value may have
+ * come from a policy, a table or a write that is gone without trace by the feed's next look.
  */
 public final class UnwatchedFetches {
   private UnwatchedFetches() {}
@@ -19,7 +19,7 @@ public final class UnwatchedFetches {
     boolean unwatched =
         Math.max(feed.firstNanos(), feed.evidenceNanos()) < beganNanos - Lease.NANOS
             && position != null
-            && FeedKind.of(position) == FeedKind.POLLS_CATALOG;
+            && FeedKind.missesWhatIsUndone(position);
     return unwatched ? fetched.unrenewable() : fetched;
   }
 }

@@ -46,6 +46,14 @@ record BinlogEvent(int code, int flags, long nextPosition, int length, ByteArray
     };
   }
 
+  /** Returns whether it can only come between transactions, so that a round may end before it. */
+  boolean followsATransaction() {
+    return switch (type()) {
+      case PREVIOUS_GTIDS, MARIADB_GTID_LIST, BINLOG_CHECKPOINT -> true;
+      default -> beginsTransaction();
+    };
+  }
+
   /** Returns whether the server says that a replica which does not know its type may skip it. */
   boolean isIgnorable() {
     return (flags & IGNORABLE) != 0;

@@ -32,13 +32,14 @@ final class BinlogHistory {
   /** A server cuts off any other reader that has this id, so it is drawn from the rarest ids. */
   final long readerId = new SecureRandom().nextLong(1L << 31, 1L << 32);
 
+  private final RecentOffsets passed = new RecentOffsets();
+  private final RecentOffsets published = new RecentOffsets();
   private final Set<Position> asked = new HashSet<>();
   private long goesBackUntilNanos = Long.MAX_VALUE;
 
   /** Readers from here on are served or reset, with no need to go back. */
   private @Nullable Position earliest;
 
-  private BinlogStream.@Nullable Witness witness;
   private boolean stuck;
   private int breaks;
 
@@ -98,13 +99,25 @@ final class BinlogHistory {
     return wanted.stream().filter(canBeRead::test).findFirst().orElse(usual.offset());
   }
 
-  /** Returns the last event that was published, if the log's head is at its end. */
-  synchronized BinlogStream.@Nullable Witness witness() {
-    return witness;
+  /** Notes an offset at which another reader's round may have ended. */
+  void pass(long offset) {
+    passed.add(offset);
   }
 
-  synchronized void setWitness(BinlogStream.@Nullable Witness last) {
-    witness = last;
+  /** Notes an offset at which a round has ended. Those are fewer, and so are remembered longer. */
+  void publish(long offset) {
+    passed.add(offset);
+    published.add(offset);
+  }
+
+  /** Returns whether the server's log is known to have had the event that this offset spells. */
+  boolean has(long offset) {
+    return published.contains(offset) || passed.contains(offset);
+  }
+
+  void forgetAfter(long offset) {
+    passed.forgetAfter(offset);
+    published.forgetAfter(offset);
   }
 
   /** Returns whether the log cannot be read on from the feed's head. */

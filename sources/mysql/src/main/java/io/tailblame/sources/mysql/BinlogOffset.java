@@ -1,14 +1,10 @@
 package io.tailblame.sources.mysql;
 
-/**
- * A place in the binary log as one number, which is a feed's offset. Every reader of a server gives
- * a place the same number, so a cache server can move between relays.
- */
+/** A place in the binary log as one number. */
 final class BinlogOffset {
   /** A file ends soon after 1 GB, but never inside a transaction. */
   private static final int BYTE_BITS = 36;
 
-  /** This leaves the top byte below the letters by which other feeds name their kinds. */
   private static final long MOST_FILES = 1L << 26;
 
   private BinlogOffset() {}
@@ -19,7 +15,11 @@ final class BinlogOffset {
     if (number >= MOST_FILES || position >>> BYTE_BITS != 0) {
       throw new IllegalArgumentException("the binary log's " + file + " is numbered too high");
     }
-    return number << BYTE_BITS | position;
+    return of(number, position);
+  }
+
+  static long of(long file, long position) {
+    return file << BYTE_BITS | position;
   }
 
   static long fileOf(long offset) {

@@ -72,10 +72,10 @@ final class BinlogPackets extends InputStream {
   }
 
   /** Returns a hash of this event's first packet. Call it before any of the event is read. */
-  long fingerprint() {
+  int fingerprint() {
     CRC32C hash = new CRC32C();
     hash.update(packet, 0, end);
-    return hash.getValue();
+    return (int) hash.getValue();
   }
 
   @Override

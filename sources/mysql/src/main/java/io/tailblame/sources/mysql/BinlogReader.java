@@ -14,8 +14,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One connection streams the log, and another asks for the {@link CommitMark} and the catalog.
  * An epoch is one run of the server with one definition of the watched tables, and an offset is a
- * place in the log. So any two readers agree on both, without a word between them.
+ * {@link BinlogWitness}. So any two readers agree on both, without a word between them.
  */
 final class BinlogReader implements Follower.Session {
   /** To read more than this would keep the feed stale for longer than a reset costs. */
@@ -48,7 +46,8 @@ final class BinlogReader implements Follower.Session {
   private final ChangeLog log;
   private final BinlogHistory history;
   private final Duration settling;
-  private final List<Connection> connections = new ArrayList<>();
+  private @Nullable Connection asking;
+  private @Nullable BinlogDumps dumps;
   private @Nullable Reading reading;
 
   BinlogReader(
@@ -62,6 +61,7 @@ final class BinlogReader implements Follower.Session {
     this.log = log;
     this.history = history;
     this.settling = settling;
+    log.screenReaders(history::has);
   }
 
   @Override
@@ -92,17 +92,21 @@ final class BinlogReader implements Follower.Session {
 
   @Override
   public long checkedNanos() {
-    return primary.watch.checkedNanos(requireNonNull(reading).server.run);
+    Reading open = requireNonNull(reading);
+    return Math.min(primary.watch.checkedNanos(open.server.run), open.loads.checkedNanos());
   }
 
   @Override
   public void close() {
-    connections.forEach(Jdbc::closeQuietly);
+    Jdbc.closeQuietly(asking);
+    if (dumps != null) {
+      dumps.close();
+    }
   }
 
   private MysqlPrimary.Reached connect() throws SQLException, Refusal {
     MysqlPrimary.Reached reached = primary.connect();
-    connections.add(reached.connection);
+    asking = reached.connection;
     return reached;
   }
 
@@ -117,75 +121,77 @@ final class BinlogReader implements Follower.Session {
     private final BinlogCatalog catalog;
     private final BinlogDecoder decoder;
     private final BinlogStream stream;
+    private final long lap;
     private final long epoch;
 
     Reading() throws SQLException, IOException, Refusal, InterruptedException {
       catalog = BinlogCatalog.read(connection, watched);
+      long earlier = BinlogSettings.logEnd(connection);
       loadsBegun = loads.count();
       loads.requireNone();
       long now = mark.start();
       requireSameCatalog(); // No later round would see DDL from before that place.
       decoder = new BinlogDecoder(catalog);
-      epoch = Key.of(server.run + stamp + loadsBegun + catalog.text() + history.breaks()).hash();
-      stream = open(now);
+      lap = BinlogWitness.lapOf(now);
+      epoch =
+          Key.of(server.run + stamp + loadsBegun + catalog.text() + history.breaks() + " " + lap)
+              .hash();
+      stream = open(now, earlier);
     }
 
     /** Goes on from the log's head, unless that is lost or a reader wants earlier changes. */
-    private BinlogStream open(long now)
-        throws SQLException, IOException, Refusal, InterruptedException {
+    private BinlogStream open(long now, long earlier) throws SQLException, IOException, Refusal {
       Position head = log.head();
       boolean isNewEpoch = head == null || head.epoch() != epoch;
       if (isNewEpoch) {
         log.holdBackResets(settling);
-      } else if (now < head()) {
+      } else if (now <= witness(head()).start()) {
         throw history.newEpoch(UNDONE);
       }
       BinlogFiles files = new BinlogFiles(connection);
-      LongPredicate canBeRead = offset -> files.reach(offset, MOST_BYTES_BEHIND);
+      BinlogDumps opener = new BinlogDumps(primary, server, files, history.readerId);
+      dumps = opener;
+      LongPredicate canBeRead = offset -> files.reach(witness(offset).start(), MOST_BYTES_BEHIND);
       boolean goesOn = !isNewEpoch && !history.isStuck() && canBeRead.test(head());
-      long from = history.chooseStart(at(goesOn ? head() : now), isNewEpoch, canBeRead);
-      if (!goesOn || from != head()) {
+      BinlogStream opened = goesOn ? resume(opener, head()) : opener.upTo(now, earlier);
+      long usual = offsetOf(opened);
+      long wanted = history.chooseStart(at(usual), isNewEpoch, canBeRead);
+      if (wanted != usual) {
+        opened = opener.after(witness(wanted));
+        opened = opened != null ? opened : resume(opener, usual);
+      }
+      long from = offsetOf(opened);
+      if (goesOn && from == head()) {
+        history.forgetAfter(from);
+      } else {
         log.restartAt(at(from), isNewEpoch ? NEW_EPOCH : LOST_PLACE);
-        history.setWitness(null);
+        history.forgetAfter(0);
         history.setStuck(false);
       }
-      BinlogStream.Witness witness = history.witness();
-      return witness == null ? dump(files, from) : dumpAfter(files, witness);
+      return opened;
     }
 
-    private BinlogStream dump(BinlogFiles files, long from)
+    private BinlogStream resume(BinlogDumps opener, long offset)
         throws SQLException, IOException, Refusal {
-      MysqlPrimary.Reached second = connect();
-      if (!second.run.equals(server.run)) {
-        throw new Refusal("new connections now reach another primary");
+      BinlogStream again = opener.after(witness(offset));
+      if (again == null) {
+        throw history.newEpoch(UNDONE);
       }
-      try {
-        return new BinlogStream(second.connection, history.readerId, files.nameAt(from), from);
-      } catch (SQLException e) {
-        if (MysqlLogin.isDenial(e)) {
-          throw new Refusal(BinlogSettings.NO_RIGHT_TO_DUMP);
-        }
-        throw e;
-      }
+      return again;
     }
 
-    /**
-     * A machine that goes back to a snapshot keeps its run, and writes other events in its place.
-     */
-    private BinlogStream dumpAfter(BinlogFiles files, BinlogStream.Witness witness)
-        throws SQLException, IOException, Refusal {
-      try {
-        BinlogStream again = dump(files, witness.start());
-        var unused = again.take();
-        if (witness.equals(again.last())) {
-          return again;
-        }
-      } catch (SQLException e) {
-        if (e.getErrorCode() != BinlogStream.UNSENDABLE) {
-          throw e;
-        }
+    private BinlogWitness witness(long offset) {
+      return BinlogWitness.at(lap, offset);
+    }
+
+    /** Returns the offset of what a stream has taken. */
+    private long offsetOf(BinlogStream taken) throws Refusal {
+      BinlogWitness last = requireNonNull(taken.last());
+      if (!last.fits(lap)) {
+        history.setStuck(true);
+        throw new Refusal("the binary log has outgrown the feed's positions");
       }
-      throw history.newEpoch(UNDONE);
+      return last.offset();
     }
 
     void runRound() throws SQLException, IOException, Refusal, InterruptedException {
@@ -198,7 +204,7 @@ final class BinlogReader implements Follower.Session {
       if (!BinlogStamp.read(connection, watched.keySet()).equals(stamp)) {
         throw new Refusal(BinlogStamp.CHANGED);
       }
-      if (!loads.count().equals(loadsBegun)) {
+      if (!loads.recentCount().equals(loadsBegun)) {
         throw new Refusal("a dump has begun to load with logging off");
       }
       readUpTo(end);
@@ -210,6 +216,9 @@ final class BinlogReader implements Follower.Session {
         throws SQLException, IOException, Refusal, InterruptedException {
       boolean atCommit = false;
       while (stream.offset() < end) {
+        if (stream.peek().followsATransaction()) {
+          history.pass(offsetOf(stream));
+        }
         if (stream.peek().beginsTransaction()) {
           if (!mark.admits(stream.peekGtid())) {
             publish(/* atCommit= */ false);
@@ -242,9 +251,10 @@ final class BinlogReader implements Follower.Session {
         requireSameCatalog();
       }
       mark.awaitXa(batch.xaCommits());
-      if (stream.offset() > head()) {
-        batch.keys().publish(log, at(stream.offset()));
-        history.setWitness(stream.last());
+      long offset = offsetOf(stream);
+      if (offset > head()) {
+        history.publish(offset);
+        batch.keys().publish(log, at(offset));
       }
     }
 

@@ -29,20 +29,13 @@ final class BinlogStream {
         @mariadb_slave_capability = 4, @master_heartbeat_period = 30000000000, @source_heartbeat_period = 30000000000
       """;
 
-  /**
-   * An event by which a later connection can tell that the log is still the same.
-   *
-   * @param start the offset at which it begins
-   */
-  record Witness(long start, long fingerprint) {}
-
   private final BinlogPackets packets;
   private long offset;
   private int checksumBytes;
   private @Nullable BinlogEvent next;
   private @Nullable MySqlGtid nextGtid;
-  private long nextFingerprint;
-  private @Nullable Witness last;
+  private int nextFingerprint;
+  private @Nullable BinlogWitness last;
 
   /** Takes over a connection. The reader's id must be no replica's, or that would be cut off. */
   BinlogStream(Connection connection, long readerId, String file, long offset)
@@ -59,7 +52,7 @@ final class BinlogStream {
   }
 
   /** Returns the last event that was taken. */
-  @Nullable Witness last() {
+  @Nullable BinlogWitness last() {
     return last;
   }
 
@@ -96,7 +89,7 @@ final class BinlogStream {
     next = null;
     if (event.nextPosition() != 0) {
       offset = BinlogOffset.after(offset, event.nextPosition());
-      last = new Witness(offset - event.length(), nextFingerprint);
+      last = new BinlogWitness(offset - event.length(), nextFingerprint);
     }
     return event;
   }

@@ -1,7 +1,11 @@
 package io.tailblame.sources.mysql;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -27,17 +31,27 @@ final class DumpLoads {
           "SELECT (THREAD_ID, VARIABLE_NAME) ON performance_schema.user_variables_by_thread",
           "SELECT ON performance_schema.variables_by_thread");
 
-  /**
-   * Without the schema, the server would print every digest, which takes a hundred times as long.
-   */
   private static final String BEGUN =
       """
-      SELECT SUM(COUNT_STAR) FROM performance_schema.events_statements_summary_by_digest
-      WHERE SCHEMA_NAME %s AND DIGEST = STATEMENT_DIGEST('SET @@SESSION.SQL_LOG_BIN= 0')""";
+      SELECT COALESCE(SUM(COUNT_STAR), 0) FROM performance_schema.events_statements_summary_by_digest
+      WHERE DIGEST = STATEMENT_DIGEST('SET @@SESSION.SQL_LOG_BIN= 0')""";
 
-  private static final String COUNTS =
-      "SELECT COALESCE((%s), 0) + COALESCE((%s), 0)"
-          .formatted(BEGUN.formatted("= DATABASE()"), BEGUN.formatted("IS NULL"));
+  /**
+   * The count in every database has the server print each digest, which can take 25 ms. A load
+   * reaches this database only by beginning in it or by a change of database, and these two
+   * statements show those at a fiftieth of the cost.
+   */
+  private static final String BEGUN_HERE = BEGUN + " AND SCHEMA_NAME = DATABASE()";
+
+  private static final String MOVES = "SHOW GLOBAL STATUS LIKE 'Com_change_db'";
+
+  /** Where apps change database all the time, counting takes about 2% of a core. */
+  private static final int PAUSE_PER_COUNT = 50;
+
+  private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(700);
+
+  /** The count is part of the epoch, so readers must come to agree on other databases' loads. */
+  private static final long COUNT_LASTS_NANOS = SECONDS.toNanos(10);
 
   /** Reading every session's settings is slow, and would find agents that never log. */
   private static final String LOADERS =
@@ -50,6 +64,11 @@ final class DumpLoads {
 
   private final Connection connection;
   private final boolean canBeSeen;
+  private String count = "0";
+  private String signs = "";
+  private long countedNanos;
+  private long pauseNanos;
+  private volatile long checkedNanos = Long.MAX_VALUE;
 
   DumpLoads(Connection connection) throws SQLException {
     this.connection = connection;
@@ -72,9 +91,40 @@ final class DumpLoads {
     }
   }
 
-  /** Returns how many loads have begun in this database, or in none. */
+  /** Returns how many loads have begun. */
   String count() throws SQLException {
-    return canBeSeen ? Jdbc.ask(connection, COUNTS) : "0";
+    if (canBeSeen) {
+      checkedNanos = Clock.SYSTEM.nanos();
+      signs = readSigns();
+      countedNanos = Clock.SYSTEM.nanos();
+      count = Jdbc.ask(connection, BEGUN);
+      long tookNanos = Clock.SYSTEM.nanos() - countedNanos;
+      pauseNanos = Math.min(PAUSE_PER_COUNT * tookNanos, LONGEST_PAUSE_NANOS);
+    }
+    return count;
+  }
+
+  /** Returns a count with every load that had reached this database by {@link #checkedNanos}. */
+  String recentCount() throws SQLException {
+    if (canBeSeen) {
+      long nowNanos = Clock.SYSTEM.nanos();
+      long ageNanos = nowNanos - countedNanos;
+      if (ageNanos < COUNT_LASTS_NANOS && readSigns().equals(signs)) {
+        checkedNanos = nowNanos;
+      } else if (ageNanos >= pauseNanos) {
+        return count();
+      }
+    }
+    return count;
+  }
+
+  /** Any thread may call it. */
+  long checkedNanos() {
+    return checkedNanos;
+  }
+
+  private String readSigns() throws SQLException {
+    return Jdbc.ask(connection, BEGUN_HERE) + Jdbc.rows(connection, MOVES);
   }
 
   /** Call it after {@link #count}, so that one or the other shows each load. */

@@ -26,6 +26,7 @@ class BinlogDumpTest extends OnBinlog {
 
   private static final String CLOSING = "SET @@SESSION.SQL_LOG_BIN = @MYSQLDUMP_TEMP_LOG_BIN;";
   private static final String ROW = "REPLACE INTO p VALUES (1, 'restored');";
+  private static final String FROM_ELSEWHERE = "USE mysql;" + OPENING + "USE shop;" + ROW + CLOSING;
 
   @BeforeEach
   void skipMariaDbWhoseDumpsAreLogged() {
@@ -75,6 +76,32 @@ class BinlogDumpTest extends OnBinlog {
     db.sql(OPENING + ROW + CLOSING);
 
     assertThat(new FeedReader(open(binlog()), before).catchUp()).contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void rowsThatALoaderBroughtFromAnotherDatabaseResetTheFeed() {
+    FeedReader reader = readerOf(binlog());
+
+    assertThat(named(reader, FROM_ELSEWHERE)).contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void rowsThatALoaderBroughtFromAnotherDatabaseWhileNoFeedRanResetItsReaders() {
+    Position before;
+    try (OpenFeed feed = binlog().openFeed(Duration.ZERO)) {
+      before = FeedReader.caughtUp(feed).position();
+    }
+    db.sql(FROM_ELSEWHERE);
+
+    assertThat(new FeedReader(open(binlog()), before).catchUp()).contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void anAppThatChangesDatabaseCostsNothing() {
+    FeedReader reader = readerOf(binlog());
+
+    assertThat(named(reader, "USE mysql; USE shop; DELETE FROM p WHERE id = 2"))
+        .containsExactly("2");
   }
 
   @Test

@@ -20,8 +20,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a reader keeps, and what it loses, when the feed or the database is interrupted. */
 class BinlogResumeTest extends OnBinlog {
@@ -157,13 +159,12 @@ class BinlogResumeTest extends OnBinlog {
         .contains(FeedReader.EVERYTHING);
   }
 
-  /** Changes the commit that ends at a position, as a snapshot with the machine's memory would. */
+  /** Changes the last event of a position, as a snapshot with the machine's memory would. */
   private void rewriteTheCommitBefore(Position position) throws IOException {
-    long read = position.offset();
-    Path file = db.directory().resolve("data/binlog.%06d".formatted(BinlogOffset.fileOf(read)));
+    long start = BinlogWitness.at(0, position.offset()).start();
+    Path file = db.directory().resolve("data/binlog.%06d".formatted(BinlogOffset.fileOf(start)));
     try (FileChannel log = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      int commitBytes = 31;
-      log.write(ByteBuffer.wrap(new byte[4]), BinlogOffset.positionOf(read) - commitBytes);
+      log.write(ByteBuffer.wrap(new byte[4]), BinlogOffset.positionOf(start));
     }
   }
 
@@ -178,16 +179,63 @@ class BinlogResumeTest extends OnBinlog {
     assertThat(named(reader, "DELETE FROM p WHERE id = 2")).contains(FeedReader.EVERYTHING);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a position does not say which event it follows",
-      withExceptions = AssertionError.class)
-  void aReaderIsResetIfItsPlaceWasWrittenAgainWhileNoFeedRan() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"DO 'idle'", "DELETE FROM p WHERE id = 2", "FLUSH BINARY LOGS"})
+  void aReaderIsResetIfItsPlaceWasWrittenAgainWhileNoFeedRan(String since) throws Exception {
     db.sql("DELETE FROM p WHERE id = 1");
     Position before = positionOfAFeedThatHasStopped();
     rewriteTheCommitBefore(before);
+    db.sql(since);
 
     assertThat(new FeedReader(open(binlog()), before).catchUp()).contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void aFeedThatHasReadPastAPlaceResetsAReaderThatSawAnotherEventThere() {
+    OpenFeed feed = open(binlog());
+    FeedReader reader = FeedReader.caughtUp(feed);
+    named(reader, "DELETE FROM p WHERE id = 1");
+    Position undone = new Position(reader.position().epoch(), reader.position().offset() ^ 1);
+    named(reader, "DELETE FROM p WHERE id = 2");
+
+    assertThat(new FeedReader(feed, undone).catchUp()).contains(FeedReader.EVERYTHING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM p WHERE id = 1",
+        "CREATE TABLE other (id INT)",
+        "FLUSH BINARY LOGS; DO SLEEP(0.3)"
+      })
+  void feedsThatStartOnAnIdleServerAgreeWithOneThatWasRunning(String last) {
+    FeedReader running = readerOf(binlog());
+    named(running, "INSERT INTO p VALUES (11, REPEAT('x', 2000000)); " + last);
+
+    FeedReader moved = new FeedReader(open(binlog()), running.position());
+
+    assertThat(moved.catchUp()).isEmpty();
+    assertThat(named(moved, "DELETE FROM p WHERE id = 2")).containsExactly("2");
+  }
+
+  @Test
+  void aReaderMovesBetweenFeedsWhoseRoundsEndAtDifferentCommits() throws Exception {
+    List<OpenFeed> feeds = List.of(open(binlog()), open(binlog()));
+    feeds.forEach(FeedReader::caughtUp);
+    Position position = FeedReader.caughtUp(feeds.get(0)).position();
+    var writes =
+        CompletableFuture.runAsync(
+            () ->
+                db.sql(
+                    ("UPDATE p SET v = UUID() WHERE id = 1;".repeat(1500) + "FLUSH BINARY LOGS;")
+                        .repeat(4)));
+
+    for (int turn = 0; !writes.isDone(); turn++) {
+      FeedReader reader = new FeedReader(feeds.get(turn % 2), position);
+      assertThat(reader.catchUp()).isSubsetOf("1");
+      position = reader.position();
+    }
+    writes.get();
   }
 
   @Test
