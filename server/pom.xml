@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-disk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tailblame</groupId>
       <artifactId>tailblame-source-http</artifactId>
       <version>${project.version}</version>
     </dependency>

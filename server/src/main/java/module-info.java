@@ -18,6 +18,7 @@ open module tailblame.server {
   requires jdk.management;
   requires org.slf4j;
   requires org.yaml.snakeyaml;
+  requires tailblame.disk;
   requires tailblame.source.http;
   requires tailblame.source.mysql;
   requires tailblame.source.postgres;

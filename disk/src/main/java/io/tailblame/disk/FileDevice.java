@@ -36,13 +36,6 @@ public final class FileDevice implements Device {
   private static final int PIECE_BYTES = 256 << 10;
   private static final int READERS = 8;
 
-  /** Another process has the directory. */
-  public static final class InUseException extends IOException {
-    InUseException() {
-      super("another server is using it");
-    }
-  }
-
   private interface Call {
     void run() throws IOException;
   }
@@ -83,7 +76,7 @@ public final class FileDevice implements Device {
     FileChannel lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
     try {
       if (lock.tryLock() == null) {
-        throw new InUseException();
+        throw new IOException("another server is using it");
       }
       Path path = directory.resolve(FILE);
       long wholeBlocks = sizeBytes & -BLOCK;

@@ -187,7 +187,16 @@ public final class EmbeddedServer implements AutoCloseable {
     public EmbeddedServer open() {
       ServerOptions options =
           new ServerOptions(
-              state, sharedMemory, capacityBytes, cell, zone, peerListen, advertise, false, "");
+              state,
+              sharedMemory,
+              null,
+              capacityBytes,
+              cell,
+              zone,
+              peerListen,
+              advertise,
+              false,
+              "");
       return Tasks.callOnOwnThread(
           () -> Resources.opening(resources -> new EmbeddedServer(file, id, options, resources)));
     }

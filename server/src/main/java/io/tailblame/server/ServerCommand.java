@@ -44,6 +44,12 @@ final class ServerCommand extends Daemon {
   private @Nullable String sharedMemory;
 
   @Option(
+      names = "--disk",
+      paramLabel = "DIRECTORY",
+      description = "Where on a local SSD to keep the second tier, if the file gives a 'disk'.")
+  private @Nullable Path disk;
+
+  @Option(
       names = "--capacity",
       paramLabel = "SIZE",
       converter = Capacity.class,
@@ -129,6 +135,15 @@ final class ServerCommand extends Daemon {
 
   private ServerOptions options() {
     return new ServerOptions(
-        state, sharedMemory, capacityBytes, cell, zone, peerListen, advertise, !hasGivenId(), "--");
+        state,
+        sharedMemory,
+        disk,
+        capacityBytes,
+        cell,
+        zone,
+        peerListen,
+        advertise,
+        !hasGivenId(),
+        "--");
   }
 }

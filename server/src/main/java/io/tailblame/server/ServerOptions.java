@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * What differs from one server of a fleet to the next, and so is not in the file.
  *
  * @param sharedMemory where the cache outlives the process, as {@code CacheMemory.open} takes it
+ * @param disk the directory of its second tier
  * @param capacityOverride its capacity in bytes, if that differs from the file's
  * @param namedByHost whether its id was made from the host name, which other machines may share
  * @param prefix what goes before an option's name in a message: two hyphens on a command line
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record ServerOptions(
     @Nullable Path state,
     @Nullable String sharedMemory,
+    @Nullable Path disk,
     @Nullable Long capacityOverride,
     @Nullable String cell,
     @Nullable String zone,

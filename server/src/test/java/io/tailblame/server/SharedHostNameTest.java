@@ -19,7 +19,7 @@ class SharedHostNameTest {
       boolean namedByHost, boolean ownsHostName, String controller, String name) {
     Address advertised = new Address("192.0.2.5", 7300);
     var options =
-        new ServerOptions(null, null, null, null, null, null, advertised, namedByHost, "--");
+        new ServerOptions(null, null, null, null, null, null, null, advertised, namedByHost, "--");
 
     assertThat(
             options.nameInFleet(

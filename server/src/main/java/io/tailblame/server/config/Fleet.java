@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The fleet file, checked. Each field is described in docs/configuration.md. */
 public record Fleet(
     long cacheBytes,
+    @Nullable DiskConfig disk,
     long goalNanos,
     String policy,
     boolean observeOnly,
@@ -86,6 +87,9 @@ public record Fleet(
     return Stream.of(
             "fleet",
             "cache",
+            "disk",
+            "disk_writes",
+            "disk_key",
             "secret",
             "second_secret",
             "tls",
@@ -108,6 +112,7 @@ public record Fleet(
     Map<String, BackendConfig> backends = backends(top, pool);
     return new Fleet(
         cacheBytes,
+        DiskConfig.read(top),
         goalNanos,
         top.get("policy").or(Allocators.TAIL_BLAME).choice(Allocators.NAMES),
         top.get("observe_only").or("false").flag(),
