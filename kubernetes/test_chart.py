@@ -34,6 +34,10 @@ VALUES = {
         "backends": [{"name": "made", "type": "generated", "source": {"value_bytes": 100}}],
     },
 }
+WITH_DISK = {
+    "fleet": VALUES["fleet"] | {"disk": "8MB"},
+    "servers": {"disk": {"size": "1Gi", "storageClassName": "local-ssd"}},
+}
 APP = {
     "name": "shop",
     "image": "registry.example/shop:1",
@@ -64,6 +68,9 @@ def pods_of(documents):
         if "template" in document.get("spec", {}):
             name = {"name": document["metadata"]["name"]}
             spec = document["spec"]["template"]["spec"]
+            for claim in document["spec"].get("volumeClaimTemplates", []):
+                volume = claim["metadata"] | {"persistentVolumeClaim": {"claimName": "claimed"}}
+                spec = spec | {"volumes": [*spec["volumes"], volume]}
             yield {"apiVersion": "v1", "kind": "Pod", "metadata": name, "spec": spec}
 
 
@@ -138,7 +145,8 @@ class ChartTest(unittest.TestCase):
             if each["kind"] == "Deployment":
                 given = each["spec"]["template"]["metadata"]["labels"]
                 self.assertEqual(given, given | labels)
-        for documents in render(), render(servers={"app": [APP]}, files="certificates"), labelled:
+        sidecars = render(servers={"app": [APP]}, files="certificates")
+        for documents in render(), sidecars, labelled, render(**WITH_DISK):
             created = run(*create, given=yaml.dump_all([*documents, *pods_of(documents)]))
             self.assertEqual(len(re.findall("^pod/", created, re.M)), 5)
 
@@ -157,9 +165,21 @@ class ChartTest(unittest.TestCase):
             server["spec"]["volumes"],
         )
 
+    def test_a_server_with_a_disk_keeps_its_name_and_volume_through_a_deploy(self):
+        kinds = {each["kind"]: each for each in render(**WITH_DISK, relays={"replicas": 0})}
+        self.assertNotIn("Deployment", kinds)
+        workload, scaler = kinds["StatefulSet"], kinds["HorizontalPodAutoscaler"]
+        self.assertEqual(scaler["spec"]["scaleTargetRef"]["kind"], "StatefulSet")
+        (claim,) = workload["spec"]["volumeClaimTemplates"]
+        (container,) = workload["spec"]["template"]["spec"]["containers"]
+        mounts = {each["name"]: each["mountPath"] for each in container["volumeMounts"]}
+        self.assertIn(f"--disk={mounts[claim['metadata']['name']]}", container["args"])
+        with self.assertRaisesRegex(AssertionError, "servers.disk.size"):
+            render(fleet=WITH_DISK["fleet"])
+
     def start_pods(self):
         """Starts a pod of each workload, at an address of its own. Returns those, by name."""
-        documents = render()
+        documents = render(**WITH_DISK)
         (fleet,) = (each for each in documents if each["metadata"]["name"] == "cache-fleet")
         (self.place / "fleet.yaml").write_text(fleet["data"]["fleet.yaml"])
         pods = {pod["metadata"]["name"]: pod["spec"]["containers"][0] for pod in pods_of(documents)}
@@ -177,6 +197,7 @@ class ChartTest(unittest.TestCase):
         for name, container in pods.items():
             line = " ".join(container["args"]).replace("/tmp/", f"{self.place}/{name}/")
             line = line.replace("/run/tailblame", "off")
+            line = line.replace("/var/cache/tailblame", f"{self.place}/{name}/disk")
             line = line.replace("/etc/tailblame", str(self.place)).replace("$(POD)", name)
             self.start(
                 name,

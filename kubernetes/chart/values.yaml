@@ -26,6 +26,12 @@ servers:
   resources:
     requests: {cpu: 2}
     limits: {memory: 4Gi}
+  # With fleet.disk, each server claims a volume, and a zone's servers are a StatefulSet.
+  disk:
+    # A tenth more than fleet.disk, such as 141Gi for 128GB.
+    size: ""
+    # A class of local SSDs. Default: the cluster's.
+    storageClassName: ""
   # The address at which every app dials the Service, such as cache:6380. Redis and HTTP/2 clients
   # are sent back there now and then, so that new servers get their share.
   balancer: ""

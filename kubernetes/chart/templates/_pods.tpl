@@ -13,7 +13,7 @@ Where servers.podLabels gives one of the usual keys another value, ours moves to
 {{- toYaml $labels -}}
 {{- end }}
 
-{{/* What every container of ours has. Takes the values, its HTTP port, and whether it has a cache. */}}
+{{/* What every container of ours has. Takes the values, its HTTP port, and whether it has a cache and a disk. */}}
 {{- define "tailblame.container" -}}
 {{- $scheme := ternary "HTTPS" "HTTP" (hasKey .Values.fleet "tls") -}}
 name: tailblame
@@ -45,6 +45,9 @@ volumeMounts:
   - {name: tailblame-tmp, mountPath: /tmp}
   {{- if .cache }}
   - {name: tailblame-cache, mountPath: /run/tailblame}
+  {{- end }}
+  {{- if .disk }}
+  - {name: tailblame-disk, mountPath: /var/cache/tailblame}
   {{- end }}
   {{- if .Values.files }}
   - {name: tailblame-files, mountPath: /run/secrets/tailblame}

@@ -1,15 +1,37 @@
 {{- $labels := include "tailblame.labels" (list . "server") }}
 {{- $servers := .Values.servers }}
+{{- $disk := hasKey .Values.fleet "disk" }}
+{{- $kind := ternary "StatefulSet" "Deployment" $disk }}
 {{- range $zone := .Values.zones }}
 {{- $name := printf "%s-server-%s" $.Release.Name (lower $zone) }}
+{{- if $disk }}
+{{- $name = replace "." "-" $name }}
+{{- end }}
 apiVersion: apps/v1
-kind: Deployment
+kind: {{ $kind }}
 metadata:
   name: {{ $name }}
 spec:
+  {{- if $disk }}
+  # A server keeps its name and its disk through a deploy.
+  serviceName: {{ $name }}
+  podManagementPolicy: Parallel
+  persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete, whenScaled: Delete}
+  volumeClaimTemplates:
+    - metadata: {name: tailblame-disk}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $servers.disk.storageClassName }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests:
+            storage: {{ required "fleet.disk needs servers.disk.size: a tenth more, such as 141Gi for 128GB" $servers.disk.size | quote }}
+  {{- else }}
   # A new server takes its keys from its peers, and an old one hands its own over, one at a time.
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  {{- end }}
   selector:
     matchLabels:
       {{- $labels | nindent 6 }}
@@ -30,6 +52,9 @@ spec:
             matchLabels: {{- $labels | nindent 14 }}
       terminationGracePeriodSeconds: 60
       enableServiceLinks: false
+      {{- if $disk }}
+      securityContext: {fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
+      {{- end }}
       imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
       {{- if $servers.app }}
       containers: {{- toYaml $servers.app | nindent 8 }}
@@ -42,7 +67,7 @@ spec:
         # The Service needs a moment to stop sending new connections.
         - lifecycle: {preStop: {sleep: {seconds: 5}}}
       {{- end }}
-          {{- include "tailblame.container" (dict "Values" $.Values "http" 7301 "cache" true) | nindent 10 }}
+          {{- include "tailblame.container" (dict "Values" $.Values "http" 7301 "cache" true "disk" $disk) | nindent 10 }}
           args:
             - server
             - /etc/tailblame/fleet.yaml
@@ -56,6 +81,9 @@ spec:
             - --http=0.0.0.0:7301
             - --state=/tmp/state
             - --shared-memory=/run/tailblame
+            {{- if $disk }}
+            - --disk=/var/cache/tailblame
+            {{- end }}
           ports:
             - {name: tailblame-http, containerPort: 7301}
           resources: {{ toJson $servers.resources }}
@@ -72,7 +100,7 @@ kind: HorizontalPodAutoscaler
 metadata:
   name: {{ $name }}
 spec:
-  scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: {{ $name }}}
+  scaleTargetRef: {apiVersion: apps/v1, kind: {{ $kind }}, name: {{ $name }}}
   minReplicas: {{ $servers.minReplicas }}
   maxReplicas: {{ $servers.maxReplicas }}
   metrics:
