@@ -3,6 +3,7 @@ package io.tailblame.lab.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.cluster.link.Security;
+import io.tailblame.disk.DiskSettings;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.lab.app.App;
 import io.tailblame.lab.fleet.Launch;
@@ -63,7 +64,7 @@ final class FleetFlags {
   @Option(
       names = "--shrink",
       paramLabel = "N",
-      description = "Divides the sizes of caches and values by this.")
+      description = "Divides the sizes of caches, disks and values by this.")
   private int shrink = 1;
 
   @Option(
@@ -156,6 +157,9 @@ final class FleetFlags {
                     || effect == Event.Effect.SPLIT_SERVERS)) {
       throw new ConfigException(
           "--embedded: an app makes its own pages, so no event may stop or split servers");
+    }
+    if (scenario.disk() != null) {
+      throw new ConfigException("--embedded: only a server of its own has a disk; add --no-disk");
     }
     app = new Launch.Embedding(App.class, cache, heapShare);
   }
@@ -262,6 +266,9 @@ final class FleetFlags {
     } catch (IllegalArgumentException e) {
       throw new ConfigException(
           "cache: " + Units.formatSize(scenario.cacheBytes()) + " is too small; " + e.getMessage());
+    }
+    if (scenario.disk() != null && scenario.disk().bytes() < DiskSettings.MIN_BYTES) {
+      throw new ConfigException("--shrink: that leaves a disk of under 1MB; shrink less");
     }
     return scenario;
   }

@@ -1,17 +1,19 @@
 package io.tailblame.lab.chaos;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** What can become of a dead server's state directory. For one thread at a time. */
+/** What can become of a dead server's policy and second tier. For one thread at a time. */
 final class Disk {
   enum Fate {
     KEPT,
@@ -26,7 +28,9 @@ final class Disk {
 
   private final Path directory;
   private final RandomGenerator random;
-  private final Map<Path, byte[]> backup = new HashMap<>();
+
+  /** Each file's copy. */
+  private final Map<Path, Path> backup = new HashMap<>();
 
   Disk(Path directory, RandomGenerator random) {
     this.directory = directory;
@@ -37,15 +41,15 @@ final class Disk {
     try {
       boolean first = backup.isEmpty();
       for (Path file : files()) {
-        byte[] bytes = Files.readAllBytes(file);
         if (first) {
-          backup.put(file, bytes);
+          Path copy = directory.resolveSibling(directory.getFileName() + ".old" + backup.size());
+          backup.put(file, Files.copy(file, copy, REPLACE_EXISTING));
         }
         switch (fate) {
           case KEPT -> {}
-          case OLD -> Files.write(file, backup.getOrDefault(file, bytes));
+          case OLD -> Files.copy(backup.getOrDefault(file, file), file, REPLACE_EXISTING);
           case EMPTY -> Files.delete(file);
-          case CORRUPT -> Files.write(file, corrupt(bytes));
+          case CORRUPT -> corrupt(file);
         }
       }
     } catch (IOException e) {
@@ -59,16 +63,20 @@ final class Disk {
     }
   }
 
-  private byte[] corrupt(byte[] bytes) {
-    if (bytes.length == 0) {
-      return bytes;
+  private void corrupt(Path path) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      if (file.length() == 0) {
+        return;
+      }
+      int at = random.nextInt((int) Math.min(file.length(), Integer.MAX_VALUE));
+      if (random.nextBoolean()) {
+        file.setLength(at);
+        return;
+      }
+      file.seek(at);
+      int flipped = file.read() ^ (1 << random.nextInt(Byte.SIZE));
+      file.seek(at);
+      file.write(flipped);
     }
-    int at = random.nextInt(bytes.length);
-    if (random.nextBoolean()) {
-      return Arrays.copyOf(bytes, at);
-    }
-    byte[] flipped = bytes.clone();
-    flipped[at] = (byte) (flipped[at] ^ (1 << random.nextInt(Byte.SIZE)));
-    return flipped;
   }
 }

@@ -159,6 +159,9 @@ final class CommandLines {
     flags.add("--listen=" + layout.client(node));
     flags.add("--threads=" + threadsEach);
     flags.add("--state=" + data);
+    if (layout.scenario().disk() != null) {
+      flags.add("--disk=" + data.resolve("disk"));
+    }
     if (setup.pooled()) {
       flags.add("--peer-listen=" + layout.link(node));
       flags.add("--advertise=" + files.peerAddress(node));

@@ -60,6 +60,12 @@ final class FleetFiles {
   private Map<String, Object> fleet(Node node) {
     Map<String, Object> fleet = new LinkedHashMap<>();
     fleet.put("cache", scenario.cacheBytes() + "B");
+    Scenario.Disk disk = scenario.disk();
+    if (disk != null) {
+      fleet.put("disk", disk.bytes() + "B");
+      fleet.put("disk_writes", (long) Math.ceil(disk.writeBytesPerSecond()) + "B");
+      fleet.put("disk_key", "these values are made up");
+    }
     fleet.put("goal", duration(scenario.goalNanos()));
     fleet.put("deadline", duration(scenario.deadlineNanos()));
     fleet.put("policy", setup.policy());

@@ -182,10 +182,14 @@ public record Scenario(
     return withFleet(newServers, zones, cacheBytes, disk, pages.withRateTimes(factor), scaled);
   }
 
-  /** Returns the same world with caches and values both this many times smaller. */
+  /** Returns the same world with caches, disks and values this many times smaller. */
   public Scenario shrunk(double factor) {
     List<BackendSpec> smaller = backends.stream().map(b -> b.scaled(1, 1 / factor)).toList();
-    return withFleet(servers, zones, (long) (cacheBytes / factor), disk, pages, smaller);
+    Disk smallerDisk =
+        disk == null
+            ? null
+            : new Disk((long) (disk.bytes() / factor), disk.writeBytesPerSecond() / factor);
+    return withFleet(servers, zones, (long) (cacheBytes / factor), smallerDisk, pages, smaller);
   }
 
   private Scenario withFleet(
