@@ -14,6 +14,7 @@ import picocli.CommandLine.ParameterException;
       EmbeddedCommand.class,
       FullCommand.class,
       ColdCommand.class,
+      DiskCommand.class,
       EvictionCommand.class,
       FanOutCommand.class,
       StormCommand.class
