@@ -107,7 +107,7 @@ final class CatalogSum {
   }
 
   /** Returns an array of everything in the text that could be a name. */
-  private static String words(String sql) {
+  static String words(String sql) {
     Stream<String> plain = PLAIN.matcher(sql).results().map(MatchResult::group);
     return Stream.of(
             plain.flatMap(word -> Stream.of(word, word.toLowerCase(Locale.ROOT), foldAscii(word))),

@@ -57,8 +57,8 @@ final class FetchConnection {
   private static final String DIRECT = BEGIN + LIMITS + "; EXECUTE tailblame_server;";
 
   /**
-   * Takes the settings, the sum or nothing, the caller's statements, the sum, the test of the
-   * {@link AppSettings}, and the query about the server.
+   * Takes the settings, the sum or nothing, the caller's statements, the last statements, the test
+   * of the {@link AppSettings}, and the query about the server.
    *
    * <p>Another client's temporary table would hide a real one, unless its schema comes last. The
    * sum asks for the path's schemas, which could make that one.
@@ -92,6 +92,7 @@ final class FetchConnection {
   private final String state;
   private final String wholeState;
   private final String sumStatement;
+  private final String overlaysStatement;
   private final String serverQuery;
 
   /** What dates its values, if it is to a replica. */
@@ -120,6 +121,7 @@ final class FetchConnection {
     String sum = CatalogSum.statement(session.catalogSum());
     boolean sums = !session.catalogSum().equals(CatalogSum.NONE);
     sumStatement = !sums ? "" : pooled ? sum : "EXECUTE tailblame_sum;";
+    overlaysStatement = pooled ? session.overlays() + ";" : "EXECUTE tailblame_overlays;";
     List<String> first =
         Jdbc.rows(connection, "SELECT pg_conf_load_time(), version(), " + Session.ROLE_DEFAULTS)
             .get(0);
@@ -140,7 +142,8 @@ final class FetchConnection {
       settings.pin(connection);
       Jdbc.execute(
           connection,
-          "PREPARE tailblame_server AS " + serverQuery + "; PREPARE tailblame_sum AS " + sum);
+          "PREPARE tailblame_server AS %s; PREPARE tailblame_overlays AS %s; PREPARE tailblame_sum AS %s"
+              .formatted(serverQuery, session.overlays(), sum));
     }
   }
 
@@ -161,7 +164,8 @@ final class FetchConnection {
   }
 
   /** After an error from the server, the connection is ready for the next transaction. */
-  Transaction run(String statements, List<Object> parameters, int timeoutMillis)
+  Transaction run(
+      String statements, List<Object> parameters, int timeoutMillis, boolean listsOverlays)
       throws SQLException, Refusal, Outdated {
     connection.setNetworkTimeout(Runnable::run, timeoutMillis + GRACE_MILLIS);
     int serverMillis = timeoutMillis - timeoutMillis / 10;
@@ -178,7 +182,9 @@ final class FetchConnection {
             : nowNanos - summedNanos < SUM_LASTS_NANOS ? lastSum : null;
     Results results;
     try {
-      results = Results.of(connection, around(statements, before == null ? sumStatement : ""), all);
+      String last = listsOverlays ? overlaysStatement + sumStatement : sumStatement;
+      results =
+          Results.of(connection, around(statements, before == null ? sumStatement : "", last), all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         rollBack();
@@ -201,23 +207,25 @@ final class FetchConnection {
     }
     CatalogSum.Taken after =
         sumStatement.isEmpty() ? before : CatalogSum.Taken.from(results.lastRow());
+    var overlays = listsOverlays ? Overlays.Found.from(results.lastRow()) : Overlays.Found.NONE;
     boolean steady = after.holdsSince(before);
     lastSum = steady ? after : null;
     summedNanos = nowNanos;
-    var server = new Server(state + " " + after.sum(), steady, slots, asOfNanos(serverRow));
+    var server =
+        new Server(state + " " + after.sum(), steady, overlays, slots, asOfNanos(serverRow));
     return new Transaction(server, results);
   }
 
-  private String around(String statements, String sumBefore) {
+  private String around(String statements, String sumBefore, String last) {
     return pooled
         ? POOLED.formatted(
             settings.statement(true) + ";" + LIMITS,
             sumBefore,
             statements,
-            sumStatement,
+            last,
             keptAppSetting(),
             serverQuery)
-        : DIRECT + sumBefore + statements + "\n;" + sumStatement + "COMMIT";
+        : DIRECT + sumBefore + statements + "\n;" + last + "COMMIT";
   }
 
   private List<Slot> activeSlots(ResultSet row) throws SQLException, Refusal, Outdated {

@@ -268,7 +268,8 @@ public final class PostgresBackend implements SqlBackend {
             requiredQuery(),
             hasChangeTable && table != null && keyColumns.isEmpty()
                 ? Set.of(table.table())
-                : keyColumns.keySet()));
+                : keyColumns.keySet()),
+        Overlays.query(requiredQuery()));
   }
 
   private String urlOption(PGProperty option, String otherwise) {

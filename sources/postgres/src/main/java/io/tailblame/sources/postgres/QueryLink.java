@@ -52,6 +52,7 @@ final class QueryLink implements FetchThreads.Link {
     private final Session session;
     private final String query;
     private final AppSettings appSettings = new AppSettings();
+    private final Overlays overlays = new Overlays();
     private final Allowance allowance;
     private final @Nullable Heartbeat heartbeat;
     private volatile boolean warned;
@@ -134,7 +135,7 @@ final class QueryLink implements FetchThreads.Link {
     transactions.requirePrimaryAsOf(job.freshNanos());
     for (Item item : job.items()) {
       Position feed = item.batch().notBefore();
-      if (feed != null && Slot.issued(feed)) {
+      if (feed != null) {
         transactions.follow(feed);
       }
     }
@@ -250,7 +251,8 @@ final class QueryLink implements FetchThreads.Link {
     if (feed == null
         || (Slot.issued(feed)
             ? server.isFollowedAt(feed)
-            : !ChangeTableReader.sawAnotherCatalog(feed, server))) {
+            : !ChangeTableReader.sawAnotherCatalog(feed, server)
+                && opener.overlays.wereSeenAt(feed, server.overlays()))) {
       unvouchedAt = null;
       opener.warned = false;
       return true;
@@ -262,8 +264,9 @@ final class QueryLink implements FetchThreads.Link {
         && !opener.warned) {
       opener.warned = true;
       LOG.warn(
-          "Values from {} last under 2 s, since its feed follows another server, or sees other"
-              + " settings or another catalog than this: {}",
+          "Values from {} last under 2 s, since its feed follows another server, a watched"
+              + " table is hidden on the search path, or the feed sees other settings or another"
+              + " catalog than this: {}",
           opener.database,
           server.view());
     }

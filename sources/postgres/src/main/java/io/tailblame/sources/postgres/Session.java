@@ -16,9 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param role what to run as, or null for the user who logs in
  * @param searchPath the URL's {@code currentSchema}, which a pooler may have applied with SET
  * @param catalogSum the expression for the query's {@link CatalogSum}
+ * @param overlays the query for its {@link Overlays}
  */
 record Session(
-    String timeZone, @Nullable String role, @Nullable String searchPath, String catalogSum) {
+    String timeZone,
+    @Nullable String role,
+    @Nullable String searchPath,
+    String catalogSum,
+    String overlays) {
+  /** Makes one for a session that runs no query of the user's. */
+  Session(String timeZone, @Nullable String role, @Nullable String searchPath, String catalogSum) {
+    this(timeZone, role, searchPath, catalogSum, Overlays.query(""));
+  }
+
   /** The unpinned settings that can change what a proved query returns. */
   private static final List<String> PROVED =
       List.of(

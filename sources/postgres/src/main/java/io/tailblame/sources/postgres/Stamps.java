@@ -34,6 +34,11 @@ final class Stamps {
     return lowBits(snapshot.ended(), ENDED_BITS) << BITS | stamp;
   }
 
+  /** Returns whether the round that had this offset saw all that a snapshot did. */
+  static boolean hasReached(long offset, Snapshot snapshot) {
+    return lowBits(offset >> BITS, ENDED_BITS) >= lowBits(snapshot.ended(), ENDED_BITS);
+  }
+
   /** Returns whether the head row, newest first, goes on from the one that was last noted. */
   synchronized boolean leadTo(List<Integer> stamps) {
     return latest < 0 || stamps.contains(latest);

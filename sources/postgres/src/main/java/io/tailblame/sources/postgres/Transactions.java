@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.internal.position.FeedKind;
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchConnection.Outdated;
 import io.tailblame.sources.support.Job;
@@ -35,9 +36,15 @@ final class Transactions implements AutoCloseable {
    * Where a transaction ran: its {@link Session#view}, and our slots that were being read.
    *
    * @param steady whether all its statements are known to have had that view
+   * @param overlays none, unless they were asked for
    * @param asOfNanos it saw every write that the primary showed by then
    */
-  record Server(String view, boolean steady, List<Slot> activeSlots, long asOfNanos) {
+  record Server(
+      String view,
+      boolean steady,
+      Overlays.Found overlays,
+      List<Slot> activeSlots,
+      long asOfNanos) {
     /** Returns the {@link CatalogSum} with which the view ends. */
     String sum() {
       return view.substring(view.lastIndexOf(' ') + 1);
@@ -70,6 +77,7 @@ final class Transactions implements AutoCloseable {
   private long soughtEpoch;
 
   private long freshNanos = Job.NO_FRESH_READ;
+  private boolean listsOverlays;
 
   Transactions(
       Database database, Session session, AppSettings appSettings, @Nullable Heartbeat heartbeat)
@@ -107,7 +115,8 @@ final class Transactions implements AutoCloseable {
         if (hasMoved(false)) {
           throw new Outdated();
         }
-        Transaction ended = connection.run(statements, parameters, limit.remainingMillis());
+        Transaction ended =
+            connection.run(statements, parameters, limit.remainingMillis(), listsOverlays);
         if (connection.sawReload() && hasMoved(true)) {
           throw new Outdated();
         }
@@ -139,8 +148,18 @@ final class Transactions implements AutoCloseable {
     freshNanos = nanos;
   }
 
-  /** Looks at once, for each epoch, if the feed has moved to another server than this. */
+  /** Has the next transactions find out what a feed at this position needs for its renewals. */
   void follow(Position feed) throws Refusal {
+    if (Slot.issued(feed)) {
+      seek(feed);
+    } else if (FeedKind.of(feed) == FeedKind.POLLS_CATALOG) {
+      // A feed in another cluster has no watched table here, and counts other transactions.
+      listsOverlays |= reached == null || Slot.isOfRun(feed.epoch(), reached.run());
+    }
+  }
+
+  /** Looks at once, for each epoch, if the feed has moved to another server than this. */
+  private void seek(Position feed) throws Refusal {
     if (reached != null
         && feed.epoch() != soughtEpoch
         && !Slot.isOfRun(feed.epoch(), reached.run())) {
