@@ -18,10 +18,18 @@ A paused process can neither learn that Redis is filling nor act on it, so only 
 | Another relay kills the paused reader's connection | It needs `CLIENT KILL`, which can end any client, and a fleet with one reader has no other. |
 | Tracking only the keys that were read | Redis's table of those keys counts toward `maxmemory` all the time. |
 | Reading as a replica, whose buffer is not counted | Each connection starts with a fork and a full copy, and hosted services refuse it. |
+| Connections that each end themselves after a second, by `BLPOP` and a queued `QUIT`, and overlap | This is a lease too. It needs a blocking command that the feed's user has no right to today. Every pause of over a second would drop the entries, where now a pause costs nothing until the buffer is full. |
+| Polling, with no subscription | Redis keeps no log that a client can read from a position. `WATCH` says only that some key of a set has changed, and Redis holds each watched key's name in the same memory. |
 
-No lease could bring the bytes to nothing. Redis builds a command's invalidations before any reader can take them, so one large write fills the buffer of a reader that is not paused at all.
+**No feed can bring the bytes to nothing.** Take a full Redis, and one command that overwrites many keys with values of the same size. With no cache, Redis needs no more memory afterwards, and evicts nothing. A feed must later tell that history from the history in which other keys were written, so Redis must hold something for it:
 
-So Redis needs room for these buffers, whose limit is the operator's setting. It stays a known issue, since a lease could shrink them.
+- the names of the keys that changed, or
+- the names of the keys that the cache holds, all the time, or
+- one bit that says that the names were lost.
+
+The first two count toward `maxmemory`. The third is just what `client-output-buffer-limit` gives, and only the operator can set where it trips. No reader can act sooner, paused or not, since Redis builds a command's invalidations before it runs any other client's command. A lease bounds how long the buffer fills, and the tests' writes fill it within any lease that a loaded machine could keep.
+
+So Redis needs room for these buffers, whose limit is the operator's setting. It stays a known issue.
 
 **Cost.** A small or nearly full Redis with `noeviction` has no lasting hits.
 
