@@ -21,10 +21,21 @@ import java.util.SortedMap;
  * What a change table consists of in the database, and a check of it. {@link ChangeScript} makes
  * it.
  *
+ * <p>A dump from {@code pg_dump --clean} drops each schema that it has, and fails if that holds a
+ * newer object. So a change table named {@code tailblame_NAME.changes} has a schema of its own, as
+ * has each trigger's function, and no set-up adds to a schema that an earlier one made. Change
+ * tables with plain names share the schema {@code tailblame}, which is all that 0.8.0 can read.
+ *
  * @param watched how each table that has a trigger spells its keys
  */
 record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
   static final String FIX = ChangeTable.RUN_THE_SQL;
+
+  private static final String SHARED_SCHEMA = "tailblame";
+
+  /** The schema of a trigger's function adds 17 characters, and a name may have 63. */
+  private static final String WITH_OWN_SCHEMA =
+      "tailblame_(?!partitions\\.)[a-z0-9_]{1,36}\\.changes";
 
   /** How often the start of what is kept moves on. */
   static final int MARK_SECONDS = 30;
@@ -51,7 +62,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
 
   /** The role that resolves the watched tables' names may have no right to our schema. */
   private static final String OWN =
-      "FROM pg_class WHERE relname = '%s' AND relnamespace = to_regnamespace('tailblame')";
+      "FROM pg_class WHERE relname = '%s' AND relnamespace = to_regnamespace('%s')";
 
   private static final String SOUNDNESS =
       "SELECT NOT relrowsecurity AND oid NOT IN (SELECT srrelid FROM pg_subscription_rel), %s, %s, %s %s";
@@ -82,12 +93,41 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         : Database.refusal(error);
   }
 
-  String table() {
-    return "tailblame." + name;
+  /** Returns a change table's name, or throws if it cannot be one. */
+  static String checkName(String name) {
+    if (name.contains(".") && !name.matches(WITH_OWN_SCHEMA)) {
+      throw new IllegalArgumentException(
+          "write tailblame_NAME.changes, where NAME is up to 36 small letters, digits or _, and is"
+              + " not 'partitions'; or a name with no schema");
+    }
+    return name.contains(".") ? name : ChangeTable.checkName(name);
   }
 
+  boolean hasOwnSchema() {
+    return name.contains(".");
+  }
+
+  String schemaName() {
+    return hasOwnSchema() ? name.substring(0, name.indexOf('.')) : SHARED_SCHEMA;
+  }
+
+  /** Returns the table's name without its schema. */
+  String bareName() {
+    return name.substring(name.indexOf('.') + 1);
+  }
+
+  String table() {
+    return schemaName() + "." + bareName();
+  }
+
+  /** Returns the name of its triggers, unquoted. */
   String trigger() {
-    return "tailblame_" + name;
+    return hasOwnSchema() ? name : "tailblame_" + name;
+  }
+
+  /** Returns the name, with its schema, of the function for a table and key with this hash. */
+  String function(String hash) {
+    return hasOwnSchema() ? schemaName() + "_" + hash + ".note" : table() + "_" + hash;
   }
 
   /** Returns an expression for the array of the watched tables' OIDs. */
@@ -120,7 +160,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
    */
   Version check(Connection connection, Session session, Settings settings)
       throws SQLException, Refusal {
-    String own = OWN.formatted(name);
+    String own = OWN.formatted(bareName(), schemaName());
     String version = PostgresCatalog.version(watchedIds() + " || (SELECT oid " + own + ")");
     // The version comes first, so the next check finds any change that the others missed.
     String statements =

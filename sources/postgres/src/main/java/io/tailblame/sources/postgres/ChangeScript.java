@@ -13,15 +13,15 @@ final class ChangeScript {
   private static final String TABLES =
       """
       -- A writer that no trigger covers needs USAGE on the schema and INSERT (key) on this table.
-      IF to_regclass('tailblame.%1$s') IS NULL THEN
-        CREATE UNLOGGED TABLE tailblame.%1$s (
+      IF to_regclass('%1$s') IS NULL THEN
+        CREATE UNLOGGED TABLE %1$s (
           key text NOT NULL,
           xid xid8 NOT NULL DEFAULT pg_current_xact_id()
         ) WITH (vacuum_truncate = off);
-        CREATE INDEX %1$s_xid ON tailblame.%1$s (xid);
-        ALTER TABLE tailblame.%1$s REPLICA IDENTITY FULL;
+        CREATE INDEX %6$s_xid ON %1$s (xid);
+        ALTER TABLE %1$s REPLICA IDENTITY FULL;
       END IF;
-      CREATE UNLOGGED TABLE IF NOT EXISTS tailblame.%1$s_head (
+      CREATE UNLOGGED TABLE IF NOT EXISTS %1$s_head (
         sole boolean PRIMARY KEY DEFAULT true CHECK (sole),
         run timestamptz NOT NULL DEFAULT pg_postmaster_start_time(),
         mark pg_snapshot NOT NULL DEFAULT pg_current_snapshot(),
@@ -33,59 +33,59 @@ final class ChangeScript {
       );
 
       -- Readers call this. It keeps the last 30 to 60 s of changes, and deletes some older ones.
-      CREATE OR REPLACE FUNCTION tailblame.%1$s_prune() RETURNS void
+      CREATE OR REPLACE FUNCTION %1$s_prune() RETURNS void
       LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
       DECLARE
-        head tailblame.%1$s_head;
+        head %1$s_head;
         floor xid8;
       BEGIN
-        SELECT * INTO head FROM tailblame.%1$s_head FOR UPDATE SKIP LOCKED;
+        SELECT * INTO head FROM %1$s_head FOR UPDATE SKIP LOCKED;
         IF NOT FOUND THEN
-          IF EXISTS (TABLE tailblame.%1$s_head) THEN RETURN; END IF;
-          INSERT INTO tailblame.%1$s_head DEFAULT VALUES ON CONFLICT DO NOTHING RETURNING * INTO head;
+          IF EXISTS (TABLE %1$s_head) THEN RETURN; END IF;
+          INSERT INTO %1$s_head DEFAULT VALUES ON CONFLICT DO NOTHING RETURNING * INTO head;
           IF NOT FOUND THEN RETURN; END IF;
         END IF;
         PERFORM set_config('tailblame.pruning', 'on', true);
         IF abs(extract(epoch FROM now() - head.stamped_at)) > 1 THEN
-          UPDATE tailblame.%1$s_head
+          UPDATE %1$s_head
           SET stamps = (trunc(random() * %4$d)::int || stamps)[1:%5$d], stamped_at = now();
         END IF;
         floor := pg_snapshot_xmax(head.kept_since);
         IF head.run <> pg_postmaster_start_time() THEN
-          UPDATE tailblame.%1$s_head SET run = DEFAULT,
+          UPDATE %1$s_head SET run = DEFAULT,
             mark = DEFAULT, marked_at = DEFAULT, kept_since = DEFAULT, deleted_below = DEFAULT;
         ELSIF head.deleted_below < floor THEN
           WITH gone AS (
-            DELETE FROM tailblame.%1$s WHERE ctid = ANY(ARRAY(
-              SELECT ctid FROM tailblame.%1$s WHERE xid >= head.deleted_below AND xid < floor
+            DELETE FROM %1$s WHERE ctid = ANY(ARRAY(
+              SELECT ctid FROM %1$s WHERE xid >= head.deleted_below AND xid < floor
                 AND pg_visible_in_snapshot(xid, head.kept_since)
               ORDER BY xid LIMIT 20000))
             RETURNING xid)
-          UPDATE tailblame.%1$s_head
+          UPDATE %1$s_head
           SET deleted_below = coalesce((SELECT xid FROM gone ORDER BY xid OFFSET 19999), floor);
         ELSIF abs(extract(epoch FROM now() - head.marked_at)) > %2$d THEN
           -- Deleting goes back for the transactions that it passed while they were running.
-          UPDATE tailblame.%1$s_head SET kept_since = mark, mark = DEFAULT, marked_at = DEFAULT,
+          UPDATE %1$s_head SET kept_since = mark, mark = DEFAULT, marked_at = DEFAULT,
             deleted_below = least(deleted_below, (
               SELECT pg_snapshot_xip(kept_since) EXCEPT SELECT pg_snapshot_xip(mark) ORDER BY 1 LIMIT 1));
         END IF;
       END $$;
-      REVOKE ALL ON FUNCTION tailblame.%1$s_prune FROM PUBLIC;
+      REVOKE ALL ON FUNCTION %1$s_prune FROM PUBLIC;
 
       -- Rows that anyone else deletes may not have been read, so every key counts as changed.
-      CREATE OR REPLACE FUNCTION tailblame.%1$s_lost() RETURNS trigger
+      CREATE OR REPLACE FUNCTION %1$s_lost() RETURNS trigger
       LANGUAGE plpgsql AS $$
       BEGIN
-        INSERT INTO tailblame.%1$s (key) VALUES ('{}*');
+        INSERT INTO %1$s (key) VALUES ('{}*');
         RETURN NULL;
       END $$;
-      CREATE OR REPLACE TRIGGER lost AFTER DELETE OR UPDATE ON tailblame.%1$s
+      CREATE OR REPLACE TRIGGER lost AFTER DELETE OR UPDATE ON %1$s
       WHEN (current_setting('tailblame.pruning', true) IS DISTINCT FROM 'on')
-      EXECUTE FUNCTION tailblame.%1$s_lost();
+      EXECUTE FUNCTION %1$s_lost();
 
-      GRANT USAGE ON SCHEMA tailblame TO %3$s;
-      GRANT SELECT ON tailblame.%1$s, tailblame.%1$s_head TO %3$s;
-      GRANT EXECUTE ON FUNCTION tailblame.%1$s_prune TO %3$s;
+      GRANT USAGE ON SCHEMA %7$s TO %3$s;
+      GRANT SELECT ON %1$s, %1$s_head TO %3$s;
+      GRANT EXECUTE ON FUNCTION %1$s_prune TO %3$s;
       """;
 
   private static final String UNWATCHED =
@@ -99,11 +99,11 @@ final class ChangeScript {
       """
 
       FOR item IN %3$s LOOP
-        EXECUTE format('DROP TRIGGER tailblame_%1$s ON %%s', item.tgrelid);
+        EXECUTE format('DROP TRIGGER "%5$s" ON %%s', item.tgrelid);
       END LOOP;
 
       DECLARE
-        tables regclass[] := ARRAY['tailblame.%1$s', 'tailblame.%1$s_head'];
+        tables regclass[] := ARRAY['%1$s', '%1$s_head'];
         keeper regrole := (SELECT CASE WHEN pg_has_role(relowner, nspowner, 'USAGE') THEN nspowner ELSE relowner END
           FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = tables[1]);
       BEGIN
@@ -115,12 +115,18 @@ final class ChangeScript {
         FOR item IN SELECT oid::regclass FROM pg_class WHERE oid = ANY(tables) AND relowner <> keeper LOOP
           EXECUTE format('ALTER TABLE %%s OWNER TO %%s', item.oid, keeper);
         END LOOP;
-        FOR item IN SELECT oid::regprocedure, proowner,
+        FOR item IN SELECT oid FROM pg_namespace WHERE nspname || '.note' ~ '^(%7$s)$' AND nspowner <> keeper LOOP
+          EXECUTE format('ALTER SCHEMA %%s OWNER TO %%s', item.oid::regnamespace, keeper);
+        END LOOP;
+        FOR item IN SELECT oid::regprocedure, proowner, pronamespace::regnamespace,
             prorettype = 'trigger'::regtype AND oid NOT IN (SELECT tgfoid FROM pg_trigger) AS unused
-          FROM pg_proc WHERE pronamespace = 'tailblame'::regnamespace AND proname ~ '^%1$s_(prune|lost|[0-9a-f]{16})$'
+          FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace || '.' || proname ~ '^(%7$s)$'
         LOOP
           IF item.unused THEN
             EXECUTE format('DROP FUNCTION %%s', item.oid);
+            IF item.pronamespace <> '%6$s'::regnamespace THEN
+              EXECUTE format('DROP SCHEMA %%s', item.pronamespace);
+            END IF;
           ELSIF item.proowner <> keeper THEN
             EXECUTE format('ALTER FUNCTION %%s OWNER TO %%s', item.oid, keeper);
           END IF;
@@ -141,21 +147,31 @@ final class ChangeScript {
 
   /** Returns a script that makes it all for this reader. Running it again does no harm. */
   static String of(ChangeSchema schema, String reader) {
-    String name = schema.name();
     String unwatched = UNWATCHED.formatted(schema.trigger(), schema.watchedIds());
     StringBuilder steps =
         new StringBuilder(
             TABLES.formatted(
-                name,
+                schema.table(),
                 ChangeSchema.MARK_SECONDS,
                 PostgresSetup.quoted(reader),
                 1 << Stamps.BITS,
-                Stamps.KEPT));
+                Stamps.KEPT,
+                schema.bareName(),
+                schema.schemaName()));
     schema.watched().forEach((table, key) -> steps.append(RowTrigger.sql(schema, table, key)));
     if (!schema.watched().isEmpty()) {
       steps.append(PartitionLog.sql(schema.watchedIds()));
     }
-    steps.append(TIDY.formatted(name, schema.watchedIds(), unwatched, PostgresSetup.PUBLISHES_ALL));
+    String functions = schema.table() + "_(prune|lost)|" + schema.function("[0-9a-f]{16}");
+    steps.append(
+        TIDY.formatted(
+            schema.table(),
+            schema.watchedIds(),
+            unwatched,
+            PostgresSetup.PUBLISHES_ALL,
+            schema.trigger(),
+            schema.schemaName(),
+            functions.replace(".", "[.]")));
     return PostgresSetup.script(
         schema.faults(),
         "SELECT unnest(%s)\nUNION ALL %s\nUNION ALL SELECT to_regclass('%s')"

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * PostgresChangeTable changes =
- *     PostgresChangeTable.at("jdbc:postgresql://db.internal/shop", "catalog_changes")
+ *     PostgresChangeTable.at("jdbc:postgresql://db.internal/shop", "tailblame_catalog.changes")
  *         .user("cache")
  *         .password(password)
  *         .watch("products", "id");
@@ -60,10 +60,14 @@ public final class PostgresChangeTable implements ChangeTable {
     this.user = user;
     this.password = password;
     this.url = url;
-    this.name = ChangeTable.checkName(name);
+    this.name = ChangeSchema.checkName(name);
   }
 
-  /** Takes the primary's JDBC URL, and the change table's name in the schema {@code tailblame}. */
+  /**
+   * Takes the primary's JDBC URL, and the change table's name, which is {@code
+   * tailblame_NAME.changes}. A name with no schema is in the schema {@code tailblame}, where a
+   * later set-up can make an earlier {@code pg_dump --clean} fail to load.
+   */
   public static PostgresChangeTable at(String url, String table) {
     Database.checkUrl(url);
     Session session = new Session("UTC", null, Database.searchPath(url), CatalogSum.NONE);

@@ -5,7 +5,7 @@ import io.tailblame.sources.support.sql.ChangeTablePlugin;
 /** A {@code feed} of {@code type: postgres-change-table}. */
 public final class PostgresChangeTablePlugin extends ChangeTablePlugin {
   public PostgresChangeTablePlugin() {
-    super(PostgresPlugin.EXAMPLE_URL, PostgresChangeTable::at);
+    super(PostgresPlugin.EXAMPLE_URL, ChangeSchema::checkName, PostgresChangeTable::at);
   }
 
   @Override

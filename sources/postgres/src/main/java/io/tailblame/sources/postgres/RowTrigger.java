@@ -10,14 +10,14 @@ final class RowTrigger {
   private static final String SQL =
       """
 
-      CREATE OR REPLACE FUNCTION tailblame.%2$s() RETURNS trigger
+      CREATE OR REPLACE FUNCTION %2$s() RETURNS trigger
       LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
       SET DateStyle = ISO SET TimeZone = UTC SET IntervalStyle = postgres SET bytea_output = hex
       SET extra_float_digits = 1 AS $$%3$s$$;
-      GRANT EXECUTE ON FUNCTION tailblame.%2$s TO PUBLIC;
-      CREATE OR REPLACE TRIGGER %4$s AFTER INSERT OR UPDATE OR DELETE ON %1$s
-      FOR EACH ROW EXECUTE FUNCTION tailblame.%2$s();
-      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER %4$s;
+      GRANT EXECUTE ON FUNCTION %2$s TO PUBLIC;
+      CREATE OR REPLACE TRIGGER "%4$s" AFTER INSERT OR UPDATE OR DELETE ON %1$s
+      FOR EACH ROW EXECUTE FUNCTION %2$s();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER "%4$s";
       """;
 
   /** A writer's session keeps its plan when a column changes its type, and that plan then fails. */
@@ -28,7 +28,7 @@ final class RowTrigger {
         old_key text;
         new_key text;
         sampled boolean := date_part('microseconds', clock_timestamp())::int %% 4093 = 0;
-      BEGIN
+      BEGIN%6$s
         -- With no reader to delete old rows, writers do. A subscriber's copy of this trigger has none.
         IF current_setting('%1$s_unread', true) = pg_current_xact_id()::text THEN
           RETURN NULL;
@@ -61,6 +61,14 @@ final class RowTrigger {
         RETURN NULL;
       END""";
 
+  /** The function outlives a change table whose schema is dropped, and so do its triggers. */
+  private static final String UNLESS_DROPPED =
+      "\n  IF to_regclass('%s') IS NULL THEN RETURN NULL; END IF;";
+
+  /** Unlike {@code IF NOT EXISTS}, this needs no right to make a schema once there is one. */
+  private static final String SCHEMA =
+      "\nIF to_regnamespace('%1$s') IS NULL THEN CREATE SCHEMA %1$s; END IF;";
+
   /**
    * Gives what PostgreSQL's own casts to text give, which for three types is not what is printed. A
    * cast of the column itself could be a function of the table's owner, and would run with our
@@ -79,14 +87,20 @@ final class RowTrigger {
   private RowTrigger() {}
 
   static String sql(ChangeSchema schema, String table, KeyTemplate key) {
-    return SQL.formatted(table, function(schema, key), body(schema, key), schema.trigger());
+    String function = function(schema, table, key);
+    return (schema.hasOwnSchema() ? SCHEMA.formatted(function.replaceFirst("\\..*", "")) : "")
+        + SQL.formatted(table, function, body(schema, key), schema.trigger());
   }
 
-  /** The name must be the same in every release, since a restore drops the function by its name. */
-  private static String function(ChangeSchema schema, KeyTemplate key) {
+  /**
+   * The name must be the same in every release, since a restore drops the function by its name. A
+   * restore cannot drop a function that a newer table shares.
+   */
+  private static String function(ChangeSchema schema, String table, KeyTemplate key) {
     String text =
         String.join(" || ", key.pieces(SqlText::literal, column -> "row." + column + "::text"));
-    return "%s_%016x".formatted(schema.name(), Key.of(text).hash());
+    return schema.function(
+        "%016x".formatted(Key.of(schema.hasOwnSchema() ? table + " " + text : text).hash()));
   }
 
   /** Refuses a table's trigger unless its function has the right body. */
@@ -108,7 +122,8 @@ final class RowTrigger {
         spell(key, "OLD"),
         spell(key, "NEW"),
         spell(key, "($1)"),
-        spell(key, "($2)"));
+        spell(key, "($2)"),
+        schema.hasOwnSchema() ? UNLESS_DROPPED.formatted(schema.table()) : "");
   }
 
   /** Returns an expression for a row's key, which is null if any of its columns is. */

@@ -51,6 +51,11 @@ class HarmlessSetupTest extends EachVersion {
     db.sql(
         """
         DROP SCHEMA IF EXISTS tailblame, tailblame_partitions, public CASCADE; CREATE SCHEMA public;
+        DO $$ DECLARE own name; BEGIN
+          FOR own IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tailblame_') LOOP
+            EXECUTE format('DROP SCHEMA %I CASCADE', own);
+          END LOOP;
+        END $$;
         DO $$ BEGIN IF to_regrole('app') IS NOT NULL THEN DROP OWNED BY app; END IF; END $$;
         DROP ROLE IF EXISTS app, backup, follower; DROP PUBLICATION IF EXISTS copied;
         """
@@ -87,6 +92,24 @@ class HarmlessSetupTest extends EachVersion {
     db.sql(changes.sql() + HEARTBEAT);
 
     assertThat(outcomeOf(work)).isEqualTo(without);
+  }
+
+  @ParameterizedTest
+  @MethodSource("ownersWork")
+  void theOwnersStatementsEndTheSameWithAChangeTableInItsOwnSchema(String work) throws Exception {
+    partitionPrices();
+    List<String> without = outcomeOf(work);
+    makeTheShop();
+    partitionPrices();
+    db.sql(inOwnSchema("a").watch("prices", "product_id").sql());
+
+    assertThat(outcomeOf(work)).isEqualTo(without);
+  }
+
+  private PostgresChangeTable inOwnSchema(String name) {
+    return PostgresChangeTable.at(db.url(), "tailblame_" + name + ".changes")
+        .user("follower")
+        .watch("products", "id");
   }
 
   private void partitionPrices() {
@@ -276,6 +299,62 @@ class HarmlessSetupTest extends EachVersion {
   void aDumpFromBeforeANewKeyWasWatchedLoadsOverTheDatabase() throws Exception {
     runAs("app", watchingProducts().sql());
     assertThatADumpLoadsAfter(changes.sql());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, prices, product_id", "a, products, v", "a, newer, id", "b, newer, id"})
+  void aDumpLoadsOverALaterSetUpOfAChangeTableInItsOwnSchema(String name, String table, String key)
+      throws Exception {
+    changes = inOwnSchema("a");
+    runAs("app", changes.sql() + HEARTBEAT);
+
+    assertThatADumpLoadsAfter(
+        "CREATE TABLE newer (id int);" + inOwnSchema(name).watch(table, key).sql());
+
+    runAs("app", "INSERT INTO newer VALUES (1); INSERT INTO products VALUES (2)");
+    assertThatAWriteIsNamed();
+  }
+
+  @Test
+  void aChangeTableMovesToItsOwnSchemaWhileBothAreRead() throws Exception {
+    runAs("app", changes.sql() + inOwnSchema("changes").sql());
+    assertThatAWriteIsNamed();
+    changes = inOwnSchema("changes");
+    assertThatAWriteIsNamed();
+
+    runAs("app", "DROP SCHEMA tailblame CASCADE");
+
+    assertThatAWriteIsNamed();
+  }
+
+  @Test
+  void writesGoOnOnceAChangeTablesOwnSchemaIsDropped() throws Exception {
+    runAs("app", inOwnSchema("a").sql());
+
+    runAs(
+        "app",
+        "DELETE FROM products WHERE id = 1; DROP SCHEMA tailblame_a CASCADE; DELETE FROM products");
+
+    assertThat(db.sql("SELECT count(*) FROM products")).isEqualTo("0");
+  }
+
+  @Test
+  void theOwnerCanDumpAndRemoveTheSchemasThatASuperuserAdded() throws Exception {
+    runAs("app", inOwnSchema("a").sql());
+    db.sql(inOwnSchema("a").watch("prices", "product_id").sql());
+    assertThat(db.dump("backup")).contains("COPY public.products");
+
+    runAs("app", PostgresChangeTable.at(db.url(), "tailblame_a.changes").user("follower").sql());
+
+    assertThat(db.sql("SELECT array_agg(nspname) FROM pg_namespace WHERE nspname ~ '^tailblame'"))
+        .isEqualTo("{tailblame_a}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"public.changes", "tailblame_a.b", "tailblame_partitions.changes"})
+  void aChangeTableIsNotPutInASchemaThatHasOtherUses(String name) {
+    assertThatThrownBy(() -> PostgresChangeTable.at(db.url(), name))
+        .hasMessageContaining("tailblame_NAME.changes");
   }
 
   private void assertThatADumpLoadsAfter(String setup) throws Exception {

@@ -4,15 +4,20 @@ import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.FeedPlugin;
 import io.tailblame.plugin.Setting;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 
 /** Reads the {@code feed} section of any database's change table. */
 public abstract class ChangeTablePlugin implements FeedPlugin {
   private final String exampleUrl;
+  private final UnaryOperator<String> nameCheck;
   private final BiFunction<String, String, ChangeTable> byUrlAndName;
 
   protected ChangeTablePlugin(
-      String exampleUrl, BiFunction<String, String, ChangeTable> byUrlAndName) {
+      String exampleUrl,
+      UnaryOperator<String> nameCheck,
+      BiFunction<String, String, ChangeTable> byUrlAndName) {
     this.exampleUrl = exampleUrl;
+    this.nameCheck = nameCheck;
     this.byUrlAndName = byUrlAndName;
   }
 
@@ -30,7 +35,7 @@ public abstract class ChangeTablePlugin implements FeedPlugin {
   }
 
   private ChangeTable read(Setting feed) {
-    String name = feed.get("table").parse(ChangeTable::checkName);
+    String name = feed.get("table").parse(nameCheck);
     ChangeTable changes =
         feed.get("url").parseSecret(url -> byUrlAndName.apply(url, name), exampleUrl);
     return watching(changes.user(feed.get("user").text()), feed.get("watch"));

@@ -54,8 +54,8 @@ public final class PostgresSetup {
                 greatest(1, 1000 * extract(epoch FROM let_go_at - clock_timestamp()))::int::text, true);
             END LOOP;
 
-            IF to_regnamespace('tailblame') IS NULL THEN
-              CREATE SCHEMA tailblame;
+            IF to_regnamespace('%6$s') IS NULL THEN
+              CREATE SCHEMA %6$s;
             END IF;
       %3$s
             -- Whoever could dump the database still can: its owner, and each role that reads every table.
@@ -71,7 +71,7 @@ public final class PostgresSetup {
               ORDER BY direct DESC
             LOOP
               CONTINUE WHEN NOT item.direct AND has_table_privilege(item.rolname, '%5$s', 'SELECT');
-              EXECUTE format('GRANT USAGE ON SCHEMA tailblame TO %%I', item.rolname);
+              EXECUTE format('GRANT USAGE ON SCHEMA %6$s TO %%I', item.rolname);
               EXECUTE format('GRANT SELECT ON %4$s TO %%I', item.rolname);
             END LOOP;
             EXIT;
@@ -117,7 +117,7 @@ public final class PostgresSetup {
    * @param faults a query for reasons to change nothing, in a column named "fault"
    * @param locked a query for the OIDs of the tables whose writers must wait
    * @param steps PL/pgSQL statements, which may loop with the record {@code item}
-   * @param tables the tables that the steps make
+   * @param tables the tables that the steps make, each with their one schema
    */
   public static String script(String faults, String locked, String steps, List<String> tables) {
     return SCRIPT
@@ -126,7 +126,8 @@ public final class PostgresSetup {
             locked.indent(8),
             steps.indent(6),
             String.join(", ", tables),
-            tables.get(0))
+            tables.get(0),
+            tables.get(0).replaceFirst("\\..*", ""))
         .replaceAll("(?m)^ +$", "");
   }
 
