@@ -17,6 +17,6 @@ A reader's feed vouches for nothing past its last look at the flag. A reader tha
 
 **Cost.** The first writes of such a fault take 2 to 3 s longer, and keep their locks meanwhile. An instance that is paused, or cannot reach the database, for a second loses its entries, where it kept them before. Nothing is renewed in an instance's first 3 s.
 
-**What is left.** The flag covers a commit for at least 1.8 s. A writer whose evictions are refused, whose commit then takes longer than that, and which also dies or has no spare connection, is still missed.
+**A slow commit** was still missed, since the flag covered one for only 1.8 s. Readers now [follow each transaction to its end](../writes-that-outlast-warnings.md).
 
 **Tests.** In `AppSetupsTest`: `aWriterThatCrashesAsItsFirstEvictionIsRefusedLeavesNoStaleValue`, `aReaderThatCouldNotLookForTheUnsentFlagKeepsNoValue` and `whatIsLoadedJustBeforeTheUnsentFlagFallsIsDroppedToo`.

@@ -14,6 +14,6 @@
 
 **Cost.** Spring suspends alike for `REQUIRES_NEW`, and gives no sign of which it is until afterwards. So an evicting transaction that writes an audit row waits for one more commit, once. That made such a write [1.1 to 2.2 times as slow](../spring-on-the-binary-log.md#a-move-on-real-processes).
 
-**What is left.** A statement that the database finishes over 10 s after its client has died is missed. No row that is sent beforehand can say when it ends, and `watch` covers it.
+**A slow statement** was still missed, if the database finished it over 10 s after its client had died. Readers now [follow it to its end](../writes-that-outlast-warnings.md). That entry also has what is left.
 
 **Tests.** `BesideCaffeineTest.aHoldHasCommittedBeforeAScopeThatSuspendsItsMethodsTransactionBegins`, `AppSetupsTest.aWriteOutsideItsTransactionIsSeenThoughItCommitsSecondsAfterItsWriterIsCutOff` and `LateEvictionsTest.eachWriteIsSeenWhileItsMethodsTransactionIsSuspended`. The first replaces a test that wanted the eviction in the statement's own transaction, which only a trigger can give.

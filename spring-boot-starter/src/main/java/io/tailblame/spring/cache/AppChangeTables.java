@@ -91,13 +91,14 @@ final class AppChangeTables implements AutoCloseable {
 
   /**
    * Commits holds before the thread goes on, and returns true, or else shows the flag. With several
-   * databases nothing relies on evictions, so the thread does not wait.
+   * databases nothing relies on evictions, so the thread does not wait. See {@link RowWriter#show}
+   * for the marks.
    */
-  boolean insertAhead(Collection<Eviction> holds) {
+  boolean insertAhead(Collection<Eviction> holds, Map<Connection, Runnable> marks) {
     if (!sources.isOneDatabase) {
       queue.add(holds);
     } else if (!queue.sendNow(holds)) {
-      writer.show(flag);
+      writer.show(flag, marks);
       return false;
     }
     return true;

@@ -5,6 +5,7 @@ import static io.tailblame.spring.cache.CacheableAutoConfiguration.require;
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
 
 /** What differs between the databases that may hold an app's change tables. Immutable. */
 interface AppDatabase {
@@ -42,4 +43,16 @@ interface AppDatabase {
   boolean holdFlag(Connection connection, String table, Runnable meanwhile) throws SQLException;
 
   boolean isFlagHeld(Connection connection, String table) throws SQLException;
+
+  /**
+   * Names what other sessions are doing that may yet commit. A name lasts until that work has ended
+   * and its writes can be read.
+   */
+  Set<String> workUnderWay(Connection connection) throws SQLException;
+
+  /**
+   * Makes a connection's transaction show in {@link #workUnderWay}, even between its statements.
+   * Returns what to run once that transaction has ended.
+   */
+  Runnable markTransaction(Connection connection) throws SQLException;
 }

@@ -1,6 +1,7 @@
 package io.tailblame.spring.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.tailblame.sources.mysql.MysqlBinlog;
 import io.tailblame.sources.mysql.MysqlChangeTable;
@@ -8,10 +9,14 @@ import io.tailblame.sources.support.sql.Jdbc;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** An app's MySQL or MariaDB. The feed uses MariaDB's driver, whichever the app uses. */
 final class AppMysql implements AppDatabase {
@@ -32,6 +37,24 @@ final class AppMysql implements AppDatabase {
   /** Each of the two databases takes the other's limit on the wait for a comment. */
   private static final String BRIEF =
       "/*M! SET STATEMENT lock_wait_timeout = 1 FOR */ %s /*+ SET_VAR(lock_wait_timeout = 1) */ %s `%s`.%s";
+
+  /**
+   * With no further right, this shows the statements of the app's user, but no idle transaction.
+   * Only MariaDB numbers its statements.
+   */
+  private static final String UNDER_WAY =
+      """
+      SELECT CONCAT_WS(' ', ID, CRC32(INFO) /*M! , QUERY_ID */) FROM information_schema.PROCESSLIST
+      WHERE COMMAND IN ('Query', 'Execute', 'Bulk_execute', 'Killed') AND ID <> CONNECTION_ID()
+      """;
+
+  /** Any user can see a named lock, but only by its name, and one session at a time holds it. */
+  private static final int MARKS = 512;
+
+  private static final String MARKS_HOLDERS =
+      IntStream.range(0, MARKS)
+          .mapToObj(mark -> "IS_USED_LOCK('%s')".formatted(markOf(mark)))
+          .collect(joining(", ", "SELECT ", ""));
 
   private static final String ASSUME_PRIMARY = "assumePrimary";
 
@@ -180,6 +203,41 @@ final class AppMysql implements AppDatabase {
             Jdbc.rows(connection, "SELECT RELEASE_LOCK(?), IS_FREE_LOCK(?)", flag, flag)
                 .get(0)
                 .get(1));
+  }
+
+  @Override
+  public Set<String> workUnderWay(Connection connection) throws SQLException {
+    Set<String> work = new HashSet<>();
+    Jdbc.rows(connection, UNDER_WAY).forEach(row -> work.add(row.get(0)));
+    List<String> holders = Jdbc.rows(connection, MARKS_HOLDERS).get(0);
+    for (int mark = 0; mark < MARKS; mark++) {
+      if (!holders.get(mark).isEmpty()) {
+        work.add(holders.get(mark) + " holds " + mark);
+      }
+    }
+    return work;
+  }
+
+  /** If every mark is taken, the session waits for a transaction that has one to end. */
+  @Override
+  public Runnable markTransaction(Connection connection) throws SQLException {
+    for (int tries = 0; ; tries++) {
+      String mark = markOf(ThreadLocalRandom.current().nextInt(MARKS));
+      int waitSeconds = tries / MARKS;
+      if ("1".equals(Jdbc.ask(connection, "SELECT GET_LOCK(?, ?)", mark, waitSeconds))) {
+        return () -> {
+          try {
+            Jdbc.execute(connection, "DO RELEASE_LOCK('%s')".formatted(mark));
+          } catch (SQLException lost) {
+            // The lock ends with its session.
+          }
+        };
+      }
+    }
+  }
+
+  private static String markOf(int number) {
+    return "tailblame_writing_" + number;
   }
 
   /** A lock's name is the whole server's. */

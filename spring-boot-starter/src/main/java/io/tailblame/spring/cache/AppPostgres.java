@@ -1,6 +1,7 @@
 package io.tailblame.spring.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import io.tailblame.sources.postgres.PostgresChangeTable;
 import io.tailblame.sources.support.sql.Jdbc;
@@ -9,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** An app's PostgreSQL. */
 final class AppPostgres implements AppDatabase {
@@ -28,6 +30,20 @@ final class AppPostgres implements AppDatabase {
       """
       SELECT coalesce((SELECT format('%s.%I', relnamespace::regnamespace, relname)
         FROM pg_class WHERE oid = to_regclass(?)), ?)
+      """;
+
+  /**
+   * Every transaction locks its virtual id, which any user can see. A procedure may run many
+   * transactions in one statement. Autovacuum has no user.
+   */
+  private static final String UNDER_WAY =
+      """
+      WITH others AS (SELECT pid, state, query_start FROM pg_stat_activity
+        WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid())
+      SELECT pid || ' in ' || virtualxid FROM others JOIN pg_locks USING (pid)
+      WHERE virtualxid = virtualtransaction
+      UNION ALL SELECT pid || ' since ' || extract(epoch FROM query_start) FROM others
+      WHERE state = 'active' AND query_start IS NOT NULL
       """;
 
   /** The first half of the key of our advisory locks, which spells "tail". */
@@ -83,6 +99,18 @@ final class AppPostgres implements AppDatabase {
             LOCKS,
             table.hashCode())
         .isEmpty();
+  }
+
+  @Override
+  public Set<String> workUnderWay(Connection connection) throws SQLException {
+    return Jdbc.rows(connection, UNDER_WAY).stream().map(row -> row.get(0)).collect(toSet());
+  }
+
+  /** The driver begins the transaction with its first statement. */
+  @Override
+  public Runnable markTransaction(Connection connection) throws SQLException {
+    Jdbc.execute(connection, "SELECT 1");
+    return () -> {};
   }
 
   @Override

@@ -104,9 +104,7 @@ final class Backends {
     TailblameCache cache = caches.get(name);
     if (cache == null) {
       Duration bound = boundOf(name);
-      Holds holds = new Holds(Clock.SYSTEM, () -> dropAll(name));
-      CacheFeed feed =
-          table == null ? null : new CacheFeed(table.feedOf(name), name, holds, table.flag);
+      CacheFeed feed = table == null ? null : feedOf(name, table);
       cache =
           new TailblameCache(
               name,
@@ -118,6 +116,18 @@ final class Backends {
       caches.put(name, cache);
     }
     return cache;
+  }
+
+  private CacheFeed feedOf(String name, AppChangeTables tables) {
+    Runnable drop = () -> dropAll(name);
+    Holds holds =
+        new Holds(
+            Clock.SYSTEM,
+            () -> {
+              drop.run(); // The hold stops limiting the evidence now, before the next look.
+              tables.flag.stragglers.follow(drop);
+            });
+    return new CacheFeed(tables.feedOf(name), name, holds, tables.flag);
   }
 
   /** Returns how long an entry lasts with no renewal. */

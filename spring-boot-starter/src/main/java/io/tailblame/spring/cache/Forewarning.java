@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ final class Forewarning {
   /** The caches for which a hold is known to have committed. */
   private final Set<TailblameCache> held = new HashSet<>();
 
+  /** See {@link RowWriter#show}. */
+  private final Map<Connection, Runnable> marks = new HashMap<>();
+
   // Guarded by this object's lock, which the timer takes too.
   private final Map<TailblameCache, Eviction> holds = new HashMap<>();
   private final Set<Eviction> owed = new LinkedHashSet<>();
@@ -36,7 +40,7 @@ final class Forewarning {
     Eviction.byApp(open(evictions))
         .forEach(
             (tables, own) -> {
-              if (tables.insertAhead(own)) {
+              if (tables.insertAhead(own, marks)) {
                 own.forEach(hold -> held.add(hold.cache()));
               }
             });
@@ -63,10 +67,13 @@ final class Forewarning {
   }
 
   /** Says that the transaction has ended. */
-  synchronized void end() {
-    Eviction.queue(settled());
-    holds.clear();
-    owed.clear();
+  void end() {
+    synchronized (this) {
+      Eviction.queue(settled());
+      holds.clear();
+      owed.clear();
+    }
+    marks.values().forEach(Runnable::run);
   }
 
   private List<Eviction> settled() {

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -122,19 +123,25 @@ final class RowWriter {
   /**
    * Shows the flag on the connection of the thread's transaction, which may be the only one that
    * still works. It throws only if that cost the transaction.
+   *
+   * @param marks has what ends the mark of each connection whose transaction is marked
    */
-  void show(UnsentFlag flag) {
+  void show(UnsentFlag flag, Map<Connection, Runnable> marks) {
     ConnectionHolder holder = transactionsHolder();
     if (holder != null) {
       Connection connection = holder.getConnection();
-      try (Statement marks = connection.createStatement()) {
+      try (Statement probe = connection.createStatement()) {
         try {
           if (!connection.getAutoCommit() && address.equals(addressOf(connection))) {
+            // The mark comes first, so that whoever sees the flag will find the transaction.
+            if (!marks.containsKey(connection)) {
+              marks.put(connection, database.markTransaction(connection));
+            }
             flag.show(connection);
           }
         } catch (SQLException e) {
           if (!ALREADY_ABORTED.equals(e.getSQLState()) && !connection.isClosed()) {
-            requireSurvival(marks, "SELECT 1", e);
+            requireSurvival(probe, "SELECT 1", e);
           }
         }
       } catch (SQLException noConnection) {

@@ -8,8 +8,11 @@ import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells all instances that one has evictions which it cannot insert. That one holds a named lock in
@@ -17,18 +20,23 @@ import java.util.function.BooleanSupplier;
  *
  * <p>The lock leaves no trace, so each instance must show that it has missed none. A writer holds
  * it for over a second before its write commits. An instance that sees it, or has not looked for a
- * second, renews nothing until it has been down for 3 s, and then drops all its entries.
+ * second, renews nothing until it has been down for 3 s, and then drops all its entries. A write
+ * that has yet to commit by then is one of the {@link Stragglers}.
  */
 final class UnsentFlag implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(UnsentFlag.class);
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(200);
   private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(1000);
   private static final long HOLD_NANOS = MILLISECONDS.toNanos(1050);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
 
-  /** How long after a hold a write may go ahead. The rest of the doubt is for it to commit. */
+  /** How long after a hold a write may go ahead. The doubt must outlast this. */
   private static final long SHOWN_NANOS = MILLISECONDS.toNanos(1200);
 
   private static final long DOUBT_NANOS = MILLISECONDS.toNanos(3000);
+
+  /** No evidence counts until these have been looked at. */
+  final Stragglers stragglers = new Stragglers();
 
   private final AppDatabase database;
   private final OwnConnections connections;
@@ -46,6 +54,7 @@ final class UnsentFlag implements AutoCloseable {
   private long seenDownNanos = clearNanos;
   private long doubtedNanos;
   private boolean isInDoubt;
+  private boolean hasExplained;
 
   UnsentFlag(AppDatabase database, OwnConnections connections, String table) {
     this.database = database;
@@ -90,12 +99,25 @@ final class UnsentFlag implements AutoCloseable {
       doubtedNanos = nowNanos;
       isInDoubt = true;
     } else if (isInDoubt && askedNanos - doubtedNanos >= DOUBT_NANOS) {
-      Tasks.runLogged(dropAll);
+      stragglers.follow(() -> dropAll.run());
       isInDoubt = false;
     }
     seenDownNanos = askedNanos;
     if (!isInDoubt) {
+      stragglers.look(() -> workUnderWay(connection));
       clearNanos = askedNanos;
+    }
+  }
+
+  private Set<String> workUnderWay(Connection connection) throws SQLException {
+    try {
+      return database.workUnderWay(connection);
+    } catch (SQLException e) {
+      if (!hasExplained) {
+        hasExplained = true;
+        LOG.warn("Values last under 2 s until the database lists its sessions: {}", e.toString());
+      }
+      throw e;
     }
   }
 
