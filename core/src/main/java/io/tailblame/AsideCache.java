@@ -124,9 +124,12 @@ public final class AsideCache {
       return ownsPage ? null : page.beganNanos();
     }
 
-    /** Returns whether its page has left a part out, which a load may have been given. */
-    public boolean isPageThin() {
-      return page.isThin();
+    /**
+     * Returns whether a load may lack a part: its page has left one out, or its thread has read
+     * such a part of any page since its own began.
+     */
+    public boolean mayLackAPart() {
+      return page.isThin() || Part.wasGapReadSince(page.beganNanos());
     }
 
     /** Returns the key's entry, if there is a fresh one. */

@@ -1,6 +1,8 @@
 package io.tailblame;
 
+import io.tailblame.time.Clock;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a lookup that its page may go without. It is one of three things: a value, "not
@@ -11,15 +13,42 @@ import java.util.Optional;
  * @param <V> the type of the value
  */
 public record Part<V>(Optional<V> value, boolean isLeftOut) {
+  /** When the thread last read a part that was left out, whichever page that came from. */
+  private static final ThreadLocal<@Nullable Long> GAP_READ_NANOS = new ThreadLocal<>();
+
   public Part {
     if (isLeftOut && value.isPresent()) {
       throw new IllegalArgumentException("a part that was left out has no value");
     }
   }
 
+  @Override
+  public Optional<V> value() {
+    noteRead();
+    return value;
+  }
+
+  @Override
+  public boolean isLeftOut() {
+    noteRead();
+    return isLeftOut;
+  }
+
   /** Returns whether the backend answered that it has no such key. */
   public boolean isNotFound() {
-    return !isLeftOut && value.isEmpty();
+    return !isLeftOut() && value.isEmpty();
+  }
+
+  private void noteRead() {
+    if (isLeftOut) {
+      GAP_READ_NANOS.set(Clock.SYSTEM.nanos());
+    }
+  }
+
+  /** Returns whether the thread has read a part that was left out, at or after an instant. */
+  static boolean wasGapReadSince(long nanos) {
+    Long readNanos = GAP_READ_NANOS.get();
+    return readNanos != null && readNanos >= nanos;
   }
 
   static <V> Part<V> answered(Optional<V> value) {

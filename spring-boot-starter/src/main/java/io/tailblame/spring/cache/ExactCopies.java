@@ -6,6 +6,7 @@ import com.esotericsoftware.kryo.Kryo;
 import com.esotericsoftware.kryo.Serializer;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
+import io.tailblame.Part;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.Arrays;
@@ -34,6 +35,9 @@ final class ExactCopies {
 
     @Override
     public void write(Kryo kryo, Output out, Object record) {
+      if (record instanceof Part<?> part) {
+        var unused = part.isLeftOut(); // A part must know that it was read.
+      }
       fields.forEach(field -> kryo.writeClassAndObject(out, getField(field, record)));
     }
 

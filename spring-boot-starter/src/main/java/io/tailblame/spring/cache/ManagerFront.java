@@ -90,7 +90,7 @@ final class ManagerFront implements MethodInterceptor {
       if (apps == null || isNothing(apps) || !serves(name, apps)) {
         return manager.getCache(name);
       }
-      ServedStore store = new ServedStore(apps, () -> caches.backendOf(name));
+      ServedStore store = new ServedStore(apps, caches.copies, () -> caches.backendOf(name));
       known = served.computeIfAbsent(name, it -> new Served(apps, PlainKinds.over(store, apps)));
     }
     CallScope.noteServed();

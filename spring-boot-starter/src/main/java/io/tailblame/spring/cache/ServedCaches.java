@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -45,6 +44,7 @@ final class ServedCaches {
   private static final String JCACHE_SOURCE = "jCacheOperationSource";
 
   final AppAnnotations annotations;
+  final KnownCopies copies;
 
   private final ConfigurableListableBeanFactory beans;
   private final CacheableProperties properties;
@@ -68,6 +68,9 @@ final class ServedCaches {
     this.beans = beans;
     this.properties = properties;
     annotations = new AppAnnotations(beans, source);
+    copies =
+        new KnownCopies(
+            properties.caches().keySet(), call -> filledBy(AppAnnotations.typeOf(call)));
     interceptor = SingletonSupplier.of(() -> beans.getBean(CacheInterceptor.class));
     named = SingletonSupplier.of(() -> namesIn(annotations.all(/* mayMakeBeans= */ false)));
   }
@@ -212,7 +215,11 @@ final class ServedCaches {
     Set<String> names = namesIn(found);
     named = () -> names;
     proven.requireDeclared();
-    requireDeclaredPuts(found);
+    copies.start(
+        annotations.types(/* mayMakeBeans= */ true).values().stream()
+            .flatMap(type -> filledBy(type).stream())
+            .toList(),
+        namesIn(only(CachePutOperation.class, found)));
     RenewalSurvey survey = new RenewalSurvey(beans, found, this);
     Backends open = beans.getBean(Backends.class);
     open.start(names, survey, proven, beans);
@@ -229,16 +236,14 @@ final class ServedCaches {
     }
   }
 
-  /** A served cache keeps no put, so one that no method fills must be known to hold copies. */
-  private void requireDeclaredPuts(List<AppAnnotations.Found> found) {
-    Set<String> unread = new TreeSet<>(namesIn(only(CachePutOperation.class, found)));
-    unread.removeAll(namesIn(only(CacheableOperation.class, found)));
-    unread.removeAll(properties.caches().keySet());
-    if (!unread.isEmpty()) {
-      throw new IllegalStateException(
-          "@CachePut names the caches %1$s, but no @Cacheable does, so tailblame cannot tell what they hold. For one that holds data of its own, such as login codes, set %2$s.caches.NAME.enabled=false, which leaves it with no bound. For one that holds only copies, set it to true, and each put then evicts"
-              .formatted(unread, PREFIX));
-    }
+  /** Returns the served caches that a class's cached methods fill. */
+  private List<String> filledBy(Class<?> type) {
+    return Stream.concat(
+            annotations.operationsOf(type).stream()
+                .filter(CacheableOperation.class::isInstance)
+                .flatMap(this::namesOf),
+            AppAnnotations.jCacheResultsOf(type).stream())
+        .toList();
   }
 
   private static List<AppAnnotations.Found> only(Class<?> type, List<AppAnnotations.Found> found) {

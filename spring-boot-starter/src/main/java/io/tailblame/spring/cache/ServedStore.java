@@ -26,6 +26,7 @@ import org.springframework.cache.Cache;
 final class ServedStore extends AbstractMap<Object, Object>
     implements ConcurrentMap<Object, Object> {
   private final Cache apps;
+  private final KnownCopies copies;
   private final Supplier<@Nullable TailblameCache> backend;
 
   /**
@@ -35,15 +36,20 @@ final class ServedStore extends AbstractMap<Object, Object>
    * @param backend gives null if it is too early in the app's start. The cache is then cleared
    *     later.
    */
-  ServedStore(Cache apps, Supplier<@Nullable TailblameCache> backend) {
+  ServedStore(Cache apps, KnownCopies copies, Supplier<@Nullable TailblameCache> backend) {
     this.apps = apps;
+    this.copies = copies;
     this.backend = backend;
   }
 
   @Override
   public @Nullable Object get(Object key) {
     TailblameCache cache = backend.get();
-    return cache == null ? null : cache.get(key);
+    Object value = cache == null ? null : cache.get(key);
+    if (value == null) {
+      copies.noteLookup(apps.getName());
+    }
+    return value;
   }
 
   @Override
@@ -53,12 +59,14 @@ final class ServedStore extends AbstractMap<Object, Object>
 
   @Override
   public @Nullable Object computeIfAbsent(Object key, Function<? super Object, ?> loader) {
+    copies.noteLookup(apps.getName());
     TailblameCache cache = backend.get();
     return cache == null ? loader.apply(key) : cache.get(key, () -> loader.apply(key));
   }
 
   @Override
   public @Nullable Object put(Object key, Object value) {
+    requireCopies(key);
     TailblameCache cache = backend.get();
     return cache != null && cache.completeLoad(key, value) ? null : remove(key);
   }
@@ -76,6 +84,9 @@ final class ServedStore extends AbstractMap<Object, Object>
   public @Nullable Object compute(
       Object key, BiFunction<? super Object, ? super @Nullable Object, ?> change) {
     Object value = change.apply(key, get(key));
+    if (value != null) {
+      requireCopies(key);
+    }
     remove(key);
     return value;
   }
@@ -88,11 +99,13 @@ final class ServedStore extends AbstractMap<Object, Object>
 
   @Override
   public @Nullable Object replace(Object key, Object value) {
+    requireCopies(key);
     return remove(key);
   }
 
   @Override
   public boolean replace(Object key, Object expected, Object value) {
+    requireCopies(key);
     return remove(key, expected);
   }
 
@@ -113,6 +126,16 @@ final class ServedStore extends AbstractMap<Object, Object>
   public void clear() {
     announce(CacheKey.EVERY_KEY);
     apps.clear();
+  }
+
+  /** A put that is refused may still follow a write, so it evicts. */
+  private void requireCopies(Object key) {
+    try {
+      copies.requireForPut(apps.getName());
+    } catch (IllegalStateException refused) {
+      remove(key);
+      throw refused;
+    }
   }
 
   private void announce(String change) {

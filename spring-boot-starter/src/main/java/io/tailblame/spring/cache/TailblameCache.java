@@ -287,12 +287,15 @@ final class TailblameCache {
   }
 
   private void store(OpenLoad load, Object value, long span) {
-    if (load.lookup.isPageThin()) {
+    if (load.asOfNanos() == OpenLoad.UNDATED) {
+      return;
+    }
+    byte[] encoded = codec.encode(load.key, value); // This reads each part that is in the value.
+    if (load.lookup.mayLackAPart()) {
       explain(
-          "stores nothing that is loaded for a page which has left a part out",
+          "stores nothing that is loaded for a page which has met a part that was left out",
           "the value may lack that part");
-    } else if (load.asOfNanos() != OpenLoad.UNDATED) {
-      byte[] encoded = codec.encode(load.key, value);
+    } else {
       load.succeed(encoded);
       entries.store(load.key.text(), encoded, load.asOfNanos(), span);
     }

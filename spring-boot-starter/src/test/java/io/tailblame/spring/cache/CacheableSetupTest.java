@@ -2,6 +2,7 @@ package io.tailblame.spring.cache;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.Codec;
 import io.tailblame.Page;
@@ -9,18 +10,29 @@ import io.tailblame.Part;
 import io.tailblame.Tailblame;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import javax.cache.annotation.CacheDefaults;
+import javax.cache.annotation.CacheResult;
+import javax.cache.annotation.CacheValue;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 import org.junitpioneer.jupiter.StdOut;
+import org.springframework.beans.factory.BeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
+import org.springframework.cache.annotation.CacheEvict;
 import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cache.annotation.EnableCaching;
@@ -130,6 +142,147 @@ class CacheableSetupTest {
               assertThat(context.getBean(CacheManager.class).getCache("codes").get("ann").get())
                   .isEqualTo("1234");
             });
+  }
+
+  static class Logins {
+    @CacheEvict(cacheNames = "codes", key = "#p0")
+    public void logIn(String user) {}
+  }
+
+  private static Cache codesOf(BeanFactory beans) {
+    return beans.getBean(CacheManager.class).getCache("codes");
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void noPutIsSilentlyLostInACacheThatOnlyEvictionsName() {
+    enabled
+        .withBean(Logins.class)
+        .run(
+            context -> {
+              Cache codes = codesOf(context);
+              var map = (ConcurrentMap<Object, Object>) codes.getNativeCache();
+              List<ThrowingCallable> puts =
+                  List.of(
+                      () -> codes.put("ann", codes.get("ann") == null ? 1 : 2),
+                      () -> codes.put("bob", "1234"),
+                      () -> codes.putIfAbsent("bob", "1234"),
+                      () -> map.putAll(Map.of("bob", "1234")),
+                      () -> map.merge("bob", 1, (old, one) -> one),
+                      () -> map.compute("bob", (user, old) -> 1),
+                      () -> map.replace("bob", 1),
+                      () -> map.replace("bob", 1, 2));
+
+              context.getBean(Logins.class).logIn("ann");
+              assertThat(codes.get("cy", () -> "a copy")).isEqualTo("a copy");
+              puts.forEach(put -> assertThatThrownBy(put).hasMessageContaining("[codes]"));
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeclaredCacheThatOnlyEvictionsNameTakesPuts(boolean holdsCopies) {
+    enabled
+        .withBean(Logins.class)
+        .withPropertyValues("tailblame.cacheable.caches.codes.enabled=" + holdsCopies)
+        .run(
+            context -> {
+              codesOf(context).put("ann", "1234");
+
+              assertThat(codesOf(context).get("ann") == null).isEqualTo(holdsCopies);
+            });
+  }
+
+  static class EarlyCodes {
+    EarlyCodes(CacheManager caches) {
+      caches.getCache("codes").put("ann", "1234");
+    }
+  }
+
+  @Test
+  void aPutThatWouldBeLostAsTheAppStartsStopsIt() {
+    enabled
+        .withBean(Logins.class)
+        .withBean(EarlyCodes.class)
+        .run(context -> assertThat(context).getFailure().hasMessageContaining("[codes]"));
+  }
+
+  static class StandardCodes {
+    @javax.cache.annotation.CachePut(cacheName = "codes")
+    public void issue(String user, @CacheValue String code) {}
+  }
+
+  @CacheDefaults(cacheName = "codes")
+  static class StandardLookups {
+    @CacheResult
+    public String find(String user) {
+      return "1234";
+    }
+  }
+
+  @Test
+  void jCachesPutIsRefusedUnlessOneOfItsResultsFillsTheCache() {
+    enabled
+        .withBean(StandardCodes.class)
+        .run(
+            context ->
+                assertThatThrownBy(() -> context.getBean(StandardCodes.class).issue("ann", "1"))
+                    .hasMessageContaining("[codes]"))
+        .withBean(StandardLookups.class)
+        .run(
+            context -> {
+              context.getBean(StandardCodes.class).issue("ann", "1");
+
+              assertThat(context.getBean(StandardLookups.class).find("ann")).isEqualTo("1234");
+            });
+  }
+
+  /** Gives a test an app, and an unread part that a closed page has left out. */
+  private static void withAPartLeftOut(BiConsumer<Shop, Part<String>> test) {
+    try (Shop shop =
+        Shop.withNoDatabase(
+            "tailblame.pages[0].name=product", "tailblame.pages[0].optional.tips=5ms")) {
+      Tailblame cache = shop.context().getBean(Tailblame.class);
+      var hung = cache.backend("tips", Codec.utf8()).buildAsync(keys -> new CompletableFuture<>());
+      test.accept(shop, hung.getPart("17"));
+    }
+  }
+
+  record Tipped(List<Part<String>> tips) {}
+
+  @Test
+  @SuppressWarnings("try")
+  void aValueIsNotStoredIfItIsMadeFromAPartThatAnotherPageLeftOut() {
+    withAPartLeftOut(
+        (shop, tip) -> {
+          var unused = shop.sales().find(1, () -> tip.value().orElse("thin"));
+          unused = shop.sales().find(2, () -> tip.isNotFound() ? "absent" : "thin");
+          var unusedTipped = shop.sales().find(3, () -> new Tipped(List.of(tip)));
+          try (Page page = shop.context().getBean(Tailblame.class).openPage();
+              Page.Binding binding = page.bind()) {
+            String readBefore = tip.isLeftOut() ? "thin" : "whole";
+            unused = shop.sales().find(4, () -> readBefore);
+          }
+
+          for (int id = 1; id <= 4; id++) {
+            assertThat(shop.sales().<Object>find(id, () -> "whole")).isEqualTo("whole");
+            assertThat(shop.sales().<Object>find(id, () -> "again")).isEqualTo("whole");
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing ties text that another thread took from a part to that part",
+      withExceptions = AssertionError.class)
+  void aValueIsNotStoredIfAnotherThreadReadAnotherPagesPartForIt() {
+    withAPartLeftOut(
+        (shop, tip) -> {
+          String text = supplyAsync(() -> tip.value().orElse("thin")).join();
+          var unused = shop.sales().find(1, () -> text);
+
+          assertThat(shop.sales().find(1, () -> "whole")).isEqualTo("whole");
+        });
   }
 
   @ParameterizedTest
