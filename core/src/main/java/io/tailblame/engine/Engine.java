@@ -328,8 +328,18 @@ public final class Engine implements AutoCloseable {
 
   /** Returns everything counted since the engine started. */
   public Measurements measure() {
-    backends.values().forEach(backend -> backend.recorder.feedAge(backend.feedAgeNanos()));
+    noteFeedAges();
     return recorder.measure(store, scheduler.nanos());
+  }
+
+  /** See {@link Recorder#totals}. It is quick enough for the thread that serves pages. */
+  public Measurements totals() {
+    noteFeedAges();
+    return recorder.totals(store, scheduler.nanos());
+  }
+
+  private void noteFeedAges() {
+    backends.values().forEach(backend -> backend.recorder.feedAge(backend.feedAgeNanos()));
   }
 
   /** See {@link Recorder#longPagesLessShort}. */

@@ -3,6 +3,7 @@ package io.tailblame.internal.stats;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -267,6 +268,15 @@ public final class BackendRecorder {
             homeKeys.bytesByHeat(),
             copyKeys.bytesByHeat());
     expire(itsShadow, nowNanos);
+    return measurements(usage, series);
+  }
+
+  /** Returns its measurements with every series empty. */
+  BackendMeasurements totals(Usage usage) {
+    return measurements(usage, Collections.nCopies(Series.values().length, Counts.NONE));
+  }
+
+  private BackendMeasurements measurements(Usage usage, List<Counts> series) {
     return new BackendMeasurements(
         opening, counts.sums(0, COUNTERS), series, usage, feedAgeNanos, conditions);
   }

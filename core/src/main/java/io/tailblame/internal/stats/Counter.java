@@ -141,6 +141,8 @@ public enum Counter {
    */
   SLOW_PAGES_ON_SHARED_CONNECTIONS;
 
+  private final String label = name().toLowerCase(Locale.ROOT);
+
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
   public int index() {
@@ -149,7 +151,7 @@ public enum Counter {
 
   /** Returns its name for an operator, such as {@code peer_asks}. */
   public String label() {
-    return name().toLowerCase(Locale.ROOT);
+    return label;
   }
 
   /** Returns whether it rises in a calm fleet. The others are marked in the fleet's timeline. */

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,13 +119,28 @@ public final class Recorder {
       backends.values().forEach(BackendRecorder::closeShadow);
       shadow = shared;
     }
+    return measurements(
+        store,
+        usage,
+        (backend, held) -> backend.measure(held, store.capacityBytes(), shared, nowNanos),
+        nowNanos);
+  }
+
+  /** Does the same without the backends' {@link Series}, which take most of the time. */
+  public synchronized Measurements totals(Store store, long nowNanos) {
+    collect();
+    return measurements(store, store.usage(), BackendRecorder::totals, nowNanos);
+  }
+
+  private Measurements measurements(
+      Store store,
+      Map<String, Usage> usage,
+      BiFunction<BackendRecorder, Usage, BackendMeasurements> ofBackend,
+      long nowNanos) {
     Map<String, BackendMeasurements> measured = new HashMap<>();
     backends.forEach(
         (name, backend) ->
-            measured.put(
-                name,
-                backend.measure(
-                    usage.getOrDefault(name, UNUSED), store.capacityBytes(), shared, nowNanos)));
+            measured.put(name, ofBackend.apply(backend, usage.getOrDefault(name, UNUSED))));
     Map<String, KindMeasurements> kinds = new HashMap<>();
     listed.forEach((name, kind) -> kinds.put(name, kind.measure()));
     return new Measurements(

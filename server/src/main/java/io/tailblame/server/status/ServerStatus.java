@@ -62,8 +62,9 @@ public record ServerStatus(
     static BackendTotals of(BackendMeasurements backend) {
       Map<String, Long> counts = new TreeMap<>();
       for (Counter counter : Counter.values()) {
-        if (counter.isShown() && backend.count(counter) > 0) {
-          counts.put(counter.label(), backend.count(counter));
+        long count = counter.isShown() ? backend.count(counter) : 0;
+        if (count > 0) {
+          counts.put(counter.label(), count);
         }
       }
       Map<String, String> conditions = new TreeMap<>();
@@ -96,7 +97,7 @@ public record ServerStatus(
 
   public static ServerStatus of(
       String id, Engine engine, Clients clients, long peerBytesSent, long zoneBytesSent) {
-    Measurements now = engine.measure();
+    Measurements now = engine.totals();
     Map<String, BackendTotals> backends = new TreeMap<>();
     now.backends().forEach((name, backend) -> backends.put(name, BackendTotals.of(backend)));
     return new ServerStatus(
