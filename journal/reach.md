@@ -98,3 +98,8 @@ A backend's delay is now excused if it is under 1.5 times the other backends' me
 
 In those six, a hop took 3 to 5 ms with cores to spare, and 10 to 42 ms without. The whole Black Friday had 7.6% misses with this rule, against 6.0% in an earlier run that skipped nothing.
 `peak` on 32 quiet cores had 4.9%, so the rule left it alone.
+
+## Small copies, whenever a server is busy
+
+Small copies were all offered only while the fleet skipped some hop, which is rare. But they cost fetches only in fleets that are short of memory and not of processor time, and those ask peers for 500 to 1,600 keys a second.
+So each server now decides from its own rate of asks, and the directive's part in that is gone.

@@ -208,8 +208,8 @@ public final class Backend {
   }
 
   /** Takes the controller's word. See {@link PooledBackend#limitReach}. */
-  public void limitReach(Reach reach, boolean fleetSavesHops) {
-    pooled.limitReach(reach, fleetSavesHops, scheduler.nanos());
+  public void limitReach(Reach reach) {
+    pooled.limitReach(reach, scheduler.nanos());
   }
 
   /** Says whether this server may refuse pages to shorten a queue that it finds at the backend. */

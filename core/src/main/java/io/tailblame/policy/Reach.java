@@ -18,6 +18,9 @@ public record Reach(float onServer, float inCell) {
   /** Every miss goes as far as its fleet home. */
   public static final Reach FLEET = new Reach(0, 0);
 
+  /** The keys from this place on make every hop, to show what each is worth. */
+  public static final float MOST_SKIPPED = 15 / 16f;
+
   private static final int PLACES = 1 << 16;
 
   public Reach {
@@ -33,6 +36,11 @@ public record Reach(float onServer, float inCell) {
 
   public boolean leavesCell(Key key) {
     return placeOf(key) >= inCell;
+  }
+
+  /** Returns whether a key is one of those that make every hop. */
+  public static boolean isSample(Key key) {
+    return placeOf(key) >= MOST_SKIPPED;
   }
 
   private static float placeOf(Key key) {

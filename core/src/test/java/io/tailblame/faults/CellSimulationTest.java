@@ -260,7 +260,7 @@ class CellSimulationTest {
     float inCell = random.nextFloat();
     var reach = new Reach(inCell * random.nextFloat(), inCell);
     Origin origin = any(origins);
-    server.host.run(() -> server.backend(origin).limitReach(reach, true));
+    server.host.run(() -> server.backend(origin).limitReach(reach));
   }
 
   @ParameterizedTest(name = "seed {0}")

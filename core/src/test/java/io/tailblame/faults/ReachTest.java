@@ -74,7 +74,7 @@ class ReachTest {
   }
 
   private void limit(Reach reach) {
-    fleet.servers.values().forEach(server -> server.backend(origin).limitReach(reach, true));
+    fleet.servers.values().forEach(server -> server.backend(origin).limitReach(reach));
   }
 
   private List<Read> readEverywhere() {

@@ -80,8 +80,6 @@ final class ReachPlanner {
   private static final double KEYS_A_SECOND = 1 / 32.0;
   private static final double VERY_POOR_KEYS_A_SECOND = 1 / 8.0;
 
-  private static final double MOST_SKIPPED = 15 / 16.0;
-
   /** One backend's hops of one kind. */
   private static final class Hop {
     private double asks;
@@ -105,7 +103,9 @@ final class ReachPlanner {
     void move(double poor, double seconds) {
       double step = seconds * (savesUnder(VERY_POOR) ? VERY_POOR_KEYS_A_SECOND : KEYS_A_SECOND);
       skipped =
-          savesUnder(poor) ? Math.min(MOST_SKIPPED, skipped + step) : Math.max(0, skipped - step);
+          savesUnder(poor)
+              ? Math.min(Reach.MOST_SKIPPED, skipped + step)
+              : Math.max(0, skipped - step);
     }
   }
 

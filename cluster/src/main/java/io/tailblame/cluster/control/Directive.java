@@ -52,7 +52,7 @@ public record Directive(
     if (leads > 0) {
       for (Backend backend : engine.backends()) {
         backend.grant(grants.get(backend.name()));
-        backend.limitReach(reaches.getOrDefault(backend.name(), Reach.FLEET), !reaches.isEmpty());
+        backend.limitReach(reaches.getOrDefault(backend.name(), Reach.FLEET));
       }
     }
   }

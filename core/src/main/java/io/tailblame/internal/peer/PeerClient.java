@@ -9,6 +9,7 @@ import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Trust;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Tier;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class PeerClient {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
 
+  /** From this many keys a second, asks take a tenth of a core. See journal/reach.md. */
+  private static final double BUSY_KEYS_A_SECOND = 2000;
+
+  private static final int TICKS_SMOOTHED = 8;
+
   private final Members members;
   private final PeerNetwork network;
   private final Frame frame;
@@ -39,6 +45,8 @@ final class PeerClient {
   private boolean watching;
   private long watchDueNanos;
   private long stalledNanos;
+  private int keysSinceTick;
+  private double keysASecond;
 
   /** When the latest ask that any peer has acknowledged was sent. */
   private long overtakenNanos;
@@ -60,6 +68,7 @@ final class PeerClient {
 
   void askHome(Peer home, Search search, long nowNanos) {
     search.pooled.recorder.count(Counter.PEER_ASKS);
+    keysSinceTick++;
     ask(search.skipsCaches() ? MessageKind.SECOND_ASK : MessageKind.ASK, home, search, nowNanos);
   }
 
@@ -205,6 +214,7 @@ final class PeerClient {
               && ask.kind == MessageKind.ASK
               && search.leftBy != Leg.WITNESS
               && search.takes(arrival)
+              && search.pooled.tierOf(search.key) == Tier.HOME
               && search.pooled.passesOverCellCopy(search.key);
       if (passedOver) {
         search.pooled.freshness.disk().offer(search.key, arrival);
@@ -238,6 +248,12 @@ final class PeerClient {
 
   void tick(long nowNanos) {
     asks.sweep(nowNanos);
+    keysASecond += (keysSinceTick * 1e9 / StallHistory.TICK_NANOS - keysASecond) / TICKS_SMOOTHED;
+    keysSinceTick = 0;
+  }
+
+  boolean isBusy() {
+    return keysASecond >= BUSY_KEYS_A_SECOND;
   }
 
   /** Looks for peers that have fallen silent, and for searches that are overdue. */

@@ -175,6 +175,9 @@ final class PeerServer {
       backend.recorder.peerLookup(key.hash(), hit ? out.sizeBytes() : -1);
     }
     backend.recorder.hopServed(need.leg() != Leg.HOME, hit || backend.fetcher().isFetching(key));
+    if (cellCopy && need.leg() == Leg.HOME) {
+      backend.cellHop.stoppedHere(key, hit);
+    }
     if (hit) {
       found(request, backend, key, entry);
       if (!out.isPacked()) {

@@ -404,8 +404,10 @@ public final class Pool implements Pooling {
 
     spares.tick();
     drops.tick(nowNanos);
-    backends.all.forEach(
-        backend -> backend.redundancy.tick(members.peers().size() + 1, members.hasOtherCells()));
+    for (PooledBackend backend : backends.all) {
+      backend.redundancy.tick(members.peers().size() + 1, members.hasOtherCells());
+      backend.savingHops = client.isBusy();
+    }
     advance(nowNanos, dispatch);
   }
 

@@ -54,6 +54,7 @@ public final class PooledBackend implements KeyHomes {
   final Clock clock;
   final RetryBudget retries = new RetryBudget();
   final Redundancy redundancy;
+  final CellHop cellHop = new CellHop();
   final Donors donors = new Donors();
 
   /** The pool that last named it to peers, even if its misses do not go through that. */
@@ -71,10 +72,13 @@ public final class PooledBackend implements KeyHomes {
   private final Fetcher fetcher;
   private volatile @Nullable Pooling pool;
   private volatile Reach reach = Reach.FLEET;
-  private volatile boolean savingHops;
+
   private volatile long reachSetNanos;
 
   private volatile boolean hasUntoldDrops;
+
+  /** Whether this server asks its peers so often that hops take much of its processor time. */
+  volatile boolean savingHops;
 
   /** Takes what makes the backend's fetcher, which needs to know of this object in turn. */
   public PooledBackend(
@@ -130,22 +134,16 @@ public final class PooledBackend implements KeyHomes {
     return savingHops && sizeBytes <= SMALL_COPY_BYTES;
   }
 
-  /**
-   * Sets how far its misses travel, for the next few seconds.
-   *
-   * @param fleetSavesHops whether the fleet is spending fetches, of any backend, to save hops
-   */
-  public void limitReach(Reach next, boolean fleetSavesHops, long nowNanos) {
+  /** Sets how far its misses travel, for the next few seconds. */
+  public void limitReach(Reach next, long nowNanos) {
     reachSetNanos = nowNanos;
     reach = next;
-    savingHops = fleetSavesHops;
   }
 
   /** Lets misses travel all the way again, if no controller has renewed the limit. */
   public void lapseReach(long nowNanos) {
     if (nowNanos - reachSetNanos > REACH_LASTS_NANOS) {
       reach = Reach.FLEET;
-      savingHops = false;
     }
   }
 

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each of those servers {@linkplain Search#stopsAtDisk tries its disk} before the miss goes on.
  *
- * <p>A server that finds itself next skips that hop. A place that declines or is silent has cost
- * the backend nothing, so the miss moves to the next in rank, where the rest of the fleet's misses
- * of the key meet it again.
+ * <p>A server that finds itself next skips that hop, and so does a miss whose {@linkplain CellHop
+ * cell seldom has its key}. A place that declines or is silent has cost the backend nothing, so the
+ * miss moves to the next in rank, where the rest of the fleet's misses of the key meet it again.
  *
  * <p>A server may be the fleet's first only because a better one is absent. It cannot tell a dead
  * server from a cut link, and need not: before it fetches, it asks a <em>witness</em>, which is in
@@ -69,7 +69,10 @@ final class Route implements Setback.Listener {
     Leg came = search.cameBy();
     Peer home = came == Leg.START ? homeFor(search, nowNanos) : null;
     if (home != null) {
-      return ask(home, search.isRetry() ? Leg.LAST : Leg.HOME, search, nowNanos);
+      Peer beyond = straightTo(search);
+      return beyond != null
+          ? ask(beyond, Leg.FLEET, search, nowNanos)
+          : ask(home, search.isRetry() ? Leg.LAST : Leg.HOME, search, nowNanos);
     }
     Homes fleet = members.homes().of(search.pooled, search.key);
     if (fleet == fleet.cell || came == Leg.LAST || search.isRetry() || search.skipsCaches()) {
@@ -100,6 +103,16 @@ final class Route implements Setback.Listener {
       return members.homeOf(search.key, search.tried());
     }
     return home;
+  }
+
+  /** Returns the fleet home, if a first try skips its cell's home. In trouble, none does. */
+  private @Nullable Peer straightTo(Search search) {
+    if (!search.pooled.cellHop.isSkippedBy(search.key) || search.asked || search.isRetry()) {
+      return null;
+    }
+    Homes fleet = members.homes().of(search.pooled, search.key);
+    Peer first = fleet.isWhole() && !search.skipsCaches() ? fleet.first(search.key) : null;
+    return first == null || first.inCell ? null : first;
   }
 
   /** A search that began in this cell has already passed over any better server of the cell. */
