@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Promise;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.Fleet;
@@ -110,6 +111,7 @@ public final class StatusClient {
     return trust == null
         ? null
         : SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
             .trustManager(trust.toFile())
             .endpointIdentificationAlgorithm("HTTPS")
             .build();

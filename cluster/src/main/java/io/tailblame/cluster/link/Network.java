@@ -28,7 +28,6 @@ import java.net.UnknownHostException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -133,16 +132,21 @@ public final class Network implements AutoCloseable {
    * @throws UncheckedIOException if the port is taken
    */
   public Bound bind(Address address, Consumer<Channel> setUp) {
-    return bind(loops, clientHandshakes, address, setUp);
+    return bind(loops, child -> security.secureAccepted(child, clientHandshakes), address, setUp);
+  }
+
+  /** Listens as {@link #bind} does, for clients of pages. */
+  public Bound bindForPages(Address address, Consumer<Channel> setUp) {
+    return bind(loops, child -> security.securePages(child, clientHandshakes), address, setUp);
   }
 
   Bound bindForLinks(EventLoopGroup on, Address address, Consumer<Channel> setUp) {
-    return bind(on, linkHandshakes, address, setUp);
+    return bind(on, child -> security.secureAccepted(child, linkHandshakes), address, setUp);
   }
 
   @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
   private Bound bind(
-      EventLoopGroup on, Executor handshakes, Address address, Consumer<Channel> setUp) {
+      EventLoopGroup on, Consumer<Channel> secure, Address address, Consumer<Channel> setUp) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(on)
@@ -158,7 +162,7 @@ public final class Network implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel child) {
-                    security.secureAccepted(child, handshakes);
+                    secure.accept(child);
                     setUp.accept(child);
                   }
                 })

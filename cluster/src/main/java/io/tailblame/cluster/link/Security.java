@@ -105,7 +105,14 @@ public final class Security {
   /** Starts an accepted connection's pipeline with TLS, if that is on. */
   void secureAccepted(Channel channel, Executor handshakes) {
     if (tls != null) {
-      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes));
+      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes, /* forPages= */ false));
+    }
+  }
+
+  /** Does so for a client of pages, which may then agree on HTTP/2 in its handshake. */
+  void securePages(Channel channel, Executor handshakes) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes, /* forPages= */ true));
     }
   }
 

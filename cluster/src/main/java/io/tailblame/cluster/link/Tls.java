@@ -5,9 +5,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -28,7 +32,15 @@ public final class Tls {
   /** While a handshake waits its turn, Netty would keep all that the other end cares to send. */
   private static final int MAX_UNREAD_BYTES = 128 << 10;
 
-  private record Contexts(SslContext listening, SslContext dialling) {}
+  private static final ApplicationProtocolConfig HTTP_IF_ASKED =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          ApplicationProtocolNames.HTTP_2,
+          ApplicationProtocolNames.HTTP_1_1);
+
+  private record Contexts(SslContext listening, SslContext dialling, SslContext pages) {}
 
   private final Supplier<Contexts> contexts;
 
@@ -51,7 +63,8 @@ public final class Tls {
    */
   public static Tls fromPem(Path certificate, Path privateKey, Path trusted) {
     try {
-      SslContext listening = withKey(certificate, privateKey).build();
+      SslContextBuilder server = withKey(certificate, privateKey);
+      SslContext listening = server.sslProvider(SslProvider.JDK).build();
       SslContext trustingAnyone =
           client().trustManager(InsecureTrustManagerFactory.INSTANCE).build();
       if (handshakeFailure(trustingAnyone, listening, /* checksDates= */ false) != null) {
@@ -66,11 +79,31 @@ public final class Tls {
             "other nodes would refuse %s (%s); give a current certificate that %s covers"
                 .formatted(certificate, refusal, trusted));
       }
-      Contexts both = new Contexts(listening, dialling);
-      return new Tls(() -> both);
+      Contexts all = new Contexts(listening, dialling, forPages(server, trustingAnyone));
+      return new Tls(() -> all);
     } catch (SSLException e) {
       throw new IllegalArgumentException("cannot use " + certificate + ": " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Pages are nearly all the bytes, and BoringSSL encrypts several times as fast as Java does. It
+   * is used if its library is there, and it can serve with this key. See journal/tls-cost.md.
+   */
+  private static SslContext forPages(SslContextBuilder server, SslContext dialling)
+      throws SSLException {
+    server.applicationProtocolConfig(HTTP_IF_ASKED);
+    try {
+      if (OpenSsl.isAvailable()) {
+        SslContext fast = server.sslProvider(SslProvider.OPENSSL).build();
+        if (handshakeFailure(dialling, fast, /* checksDates= */ false) == null) {
+          return fast;
+        }
+      }
+    } catch (SSLException refused) {
+      // Java has just served with the same key.
+    }
+    return server.sslProvider(SslProvider.JDK).build();
   }
 
   private static SslContextBuilder withKey(Path certificate, Path privateKey) {
@@ -88,7 +121,9 @@ public final class Tls {
   }
 
   private static SslContextBuilder client() {
-    return SslContextBuilder.forClient().endpointIdentificationAlgorithm(null);
+    return SslContextBuilder.forClient()
+        .sslProvider(SslProvider.JDK)
+        .endpointIdentificationAlgorithm(null);
   }
 
   /** Shakes hands in memory, and returns why that failed, or null. */
@@ -120,10 +155,12 @@ public final class Tls {
   }
 
   /** Returns a handler that leaves the arithmetic of its handshake to {@code handshakes}. */
-  SslHandler newServerHandler(Channel channel, Executor handshakes) {
+  SslHandler newServerHandler(Channel channel, Executor handshakes, boolean forPages) {
+    Contexts latest = contexts.get();
+    SslContext own = forPages ? latest.pages() : latest.listening();
     AcceptedHandshake handshake = new AcceptedHandshake(channel, handshakes);
     SslHandler handler =
-        new SslHandler(contexts.get().listening().newEngine(channel.alloc()), handshake) {
+        new SslHandler(own.newEngine(channel.alloc()), handshake) {
           @Override
           public void handlerAdded(ChannelHandlerContext context) throws Exception {
             super.handlerAdded(context);

@@ -40,19 +40,9 @@ public final class HttpOpening extends ByteToMessageDecoder {
   public static Function<Connection, Conversation> orElse(
       Function<Connection, Conversation> other) {
     return connection -> {
-      ChannelPipeline pipeline = connection.channel().pipeline();
-      SslHandler tls = pipeline.get(SslHandler.class);
-      if (tls != null) {
-        tls.engine().setHandshakeApplicationProtocolSelector((engine, offered) -> choose(offered));
-      }
-      pipeline.addLast(new HttpOpening(connection));
+      connection.channel().pipeline().addLast(new HttpOpening(connection));
       return other.apply(connection);
     };
-  }
-
-  /** The empty name has the handshake go on with no protocol agreed. */
-  private static String choose(List<String> offered) {
-    return Stream.of("h2", "http/1.1").filter(offered::contains).findFirst().orElse("");
   }
 
   @Override

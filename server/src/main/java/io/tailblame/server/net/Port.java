@@ -18,6 +18,8 @@ import io.tailblame.cluster.link.Network;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import jdk.net.ExtendedSocketOptions;
 
@@ -51,9 +53,17 @@ public final class Port {
    * Starts to listen. {@code setUp} is given each connection, on its event loop, and their number.
    */
   public Port(Network network, Address address, ObjIntConsumer<Channel> setUp) {
+    this(accept -> network.bind(address, accept), setUp);
+  }
+
+  /** Does the same for clients of pages. */
+  public static Port forPages(Network network, Address address, ObjIntConsumer<Channel> setUp) {
+    return new Port(accept -> network.bindForPages(address, accept), setUp);
+  }
+
+  private Port(Function<Consumer<Channel>, Network.Bound> bind, ObjIntConsumer<Channel> setUp) {
     this.bound =
-        network.bind(
-            address,
+        bind.apply(
             child -> {
               accepted.add(child);
               keepAlive(child.config());

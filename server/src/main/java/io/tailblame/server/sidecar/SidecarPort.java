@@ -33,7 +33,7 @@ public final class SidecarPort implements AutoCloseable {
         .toList()
         .forEach(Future::syncUninterruptibly);
     DescriptorTable.growFor(sidecar.limits().connections());
-    this.port = new Port(network, address, this::accept);
+    this.port = Port.forPages(network, address, this::accept);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
