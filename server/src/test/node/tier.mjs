@@ -5,7 +5,6 @@ import { connect, constants } from "node:http2";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import IoRedis from "ioredis";
-import { createClient } from "redis";
 
 const [port, clients, ...sorts] = process.argv.slice(2);
 const host = "127.0.0.1";
@@ -44,10 +43,6 @@ const openers = {
           : Promise.reject(error),
       );
     };
-  },
-  async noderedis() {
-    const client = await createClient({ url: `redis://${host}:${port}` }).connect();
-    return (key) => client.mGet([key]).then(([value]) => Number(value));
   },
   ioredis() {
     const client = new IoRedis(Number(port), host).on("error", () => {});

@@ -4,19 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ByteProcessor;
 import io.tailblame.server.sidecar.Connection;
 import io.tailblame.server.sidecar.Conversation;
 import io.tailblame.server.sidecar.Limits;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Tells by a connection's first bytes whether it speaks HTTP, and then leaves its pipeline. No

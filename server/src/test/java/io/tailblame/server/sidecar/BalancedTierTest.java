@@ -29,9 +29,8 @@ import org.junit.jupiter.api.Test;
 
 /** Servers behind a real HAProxy, and stock clients that keep their connections. */
 class BalancedTierTest {
-  private static final List<String> SORTS =
-      List.of("http1", "http2", "noderedis", "ioredis", "lettuce");
-  private static final int CLIENTS_A_SORT = 20;
+  private static final List<String> SORTS = List.of("http1", "http2", "ioredis", "lettuce");
+  private static final int CLIENTS_A_SORT = 25;
   private static final Duration AGE = Duration.ofSeconds(2);
 
   private final Child haproxy = new Child();
@@ -55,8 +54,8 @@ class BalancedTierTest {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "node", "src/test/node/tier.mjs", "" + haproxy.port(), "" + 4 * CLIENTS_A_SORT));
-    command.addAll(SORTS.subList(0, 4));
+                "node", "src/test/node/tier.mjs", "" + haproxy.port(), "" + 3 * CLIENTS_A_SORT));
+    command.addAll(SORTS.subList(0, 3));
     Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (Lettuces lettuces = new Lettuces(haproxy.port())) {
       awaitBalance();
@@ -80,6 +79,38 @@ class BalancedTierTest {
   }
 
   @Test
+  void nodeRedisReconnectsAfterALossThoughItsConnectionWasDueToMove() throws Exception {
+    Process node =
+        new ProcessBuilder("node", "src/test/node/lost.mjs", "" + startOwnBalancer())
+            .redirectErrorStream(true)
+            .start();
+    try {
+      assertThat(new String(node.getInputStream().readAllBytes(), UTF_8)).isEqualTo("7\n");
+    } finally {
+      node.destroyForcibly();
+    }
+  }
+
+  @Test
+  void lettuceReconnectsAfterALossThoughItHasBeenMoved() {
+    try (RedisClient client = RedisClient.create("redis://127.0.0.1:" + startOwnBalancer())) {
+      var commands = client.connect().sync();
+      long firstId = commands.clientId();
+      await().until(() -> commands.clientId() != firstId);
+      commands.quit();
+      await().ignoreExceptions().until(() -> "7".equals(commands.get("reviews:7")));
+    }
+  }
+
+  /** Starts a server that soon moves its clients to itself, and returns its port. */
+  private int startOwnBalancer() {
+    int port = ports.get(0);
+    var balancing = new Balancing(Duration.ofMillis(300), Address.loopback(port));
+    servers.add(new Rig(balancing, port, rig -> rig.reviews.put("7", "7")));
+    return port;
+  }
+
+  @Test
   void aRedisClientThatCannotBeToldToMoveIsLeftAlone() throws Exception {
     servers.add(new Rig(new Balancing(Duration.ofMillis(1), Address.loopback(1)), 0, rig -> {}));
     RawClient plain = servers.get(0).connect();
@@ -94,6 +125,7 @@ class BalancedTierTest {
     servers.add(new Rig(new Balancing(Duration.ofHours(1), Address.loopback(1)), 0, rig -> {}));
     RawClient client = servers.get(0).connect();
     client.call("HELLO", "3");
+    client.call("CLIENT", "SETINFO", "LIB-NAME", "Lettuce");
     assertThat(client.call("CLIENT", "MAINT_NOTIFICATIONS", "ON")).isEqualTo("+OK");
     client.call("TB.BEGIN");
     servers.get(0).server.drain();
