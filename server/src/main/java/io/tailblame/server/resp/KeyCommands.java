@@ -8,7 +8,9 @@ import io.tailblame.server.sidecar.PageRequest;
 import io.tailblame.server.sidecar.Pages;
 import io.tailblame.server.sidecar.Reply;
 import io.tailblame.server.sidecar.Target;
-import java.util.Arrays;
+import io.tailblame.server.sidecar.Targets;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,19 +69,17 @@ final class KeyCommands {
   void drop(Reply reply) {
     BackendTable backends = connection.sidecar().backends();
     Arguments keys = new Arguments(request, null, false);
-    @Nullable Target[] targets = backends.targets(keys);
-    int wrong = Arrays.asList(targets).indexOf(null);
-    if (wrong >= 0) {
-      out.error(backends.refusal(keys, wrong));
-      return;
-    }
-    for (Target target : targets) {
-      if (target != null) {
-        target.backend().drop(target.key());
+    Targets split = backends.targets(keys);
+    for (int i = 0; i < split.count(); i++) {
+      if (!split.has(i)) {
+        out.error(backends.refusal(keys, i));
+        return;
       }
     }
-    Arrays.stream(targets)
-        .filter(target -> target != null && target.looksLikeGlob())
+    List<Target> targets = IntStream.range(0, split.count()).mapToObj(split::get).toList();
+    targets.forEach(target -> target.backend().drop(target.key()));
+    targets.stream()
+        .filter(Target::looksLikeGlob)
         .findFirst()
         .ifPresentOrElse(this::explainGlob, out::ok);
     reply.hold();

@@ -53,11 +53,11 @@ public final class BackendTable {
     return backends == list;
   }
 
-  /** Splits each key. A key's place is null if it has a {@link #refusal}. */
-  public @Nullable Target[] targets(Keys keys) {
+  /** Splits each key. */
+  public Targets targets(Keys keys) {
     byte[] array = keys.array();
-    @Nullable Target[] targets = new Target[keys.count()];
-    for (int i = 0; i < targets.length; i++) {
+    Targets targets = new Targets(keys.count());
+    for (int i = 0; i < targets.count(); i++) {
       int from = keys.offset(i);
       int to = from + keys.length(i);
       Entry entry = find(array, from, to);
@@ -67,7 +67,7 @@ public final class BackendTable {
             array.length <= MAX_SHARED_BYTES
                 ? Key.wrap(array, from, to - from)
                 : Key.wrap(Arrays.copyOfRange(array, from, to));
-        targets[i] = new Target(entry.backend, key, i);
+        targets.set(i, entry.backend, key);
       }
     }
     return targets;

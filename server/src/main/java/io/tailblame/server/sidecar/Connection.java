@@ -28,13 +28,11 @@ import org.slf4j.LoggerFactory;
  * are for any thread.
  *
  * <p>Everything that can happen to it (input, an answered page, a finished write) leads to {@link
- * #pump}, which sends what is ready and, if there are requests to start and the {@link Outbox} has
- * room, joins the loop's {@link AdmissionQueue}. When there is no room it stops reading, and TCP
- * pushes back on the client.
+ * #pump}. The {@link Sender} then sends what is ready, and the {@link Starter} queues up to start
+ * more. When the {@link Outbox} has no room it stops reading, and TCP pushes back on the client.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in onClosed.
-public final class Connection extends ChannelInboundHandlerAdapter
-    implements AdmissionQueue.Member {
+public final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private static final int READ_AHEAD_BYTES = 64 << 10;
@@ -42,41 +40,23 @@ public final class Connection extends ChannelInboundHandlerAdapter
   /** Closing with input unread resets the connection, and the client may lose our last words. */
   private static final long LINGER_MILLIS = 200;
 
-  /** How long a refusal or a stop waits for a client's first bytes, which tell its protocol. */
-  private static final Duration FIRST_BYTES = Duration.ofMillis(100);
-
   private final Sidecar sidecar;
   private final Channel channel;
   private final boolean stream;
-  private final EventLoop ownLoop;
   private final Account account;
-  private final Arrivals arrivals;
   private final ReplyBuffer out;
   private final Outbox outbox;
-  private final Sender sender;
   private final Pages pages;
-
+  private final Seat seat;
+  private final Sender sender;
+  private final Starter starter;
+  private final Tenure tenure;
+  private final Runnable pump = this::pump;
   private Conversation conversation;
-  private AdmissionQueue queue;
-
-  /** It is on its way to another event loop, and starts nothing until it is there. */
-  private boolean moving;
-
-  /** Its pages overlap. It may never again have none in progress, and be free to move. */
-  private boolean overlaps;
-
-  /** Every request that has arrived whole has been started. */
-  private boolean starved = true;
-
-  private boolean queued;
-
-  /** Requests are waiting for their own connection, which is no fault of the server's. */
-  private boolean blocked;
 
   /** No more input will be taken; what has been taken is still answered. */
   private boolean ending;
 
-  private boolean admitted;
   private boolean refusing;
   private boolean halfClosed;
   private boolean closed;
@@ -93,15 +73,14 @@ public final class Connection extends ChannelInboundHandlerAdapter
     this.sidecar = sidecar;
     this.channel = channel;
     this.stream = stream;
-    this.overlaps = stream;
-    this.ownLoop = channel.eventLoop();
-    this.queue = sidecar.queueOf(ownLoop);
     this.account = new Account(sidecar.clients());
-    this.arrivals = new Arrivals(sidecar, stream ? channel.parent() : channel, stream);
     this.out = new ReplyBuffer(channel.alloc(), this::willHold);
     this.outbox = new Outbox(channel, sidecar, out);
-    this.sender = new Sender(this, outbox);
     this.pages = new Pages(sidecar, out);
+    this.seat = new Seat(this);
+    this.sender = new Sender(this, seat, outbox);
+    this.starter = new Starter(this, seat, outbox, sender);
+    this.tenure = new Tenure(this, seat);
     this.conversation = protocol.apply(this);
   }
 
@@ -119,26 +98,11 @@ public final class Connection extends ChannelInboundHandlerAdapter
 
   private void start() {
     channel.pipeline().addLast(this);
-    admitted = sidecar.clients().admit(this);
+    tenure.apply();
     // Netty tells no handler of a channel that closes between two loops.
-    channel.closeFuture().addListener(done -> onLoop(this::onClosed));
+    channel.closeFuture().addListener(done -> seat.execute(this::onClosed));
     if (channel.pipeline().get(SslHandler.class) == null) {
-      begin();
-    }
-  }
-
-  /** Runs once the client can be spoken to, which is after any TLS handshake. */
-  private void begin() {
-    if (!admitted) {
-      after(FIRST_BYTES, this::turnAway);
-    } else if (!stream) {
-      if (!conversation.authenticated()) {
-        after(sidecar.limits().patience(), this::dropIfUnauthenticated);
-      }
-      after(sidecar.balancing().drawAge(sidecar.clients().connections()), this::retire);
-      if (sidecar.isDraining()) {
-        drain();
-      }
+      tenure.begin();
     }
   }
 
@@ -160,7 +124,7 @@ public final class Connection extends ChannelInboundHandlerAdapter
 
   /** Returns false if it is over the limit on connections, and is about to be refused. */
   public boolean isAdmitted() {
-    return admitted;
+    return tenure.isAdmitted();
   }
 
   /** Changes its protocol, before it has been given any input. */
@@ -170,7 +134,7 @@ public final class Connection extends ChannelInboundHandlerAdapter
 
   /** Keeps it on its own event loop, as its streams must be. */
   public void stayOnLoop() {
-    overlaps = true;
+    seat.fix();
   }
 
   /** Queues what a task writes, after the replies so far. No reply may be a waiting stream. */
@@ -186,6 +150,18 @@ public final class Connection extends ChannelInboundHandlerAdapter
 
   boolean isStream() {
     return stream;
+  }
+
+  Conversation conversation() {
+    return conversation;
+  }
+
+  boolean isEnding() {
+    return ending;
+  }
+
+  void takeNoMoreInput() {
+    ending = true;
   }
 
   boolean isClosed() {
@@ -206,87 +182,33 @@ public final class Connection extends ChannelInboundHandlerAdapter
     if (channel.eventLoop().inEventLoop()) {
       drop("it held the most memory when clients held too much");
     } else {
-      onLoop(this::evict);
+      seat.execute(this::evict);
     }
   }
 
-  /** A client that has yet to speak may have a request on its way, and is given a moment. */
   void drain() {
-    onLoop(
-        () -> {
-          if (arrivals.hasRead()) {
-            guarded(this::leave);
-          } else {
-            after(FIRST_BYTES, this::leave);
-          }
-        });
-  }
-
-  /** A client that can be asked to leave is served until it has, or until the time is up. */
-  private void leave() {
-    if (!ending && conversation.askToLeave(true)) {
-      after(sidecar.leftToFetch(), this::end);
-      pump();
-    } else {
-      end();
-    }
-  }
-
-  private void retire() {
-    if (!ending && conversation.askToLeave(false)) {
-      pump();
-    }
-  }
-
-  /** Runs a task on the connection's loop, following it if it moves meanwhile. */
-  private void onLoop(Runnable task) {
-    channel
-        .eventLoop()
-        .execute(
-            () -> {
-              if (channel.eventLoop().inEventLoop()) {
-                task.run();
-              } else {
-                onLoop(task);
-              }
-            });
-  }
-
-  /** Runs a task later, unless the connection has closed by then. */
-  private void after(Duration delay, Runnable task) {
-    Runnable due = () -> onLoop(() -> guarded(task));
-    Future<?> timer = channel.eventLoop().schedule(due, delay.toNanos(), NANOSECONDS);
-    channel.closeFuture().addListener(done -> timer.cancel(false));
+    seat.execute(() -> tenure.drain(starter.hasReceived()));
   }
 
   @Override
   public void channelRegistered(ChannelHandlerContext unused) {
-    queue = sidecar.queueOf(channel.eventLoop());
-    moving = false;
+    seat.arrived();
     if (halfClosed) {
       HalfClose.keepWritable(channel); // A move clears the socket's flags.
     }
-    guarded(this::pump);
+    guarded(pump);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext unused, Object message) {
     try {
-      if (admitted && !ending && conversation.receive(message)) {
-        starved = false;
-        arrivals.read(queue);
+      if (isAdmitted() && !ending && conversation.receive(message)) {
+        starter.received();
       }
     } finally {
       ReferenceCountUtil.release(message);
     }
-    guarded(admitted ? this::pump : this::turnAway);
-  }
-
-  @Override
-  public void takeTurn() {
-    queued = false;
-    sidecar.placement().waited(sidecar.now() - queue.joinedNanos());
-    guarded(this::startRequests);
+    guarded(isAdmitted() ? pump : tenure::turnAway);
   }
 
   @Override
@@ -298,14 +220,14 @@ public final class Connection extends ChannelInboundHandlerAdapter
     } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
       inputEnded();
     } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      begin();
+      tenure.begin();
     }
   }
 
   /** A client that gives up looks like one that only half closes, and is far more common. */
   private void inputEnded() {
     outbox.countWaitingAsFailed();
-    guarded(admitted ? this::end : this::turnAway);
+    guarded(isAdmitted() ? this::end : tenure::turnAway);
   }
 
   private void onClosed() {
@@ -347,7 +269,7 @@ public final class Connection extends ChannelInboundHandlerAdapter
 
   /** Hears, on any thread, that a streamed reply has more to send. */
   void progressed(Reply reply) {
-    onLoop(
+    seat.execute(
         () -> {
           if (!closed && reply.waiting()) {
             guarded(
@@ -372,7 +294,8 @@ public final class Connection extends ChannelInboundHandlerAdapter
         });
   }
 
-  private void end() {
+  /** Takes no more input, and closes once what it has taken is answered. */
+  void end() {
     ending = true;
     pump();
   }
@@ -404,21 +327,14 @@ public final class Connection extends ChannelInboundHandlerAdapter
       return;
     }
     sender.sendWhatIsReady();
-    endIfOver();
-    moveIfMisplaced();
-    if (!starved && !queued && !moving) {
-      if (blocked) {
-        arrivals.restart();
-      }
-      blocked = !mayStart();
-      if (!blocked) {
-        queued = true;
-        queue.join(this, queue.hasBacklog() ? pages.nextRank(conversation::nextKind) : 0);
-      }
+    starter.stopIfOver();
+    if (seat.isMisplaced() && isAtRest()) {
+      seat.move();
     }
+    starter.queueUp();
     out.rest();
     account.setBuffered(conversation.heldBytes() + outbox.heldBytes());
-    boolean idle = starved && !sender.isSuspended();
+    boolean idle = starter.isStarved() && !sender.isSuspended();
     boolean read = ending || idle || conversation.unstartedBytes() < READ_AHEAD_BYTES;
     if (read != channel.config().isAutoRead()) {
       channel.config().setAutoRead(read);
@@ -429,100 +345,22 @@ public final class Connection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private void endIfOver() {
-    if (conversation.isOver()) {
-      ending = true;
-      starved = true;
-      conversation.clear();
-    }
-  }
-
-  /** It moves only while nothing of its own is with its loop: no turn, page, write or timer. */
-  private void moveIfMisplaced() {
-    EventLoop target = overlaps ? ownLoop : sidecar.placement().loopFor(ownLoop);
-    if (target.inEventLoop() || moving || queued || sender.isSuspended() || ending) {
-      return;
-    }
-    if (outbox.isEmpty() && conversation.authenticated()) {
-      moving = true;
-      channel
-          .deregister()
-          .addListener(
-              done -> {
-                if (!closed && channel.isOpen()) {
-                  target.register(channel);
-                }
-              });
-    }
-  }
-
-  private boolean mayStart() {
-    return !closed
+  private boolean isAtRest() {
+    return !starter.isQueued()
         && !sender.isSuspended()
-        && outbox.hasRoom()
-        && (conversation.mayOverlap() || !outbox.anyWaiting());
+        && !ending
+        && outbox.isEmpty()
+        && conversation.authenticated();
   }
 
-  private void startRequests() {
-    for (boolean first = true;
-        !starved && mayStart() && (first || queue.hasTime());
-        first = false) {
-      long joinedNanos = first ? queue.joinedNanos() : Long.MAX_VALUE;
-      pages.admit(
-          queue,
-          Math.min(joinedNanos, arrivals.readyNanos()),
-          Math.min(joinedNanos, arrivals.deadlinesFromNanos()));
-      try {
-        starved = !startRequest() || conversation.unstartedBytes() == 0;
-      } catch (ProtocolException e) {
-        sidecar.clients().dropped.increment();
-        refuse(Refusal.MALFORMED, String.valueOf(e.getMessage()));
-      }
-      endIfOver();
-      if (conversation.unstartedBytes() == 0) {
-        conversation.clear();
-      }
-    }
-    pump();
-  }
-
-  /** Returns false if the next request has not all arrived. */
-  private boolean startRequest() throws ProtocolException {
-    if (!conversation.next()) {
-      return false;
-    }
-    overlaps |= outbox.anyWaiting();
-    Reply reply = new Reply(this);
-    try {
-      conversation.run(reply);
-      queue.started(reply.waiting() && reply.lookups != null);
-    } finally {
-      outbox.add(reply);
-    }
-    return true;
-  }
-
-  private void refuse(Refusal why, String reason) {
+  /** Queues its last words, and takes no more input. */
+  void refuse(Refusal why, String reason) {
     Reply reply = new Reply(this);
     conversation.refuse(reply, why, reason);
     outbox.add(reply);
     conversation.clear();
     ending = true;
     refusing = true;
-  }
-
-  private void turnAway() {
-    if (!ending) {
-      refuse(Refusal.TOO_MANY_CLIENTS, "max number of clients reached");
-    }
-    pump();
-  }
-
-  private void dropIfUnauthenticated() {
-    if (!ending && !conversation.authenticated()) {
-      refuse(Refusal.UNAUTHENTICATED, "Authentication required, and none came in time.");
-      pump();
-    }
   }
 
   /** Closes without a word, since the client is in the middle of a reply or a request. */

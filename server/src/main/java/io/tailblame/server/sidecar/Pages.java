@@ -75,12 +75,12 @@ public final class Pages {
   private void run(
       PageRequest request, Page page, PageWriter writer, Reply reply, boolean shedding) {
     BackendTable backends = sidecar.backends();
-    @Nullable Target[] targets = backends.targets(request);
+    Targets targets = backends.targets(request);
     boolean fresh = request.fresh();
-    if (targets.length > 1 && !fresh) {
-      warm(targets);
+    if (!fresh) {
+      targets.warmIn(sidecar.engine());
     }
-    long deadlineNanos = page.kind().deadlineOr(longestDeadlineNanos(targets));
+    long deadlineNanos = page.kind().deadlineOr(targets.longestDeadlineNanos());
     Round round = beginRound(page, deadlineNanos, request.mayBeThin(), shedding);
     long dueNanos =
         dueNanos(deadlineNanos > 0 ? deadlineNanos : BackendSettings.MAX_DEADLINE_NANOS);
@@ -92,17 +92,18 @@ public final class Pages {
     out.setRoom(sidecar.limits().replyBytes());
     writer.beginPage();
     boolean anyFailed = false;
-    for (int i = 0; i < targets.length; i++) {
-      Target target = targets[i];
+    for (int i = 0; i < targets.count(); i++) {
       writer.moveTo(i);
       String error =
-          target == null
-              ? backends.refusal(request, i)
-              : lookUp(target, round, fresh, writer, reply);
+          targets.has(i)
+              ? lookUp(targets, i, round, fresh, writer, reply)
+              : backends.refusal(request, i);
       if (error != null) {
         int index = i;
         lookups.failKey(
-            error, () -> target == null ? BackendTable.quote(request, index) : target.name());
+            error,
+            () ->
+                targets.has(index) ? targets.get(index).name() : BackendTable.quote(request, index));
         anyFailed = true;
       }
     }
@@ -145,18 +146,17 @@ public final class Pages {
 
   /** Writes a hit, or leaves a gap for a miss. Returns the key's error if it can do neither. */
   private @Nullable String lookUp(
-      Target target, Round round, boolean fresh, PageWriter writer, Reply reply) {
-    Miss miss =
-        fresh
-            ? round.lookupFresh(target.backend(), target.key())
-            : round.lookup(target.backend(), target.key(), writer);
+      Targets targets, int index, Round round, boolean fresh, PageWriter writer, Reply reply) {
+    Backend backend = targets.backend(index);
+    Key key = targets.key(index);
+    Miss miss = fresh ? round.lookupFresh(backend, key) : round.lookup(backend, key, writer);
     if (miss == null) {
       return writer.acceptValue() ? null : Lookups.TOO_LARGE;
     }
-    if (round.isShed() && !round.isOptional(target.backend())) {
+    if (round.isShed() && !round.isOptional(backend)) {
       return NOT_FETCHED;
     }
-    reply.await(miss, target, out);
+    reply.await(miss, targets.get(index), out);
     return null;
   }
 
@@ -241,32 +241,5 @@ public final class Pages {
       open.close();
       open = null;
     }
-  }
-
-  /**
-   * A hit is two dependent misses of the processor's cache. Done for all keys at once, they
-   * overlap.
-   */
-  private void warm(@Nullable Target[] targets) {
-    Backend[] from = new Backend[targets.length];
-    Key[] keys = new Key[targets.length];
-    int count = 0;
-    for (Target target : targets) {
-      if (target != null) {
-        from[count] = target.backend();
-        keys[count++] = target.key();
-      }
-    }
-    sidecar.engine().warm(from, keys, count);
-  }
-
-  private static long longestDeadlineNanos(@Nullable Target[] targets) {
-    long longestNanos = 0;
-    for (Target target : targets) {
-      if (target != null) {
-        longestNanos = Math.max(longestNanos, target.backend().settings().deadlineNanos());
-      }
-    }
-    return longestNanos;
   }
 }

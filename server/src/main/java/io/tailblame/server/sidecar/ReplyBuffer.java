@@ -150,12 +150,14 @@ public final class ReplyBuffer {
       return;
     }
     seal();
-    ReplyChunks.Chunk warm = ReplyChunks.ofThisThread().lend(bytes);
+    int capacity = Math.max(bytes, nextChunkBytes);
+    ReplyChunks chunks = ReplyChunks.ofThisThread();
+    boolean mayBorrow = capacity <= FIRST_CHUNK_BYTES || chunks.makeSpare();
+    ReplyChunks.Chunk warm = mayBorrow ? chunks.lend(bytes) : null;
     borrowed = warm != null;
     if (warm != null) {
       replaceChunk(warm.buffer(), warm.view());
     } else {
-      int capacity = Math.max(bytes, nextChunkBytes);
       taking.accept(capacity);
       // A pool would round a large value's buffer up, and keep it long after the reply has gone.
       ByteBufAllocator from =

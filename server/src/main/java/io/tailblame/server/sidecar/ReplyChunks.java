@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * The chunks that an event loop's connections write their replies into. For that loop only.
  *
  * <p>The first that is free is lent, so replies mostly go to memory that is in the processor's
- * cache. More are made only when large replies keep theirs while they wait.
+ * cache. More are made only when large replies keep theirs while they wait: fresh memory for such
+ * a reply would cost more than all else that is done for it.
  */
 final class ReplyChunks {
   private static final int BYTES = 2 << 20;
-  private static final int MAX_CHUNKS = 6;
+  private static final int MAX_CHUNKS = 12;
   private static final ThreadLocal<ReplyChunks> OWN = ThreadLocal.withInitial(ReplyChunks::new);
 
   /** The same bytes, as the socket takes them and as the store copies into them. */

@@ -21,6 +21,9 @@ final class SendQueue {
   /** Half of the margin by which a miss fails before the default deadline. */
   private static final long SKIPPING_NANOS = MILLISECONDS.toNanos(25);
 
+  /** Less than this is carried into later turns, since forgetting it costs the loop a turn. */
+  private static final long LITTLE_NANOS = MILLISECONDS.toNanos(2);
+
   private final Clock clock;
   private final Executor nextTurn;
   private final ArrayDeque<Runnable> begun = new ArrayDeque<>();
@@ -50,10 +53,11 @@ final class SendQueue {
     }
     long beganNanos = clock.nanos();
     sendBatch.run();
-    if (skippedNanos == 0) {
+    boolean wasLittle = skippedNanos < LITTLE_NANOS;
+    skippedNanos += clock.nanos() - beganNanos;
+    if (wasLittle && skippedNanos >= LITTLE_NANOS) {
       nextTurn.execute(() -> skippedNanos = 0);
     }
-    skippedNanos += Math.max(1, clock.nanos() - beganNanos);
     return true;
   }
 

@@ -16,6 +16,7 @@ final class Sender {
   private final Connection connection;
   private final Sidecar sidecar;
   private final Channel channel;
+  private final Seat seat;
   private final Outbox outbox;
 
   /** A batch is with Netty, or is waiting in the loop's {@link SendQueue}. */
@@ -24,7 +25,8 @@ final class Sender {
   /** Closes a client that takes too long over a batch, or over all the batches of one reply. */
   private @Nullable Future<?> readTimer;
 
-  Sender(Connection connection, Outbox outbox) {
+  Sender(Connection connection, Seat seat, Outbox outbox) {
+    this.seat = seat;
     this.connection = connection;
     this.sidecar = connection.sidecar();
     this.channel = connection.channel();
@@ -40,7 +42,7 @@ final class Sender {
       if (outbox.nextIsSmall()) {
         send();
       } else if (outbox.nextIsLarge()
-          || !sidecar.sendQueueOf(channel.eventLoop()).skip(this::send)) {
+          || !seat.sendQueue().skip(this::send)) {
         awaitTurn();
       }
     }
@@ -56,8 +58,7 @@ final class Sender {
   private void awaitTurn() {
     suspended = true;
     long joinedNanos = sidecar.now();
-    sidecar
-        .sendQueueOf(channel.eventLoop())
+    seat.sendQueue()
         .join(() -> connection.guarded(() -> resume(joinedNanos)), outbox.midReply());
   }
 

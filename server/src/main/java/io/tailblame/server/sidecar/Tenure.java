@@ -1,0 +1,87 @@
+package io.tailblame.server.sidecar;
+
+import io.tailblame.server.sidecar.Conversation.Refusal;
+import java.time.Duration;
+
+/**
+ * Decides whether one client may stay, and for how long: it may be over the limit on connections,
+ * slow to authenticate, due to move to another server, or here when this server stops. For its
+ * event loop only.
+ */
+final class Tenure {
+  /** How long a refusal or a stop waits for a client's first bytes, which tell its protocol. */
+  private static final Duration FIRST_BYTES = Duration.ofMillis(100);
+
+  private final Connection connection;
+  private final Sidecar sidecar;
+  private final Seat seat;
+  private boolean admitted;
+
+  Tenure(Connection connection, Seat seat) {
+    this.connection = connection;
+    this.sidecar = connection.sidecar();
+    this.seat = seat;
+  }
+
+  void apply() {
+    admitted = sidecar.clients().admit(connection);
+  }
+
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  /** Runs once the client can be spoken to, which is after any TLS handshake. */
+  void begin() {
+    if (!admitted) {
+      seat.after(FIRST_BYTES, this::turnAway);
+    } else if (!connection.isStream()) {
+      if (!connection.conversation().authenticated()) {
+        seat.after(sidecar.limits().patience(), this::refuseIfUnauthenticated);
+      }
+      seat.after(sidecar.balancing().drawAge(sidecar.clients().connections()), this::retire);
+      if (sidecar.isDraining()) {
+        connection.drain();
+      }
+    }
+  }
+
+  /** A client that has yet to speak may have a request on its way, and is given a moment. */
+  void drain(boolean hasSpoken) {
+    if (hasSpoken) {
+      connection.guarded(this::leave);
+    } else {
+      seat.after(FIRST_BYTES, this::leave);
+    }
+  }
+
+  /** A client that can be asked to leave is served until it has, or until the time is up. */
+  private void leave() {
+    if (!connection.isEnding() && connection.conversation().askToLeave(true)) {
+      seat.after(sidecar.leftToFetch(), connection::end);
+      connection.pump();
+    } else {
+      connection.end();
+    }
+  }
+
+  private void retire() {
+    if (!connection.isEnding() && connection.conversation().askToLeave(false)) {
+      connection.pump();
+    }
+  }
+
+  void turnAway() {
+    if (!connection.isEnding()) {
+      connection.refuse(Refusal.TOO_MANY_CLIENTS, "max number of clients reached");
+    }
+    connection.pump();
+  }
+
+  private void refuseIfUnauthenticated() {
+    if (!connection.isEnding() && !connection.conversation().authenticated()) {
+      connection.refuse(Refusal.UNAUTHENTICATED, "Authentication required, and none came in time.");
+      connection.pump();
+    }
+  }
+}
