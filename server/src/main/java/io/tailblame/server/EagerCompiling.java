@@ -1,5 +1,6 @@
 package io.tailblame.server;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -28,6 +29,17 @@ final class EagerCompiling implements AutoCloseable {
   static final String OWN_CODE = "\"io/tailblame/*.*\", \"tailblame/*.*\", \"io/netty/*.*\"";
 
   private boolean inForce;
+
+  /** Returns whether the JVM has several optimising compilers, which a wait would leave idle. */
+  static boolean optimisesInParallel() {
+    var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    try {
+      return options != null
+          && Integer.parseInt(options.getVMOption("CICompilerCount").getValue()) > 2;
+    } catch (IllegalArgumentException anotherJvm) {
+      return false;
+    }
+  }
 
   /** Takes {@link #WHOLE_JVM} or {@link #OWN_CODE}. */
   synchronized void begin(String methods) {

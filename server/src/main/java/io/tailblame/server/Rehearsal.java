@@ -47,7 +47,8 @@ import org.slf4j.LoggerFactory;
  * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
  * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
  *
- * <p>The pages wait for the compiler, so few are needed. {@link #VARIABLE} limits that waiting. See
+ * <p>The pages wait for the compiler, so few are needed. If the JVM has cores for several
+ * optimisers, only the last pages wait. {@link #VARIABLE} limits that waiting. See
  * journal/warm-up.md.
  */
 final class Rehearsal {
@@ -64,6 +65,11 @@ final class Rehearsal {
 
   /** A method is optimised after 1,000 calls, and many are not called in every turn. */
   private static final int TURNS = 2800;
+
+  /**
+   * With several optimisers, so many turns go on without them, and the rest wait for what is left.
+   */
+  private static final int UNWAITED_TURNS = 2000;
 
   /** So many load the code, and are played even past the limit. */
   private static final int FEWEST_TURNS = 800;
@@ -162,31 +168,40 @@ final class Rehearsal {
   }
 
   private void play(Front front, CompletableFuture<Void> formed, long endNanos) throws IOException {
-    try (EagerCompiling eager = new EagerCompiling()) {
-      long leftNanos = endNanos - scheduler.nanos();
-      if (leftNanos > 0) {
-        eager.begin(front.ownsJvm() ? EagerCompiling.WHOLE_JVM : EagerCompiling.OWN_CODE);
-        scheduler.schedule(leftNanos, eager::close);
+    long overNanos = Math.max(endNanos, scheduler.nanos());
+    int unwaitedTurns = EagerCompiling.optimisesInParallel() ? UNWAITED_TURNS : 0;
+    RehearsedStore store = new RehearsedStore();
+    try (store;
+        EagerCompiling eager = new EagerCompiling()) {
+      for (int turn = 0, counted = 0; goesOn(counted, scheduler.nanos() - overNanos); turn++) {
+        if (turn == unwaitedTurns) {
+          waitForCompiler(eager, front, endNanos);
+        }
+        // Misses go to the peer only once the cell has formed.
+        counted += formed.isDone() ? 1 : 0;
+        playTurn(turn, front);
+        if (scheduler.nanos() < endNanos) {
+          store.takeTurn();
+        }
       }
-      sendPages(front, formed, Math.max(endNanos, scheduler.nanos()));
-      if (!stopping && scheduler.nanos() < endNanos) {
-        RehearsedStore.fill();
-      }
+      front.engine().measure().toBytes();
     }
   }
 
-  private void sendPages(Front front, CompletableFuture<Void> formed, long endNanos)
-      throws IOException {
-    for (int turn = 0, counted = 0; goesOn(counted, scheduler.nanos() - endNanos); turn++) {
-      // Misses go to the peer only once the cell has formed.
-      counted += formed.isDone() ? 1 : 0;
-      changes.appendCommitted(Key.of(key()));
-      front.sendUsualPages();
-      if (turn % OTHER_PAGES_ONE_IN == 0) {
-        front.sendOtherPages();
-      }
+  private void waitForCompiler(EagerCompiling eager, Front front, long endNanos) {
+    long leftNanos = endNanos - scheduler.nanos();
+    if (leftNanos > 0) {
+      eager.begin(front.ownsJvm() ? EagerCompiling.WHOLE_JVM : EagerCompiling.OWN_CODE);
+      scheduler.schedule(leftNanos, eager::close);
     }
-    front.engine().measure().toBytes();
+  }
+
+  private void playTurn(int turn, Front front) throws IOException {
+    changes.appendCommitted(Key.of(key()));
+    front.sendUsualPages();
+    if (turn % OTHER_PAGES_ONE_IN == 0) {
+      front.sendOtherPages();
+    }
   }
 
   private static boolean goesOn(int turns, long overNanos) {

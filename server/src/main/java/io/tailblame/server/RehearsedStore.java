@@ -12,25 +12,27 @@ import java.util.SplittableRandom;
  * Rehearses a cache that fills and then evicts. The rehearsed pages' caches are too small for their
  * indexes to grow much, and all of a fleet's real caches fill at about the same time.
  */
-final class RehearsedStore {
+final class RehearsedStore implements AutoCloseable {
   private static final int CAPACITY_BYTES = 2 << 20;
   private static final int KEYS = 50_000;
-  private static final int LOOKUPS = 60_000;
+  private static final int LOOKUPS_A_TURN = 22;
   private static final int LONGEST_VALUE_BYTES = 100;
 
-  private RehearsedStore() {}
+  private final Partition partition = new ArenaStore(CAPACITY_BYTES).open(Rehearsal.BACKEND);
+  private final SplittableRandom random = new SplittableRandom(1);
 
-  static void fill() {
-    ArenaStore store = new ArenaStore(CAPACITY_BYTES);
-    Partition partition = store.open(Rehearsal.BACKEND);
-    SplittableRandom random = new SplittableRandom(1);
-    for (int i = 0; i < LOOKUPS; i++) {
-      lookUp(partition, random.nextInt(KEYS));
+  void takeTurn() {
+    for (int i = 0; i < LOOKUPS_A_TURN; i++) {
+      lookUp(random.nextInt(KEYS));
     }
+  }
+
+  @Override
+  public void close() {
     partition.close();
   }
 
-  private static void lookUp(Partition partition, int number) {
+  private void lookUp(int number) {
     Key key = Key.of(Integer.toString(number));
     if (partition.read(key, new HeapSink()) == Partition.ABSENT) {
       partition.write(key, Value.wrap(new byte[number % LONGEST_VALUE_BYTES]), 1, Tier.HOME);

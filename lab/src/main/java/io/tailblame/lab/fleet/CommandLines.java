@@ -118,6 +118,7 @@ final class CommandLines {
       options.addAll(shippedOptions());
       options.add("-Xmx" + (heapMb + cacheOnHeapMb(role)) + "m");
       options.add("-XX:ParallelGCThreads=" + threadsEach);
+      options.add("-XX:CICompilerCount=2"); // Each would count all the cores that they share.
     }
     if (role == Role.SERVER) {
       options.addAll(setup.launch().javaOptions());

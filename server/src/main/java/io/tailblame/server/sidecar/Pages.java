@@ -103,7 +103,9 @@ public final class Pages {
         lookups.failKey(
             error,
             () ->
-                targets.has(index) ? targets.get(index).name() : BackendTable.quote(request, index));
+                targets.has(index)
+                    ? targets.get(index).name()
+                    : BackendTable.quote(request, index));
         anyFailed = true;
       }
     }

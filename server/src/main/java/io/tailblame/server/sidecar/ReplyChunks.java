@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The chunks that an event loop's connections write their replies into. For that loop only.
  *
  * <p>The first that is free is lent, so replies mostly go to memory that is in the processor's
- * cache. More are made only when large replies keep theirs while they wait: fresh memory for such
- * a reply would cost more than all else that is done for it.
+ * cache. More are made only when large replies keep theirs while they wait: fresh memory for such a
+ * reply would cost more than all else that is done for it.
  */
 final class ReplyChunks {
   private static final int BYTES = 2 << 20;

@@ -41,8 +41,7 @@ final class Sender {
     while (!suspended && outbox.canSend()) {
       if (outbox.nextIsSmall()) {
         send();
-      } else if (outbox.nextIsLarge()
-          || !seat.sendQueue().skip(this::send)) {
+      } else if (outbox.nextIsLarge() || !seat.sendQueue().skip(this::send)) {
         awaitTurn();
       }
     }
@@ -58,8 +57,7 @@ final class Sender {
   private void awaitTurn() {
     suspended = true;
     long joinedNanos = sidecar.now();
-    seat.sendQueue()
-        .join(() -> connection.guarded(() -> resume(joinedNanos)), outbox.midReply());
+    seat.sendQueue().join(() -> connection.guarded(() -> resume(joinedNanos)), outbox.midReply());
   }
 
   private void resume(long joinedNanos) {

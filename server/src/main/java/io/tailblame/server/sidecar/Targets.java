@@ -51,7 +51,9 @@ public final class Targets {
     return longestDeadlineNanos;
   }
 
-  /** A hit is a chain of misses of the processor's cache. Done for all keys at once, they overlap. */
+  /**
+   * A hit is a chain of misses of the processor's cache. Done for all keys at once, they overlap.
+   */
   void warmIn(Engine engine) {
     if (known > 1 && known == keys.length) {
       engine.warm(backends, keys, known);
