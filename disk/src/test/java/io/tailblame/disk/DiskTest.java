@@ -223,6 +223,21 @@ final class DiskTest {
   }
 
   @Test
+  void aFullIndexIsRecoveredWhole() {
+    Rig small = new Rig(SIZE, 1);
+    small.maxIndexBytes = 96 << 10;
+    small.start();
+    for (int i = 0; i < 80_000; i++) {
+      small.put("key" + i, "");
+      small.pass(MILLISECONDS.toNanos(1));
+    }
+    small.sync();
+    long values = small.disk.usage().values();
+    small.reboot();
+    assertThat(small.disk.usage().values()).isEqualTo(values);
+  }
+
+  @Test
   void readsOfAHungDeviceEndInTimeAndThenAreNotStarted() {
     rig.start().put("a", "1");
     rig.sync();

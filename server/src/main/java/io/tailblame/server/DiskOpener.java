@@ -30,7 +30,7 @@ final class DiskOpener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskOpener.class);
   private static final long READ_PATIENCE_NANOS = MILLISECONDS.toNanos(20);
   private static final long LEAST_OPEN_SECONDS = 20;
-  private static final long RECOVERED_BYTES_A_SECOND = 4L << 30;
+  private static final long RECOVERED_BYTES_A_SECOND = 2L << 30;
   private static final long CLOSE_SECONDS = 2;
 
   private final @Nullable Path directory;
@@ -83,7 +83,7 @@ final class DiskOpener implements AutoCloseable {
   }
 
   /**
-   * Returns the disk, or null if there is none or it hangs.
+   * Returns the disk, or null if there is none or it takes too long.
    *
    * @throws ConfigException if the directory cannot be used
    */
@@ -98,7 +98,7 @@ final class DiskOpener implements AutoCloseable {
       if (!(e.getCause() instanceof TimeoutException)) {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
-      LOG.error("The disk in {} does not answer, so this server runs without it", directory);
+      LOG.error("The disk in {} was not ready in time, so this server runs without it", directory);
       return null;
     }
   }
