@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -232,9 +233,10 @@ final class DiskTest {
       small.pass(MILLISECONDS.toNanos(1));
     }
     small.sync();
-    long values = small.disk.usage().values();
+    IntPredicate isHeld = i -> small.shelf.mayHold(Key.of("key" + i).hash());
+    int[] held = IntStream.range(0, 80_000).filter(isHeld).toArray();
     small.reboot();
-    assertThat(small.disk.usage().values()).isEqualTo(values);
+    assertThat(IntStream.of(held).filter(isHeld).count()).isPositive().isEqualTo(held.length);
   }
 
   @Test
