@@ -54,12 +54,8 @@ final class Index {
       if (get(hash) != Slot.NONE) {
         return true;
       }
-      // Which pages may split follows from the limit alone, and not from which filled first. So
-      // what a full index held fits again when it is recovered.
-      long bit = 1L << page.depth;
-      boolean allowed = (bit | (hash & (bit - 1))) < maxPages;
-      // Hashes that share their low bits must not swell the directory.
-      if (!allowed || bit > 16L * pages.size()) {
+      // The second limit keeps hashes that share their low bits from swelling the directory.
+      if (pages.size() >= maxPages || 1L << page.depth > 16L * pages.size()) {
         return false;
       }
       split(page, hash);
