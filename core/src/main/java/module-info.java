@@ -5,6 +5,7 @@
 @SuppressWarnings({"module", "requires-automatic"})
 module tailblame.core {
   requires transitive tailblame.api;
+  requires tailblame.disk;
   requires com.dynatrace.hash4j;
   requires com.github.luben.zstd_jni;
   requires jdk.management;

@@ -1,6 +1,8 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.disk.DiskShare;
+import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.fetch.Bar;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.FetchLimits;
@@ -46,6 +48,7 @@ public final class Backend {
   final String identity;
 
   final Partition partition;
+  final @Nullable DiskShare disk;
   final Packer packer;
   final BackendRecorder recorder;
   final Freshness freshness;
@@ -68,6 +71,7 @@ public final class Backend {
   Backend(
       BackendSettings settings,
       Store store,
+      DiskTier disks,
       Repacker repacker,
       BackendRecorder recorder,
       MemoryBudget memory,
@@ -78,8 +82,9 @@ public final class Backend {
     Source source = ImmutableSource.ifNeeded(settings.source(), settings.feed());
     String dataset = source.dataset();
     this.identity = settings.name() + '\n' + dataset;
+    this.disk = disks.open(settings.name(), recorder);
     KeptEntries.Opened opened =
-        KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
+        KeptEntries.open(store, disk, settings.name(), dataset, settings.feed() != null);
     this.partition = opened.partition();
     this.recorder = recorder;
     if (source instanceof ImmutableSource) {
@@ -94,6 +99,7 @@ public final class Backend {
             source,
             settings.feed() != null,
             partition,
+            disk,
             packer,
             keys -> warm(store, keys),
             recorder,
@@ -295,6 +301,9 @@ public final class Backend {
     dispatch.later(catchUp::release);
     partition.close();
     freshness.close();
+    if (disk != null) {
+      disk.discard();
+    }
     recorder.close();
   }
 

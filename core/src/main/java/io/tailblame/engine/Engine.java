@@ -3,6 +3,10 @@ package io.tailblame.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.disk.Disk;
+import io.tailblame.disk.DiskUsage;
+import io.tailblame.internal.disk.DiskTier;
+import io.tailblame.internal.disk.DropConfirmer;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Freshness;
@@ -22,15 +26,19 @@ import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import io.tailblame.time.Scheduler;
+import io.tailblame.time.Tasks;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +65,8 @@ public final class Engine implements AutoCloseable {
   private final MemoryBudget memory =
       new MemoryBudget(DROPS_AND_GROUPS_BYTES, RECENT_CHANGES_BYTES);
   private final Store store;
+  private final DiskTier disks;
+  private final DropConfirmer confirmer;
   private final Repacker repacker;
   private final Scheduler scheduler;
   private final Scheduler deadlines;
@@ -88,21 +98,31 @@ public final class Engine implements AutoCloseable {
    * @param seed must differ from server to server and from one start to the next
    */
   public Engine(Store store, Scheduler scheduler, long seed) {
-    this(store, ZstdCompressor.INSTANCE, scheduler, seed);
-  }
-
-  /** Does the same with another compressor, such as one for a simulation's stand-ins. */
-  public Engine(Store store, Compressor compressor, Scheduler scheduler, long seed) {
-    this(store, compressor, scheduler, scheduler, seed);
+    this(store, scheduler, scheduler, seed);
   }
 
   /** Does the same with other timers, on the same clock, for its {@link #deadlines}. */
   public Engine(Store store, Scheduler scheduler, Scheduler deadlines, long seed) {
-    this(store, ZstdCompressor.INSTANCE, scheduler, deadlines, seed);
+    this(store, null, ZstdCompressor.INSTANCE, scheduler, deadlines, seed);
   }
 
-  private Engine(
-      Store store, Compressor compressor, Scheduler scheduler, Scheduler deadlines, long seed) {
+  /** Does the same with a second tier, if a disk is given. The caller closes that afterwards. */
+  @SuppressWarnings("exports") // It is for the server module.
+  public Engine(Store store, @Nullable Disk disk, Scheduler scheduler, long seed) {
+    this(store, disk, ZstdCompressor.INSTANCE, scheduler, scheduler, seed);
+  }
+
+  /** Takes all that the others do, and a compressor, such as one for a simulation's stand-ins. */
+  @SuppressWarnings("exports")
+  public Engine(
+      Store store,
+      @Nullable Disk disk,
+      Compressor compressor,
+      Scheduler scheduler,
+      Scheduler deadlines,
+      long seed) {
+    this.disks = new DiskTier(store, disk, scheduler, seed);
+    this.confirmer = new DropConfirmer(disks, this::askToKeepDrops, scheduler);
     this.store = store;
     this.deadlines = deadlines;
     this.repacker = new Repacker(compressor, scheduler);
@@ -137,6 +157,7 @@ public final class Engine implements AutoCloseable {
         new Backend(
             settings,
             store,
+            disks,
             repacker,
             counts,
             memory,
@@ -236,6 +257,9 @@ public final class Engine implements AutoCloseable {
       backend.packer.describe(
           backend.settings.feed() != null || backend.settings.hasLongerBound(),
           pooled && current != null);
+      if (backend.disk != null) {
+        backend.disk.setMissCost(share == null ? Terms.MOST_COST : share.terms().missCost());
+      }
       backend.refetcher.prefetch(share != null && share.prefetched());
     }
     longestDeadlineNanos = longestNanos;
@@ -356,7 +380,7 @@ public final class Engine implements AutoCloseable {
     if (pool != null) {
       throw new IllegalStateException("this server is already in a cell");
     }
-    Pool joined = new Pool(self, random.nextLong(), store, timers, network, gate::lateNanos);
+    Pool joined = new Pool(self, random.nextLong(), store, disks, timers, network, gate::lateNanos);
     pool = joined;
     sendTimers = timers;
     publish(backends);
@@ -408,6 +432,25 @@ public final class Engine implements AutoCloseable {
     }
   }
 
+  /**
+   * Does the same, and with a disk also waits until the drops would survive a power cut. {@code
+   * done} is given false if no disk in the fleet has taken them within a few seconds.
+   */
+  public void confirmDrops(Consumer<Boolean> done) {
+    afterDropsLeave(disks.hasDisk() ? () -> confirmer.confirm(done) : () -> done.accept(true));
+  }
+
+  private boolean askToKeepDrops(Runnable kept) {
+    Pool current = pool;
+    return current != null && current.askToKeepDrops(kept);
+  }
+
+  /** Returns the state of its disk, if it has one. */
+  @SuppressWarnings("exports")
+  public Optional<DiskUsage> diskUsage() {
+    return disks.usage();
+  }
+
   public Store store() {
     return store;
   }
@@ -441,6 +484,7 @@ public final class Engine implements AutoCloseable {
     }
     scheduler.schedule(TICK_NANOS, this::tick);
     backends.values().forEach(Backend::tick);
+    Tasks.runLogged(disks::tick);
     remains.values().removeIf(each -> each.isOver(scheduler.nanos()));
     repacker.tick(listed.stream().map(each -> each.packer).toList());
   }

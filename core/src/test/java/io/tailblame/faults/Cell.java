@@ -1,5 +1,6 @@
 package io.tailblame.faults;
 
+import io.tailblame.disk.Disk;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.store.ArenaStore;
 import java.util.ArrayList;
@@ -44,7 +45,16 @@ final class Cell {
 
   Server start(
       String name, double clockSpeed, ArenaStore store, UnaryOperator<BackendSettings> settings) {
-    Server server = new Server(this, name, new Host(time, clockSpeed), store, settings);
+    return start(name, new Host(time, clockSpeed), store, null, settings);
+  }
+
+  Server start(
+      String name,
+      Host host,
+      ArenaStore store,
+      Disk disk,
+      UnaryOperator<BackendSettings> settings) {
+    Server server = new Server(this, name, host, store, disk, settings);
     Server old = servers.put(name, server);
     if (old != null) {
       old.host.kill();

@@ -57,6 +57,7 @@ class CellSimulationTest {
   private final Map<Server, PolicyVersion> applied = new HashMap<>();
   private final Map<List<Object>, ChangeFeed> sharded = new HashMap<>();
   private final Map<String, Machine> machines = new HashMap<>();
+  private final Map<String, Box> boxes = new HashMap<>();
   private Cell cell;
   private Time time;
   private Random random;
@@ -68,6 +69,7 @@ class CellSimulationTest {
   private boolean ownEpochs;
   private boolean cleanStops;
   private boolean kills;
+  private boolean disks;
   private int killsInACall;
   private boolean inCells;
   private boolean shiftingReaches;
@@ -100,6 +102,10 @@ class CellSimulationTest {
     longestDeadlineNanos = any(List.of(100, 500, 1200)) * MS;
     origins.forEach(origin -> relay.put(origin, ChangeLog.mirror(time::now, 1 << 19)));
     names.forEach(this::start);
+    if (disks) {
+      time.pass(100 * MS);
+      repeat(700 * MS, FAULTS_NANOS - SECOND, () -> any(diskFaults()).run());
+    }
 
     List<Read> reads = new ArrayList<>();
     repeat(3 * MS, FAULTS_NANOS, () -> reads.addAll(sendPage()));
@@ -214,6 +220,41 @@ class CellSimulationTest {
     assertThat(cell.servers.values())
         .flatMap(server -> server.engine.measure().backends().values())
         .anyMatch(backend -> backend.count(Counter.REATTACHED) > 0);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void serversWithDisksThatFailKeepThePromisesAndRecover(long seed) {
+    disks = true;
+    sliced = seed % 4 == 1;
+    packedValues = seed % 5 == 0;
+    threeCellsThatFetchAsOneKeepThePromisesAndRecover(seed);
+    assertThat(boxes.values().stream().mapToLong(box -> box.diskHits()).sum()).isPositive();
+  }
+
+  private List<Runnable> diskFaults() {
+    Box box = boxes.get(any(names));
+    return List.of(
+        () -> forAWhile(box::spoilDrive),
+        () -> box.drive.damage(1 + random.nextInt(20)),
+        box::takeSnapshot,
+        () -> {
+          box.cutPower();
+          box.restoreSnapshot();
+          startWithDisk(box);
+        },
+        () -> {
+          box.cutPower();
+          startWithDisk(box);
+        },
+        () -> {
+          names.forEach(name -> boxes.get(name).cutPower());
+          names.forEach(name -> startWithDisk(boxes.get(name)));
+        });
+  }
+
+  private void startWithDisk(Box box) {
+    box.start(random.nextDouble(0.996, 1.004), this::settings, this::prepare);
   }
 
   private void killInACall(Server server) {
@@ -332,11 +373,20 @@ class CellSimulationTest {
   }
 
   private void start(String name) {
+    if (disks) {
+      Box box = boxes.computeIfAbsent(name, unused -> new Box(cell, name));
+      box.end(cleanStops);
+      startWithDisk(box);
+      return;
+    }
     double clockSpeed = random.nextDouble(0.996, 1.004);
     Server old = cleanStops ? cell.servers.get(name) : null;
     ArenaStore store =
         kills ? storeAfterKill(name) : old == null ? Server.emptyStore() : old.stop();
-    Server server = cell.start(name, clockSpeed, store, this::settings);
+    prepare(cell.start(name, clockSpeed, store, this::settings));
+  }
+
+  private void prepare(Server server) {
     server.engine.setPageKinds(kinds);
     routeFeeds(server, cell.origins.get("relayed"));
     cell.origins.values().forEach(origin -> server.grantUntil(origin, 100, GRANTS_NANOS));
@@ -508,6 +558,10 @@ class CellSimulationTest {
         }
         assertThat(server.read(origin, "new").content).isEqualTo("v0");
         time.pass(3 * SECOND / 2);
+      }
+      // Every key above that would have gone to some peer may have been a hit.
+      for (int key = 0; key < 100; key++) {
+        assertThat(server.read(origins.get(0), server.name + "new" + key).content).isEqualTo("v0");
       }
       assertThat(server.peersAsked).hasSize(names.size() - 1);
     }

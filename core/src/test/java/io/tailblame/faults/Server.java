@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.disk.Disk;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
@@ -143,6 +144,7 @@ final class Server {
       String name,
       Host host,
       ArenaStore store,
+      Disk disk,
       UnaryOperator<BackendSettings> settings) {
     this.cell = cell;
     this.name = name;
@@ -151,7 +153,9 @@ final class Server {
     fetchReplies = cell.wire();
     feedRequests = cell.wire();
     feedReplies = cell.wire();
-    engine = new Engine(store, new ZstdCompressor(Runnable::run), host, cell.random.nextLong());
+    engine =
+        new Engine(
+            store, disk, new ZstdCompressor(Runnable::run), host, host, cell.random.nextLong());
     pool = engine.joinCell(name, this::sendToPeer, host);
 
     cell.origins.values().forEach(origin -> add(origin, settings));
@@ -193,6 +197,9 @@ final class Server {
   }
 
   List<Read> send(PageKind kind, List<Read> reads) {
+    if (host.isDead()) {
+      return reads;
+    }
     long sentNanos = cell.time.now();
     long deadlineNanos =
         reads.stream()

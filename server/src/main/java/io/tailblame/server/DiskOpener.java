@@ -83,7 +83,7 @@ final class DiskOpener implements AutoCloseable {
   }
 
   /**
-   * Returns the disk, or null if there is none or it takes too long.
+   * Returns the disk, or null if there is none.
    *
    * @throws ConfigException if the directory cannot be used
    */
@@ -99,7 +99,7 @@ final class DiskOpener implements AutoCloseable {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
       LOG.error("The disk in {} was not ready in time, so this server runs without it", directory);
-      return null;
+      return new HungDisk();
     }
   }
 

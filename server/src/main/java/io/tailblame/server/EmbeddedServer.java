@@ -46,7 +46,7 @@ public final class EmbeddedServer implements AutoCloseable {
         new FleetServer(
             new Node(id, watcher.first(), network, scheduler, resources),
             options,
-            store -> {
+            (store, noDisk) -> {
               Rehearsal.runOnce(watcher.first(), scheduler, RehearsedApp::new);
               Tailblame built =
                   Tailblame.builder()

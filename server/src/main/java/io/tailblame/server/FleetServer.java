@@ -17,8 +17,8 @@ import io.tailblame.server.status.FailureLog;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,9 +39,11 @@ final class FleetServer {
   /**
    * Opens it, leaving everything to the node to close.
    *
-   * @param newEngine is given the store, once the file and options have been checked
+   * @param newEngine is given the store, once the file and options have been checked, and what
+   *     waits for the disk
    */
-  FleetServer(Node node, ServerOptions options, Function<ArenaStore, Engine> newEngine) {
+  FleetServer(
+      Node node, ServerOptions options, BiFunction<ArenaStore, DiskOpener, Engine> newEngine) {
     this.node = node;
     this.options = options;
     Fleet fleet = node.fleet();
@@ -49,8 +51,10 @@ final class FleetServer {
     FleetSettings membership = options.membership(node);
     long capacityBytes = options.capacityBytes(fleet);
     var owner = CacheMemory.Owner.of(node.id(), fleet.security().fleetName(), fleet.controllers());
-    CacheMemory memory = node.own(CacheMemory.open(options.sharedMemory(), owner, capacityBytes));
-    engine = newEngine.apply(memory.store());
+    DiskOpener disk = node.own(DiskOpener.start(node, options, capacityBytes));
+    long storeBytes = capacityBytes - disk.indexBytes();
+    CacheMemory memory = node.own(CacheMemory.open(options.sharedMemory(), owner, storeBytes));
+    engine = newEngine.apply(memory.store(), disk);
     engine.setPageKinds(fleet.pages());
     membership.identify(node.network());
     BackendOpener opener = node.own(new BackendOpener(engine.scheduler()));

@@ -35,7 +35,7 @@ final class ServerRole implements Role {
       MgetErrors mgetErrors,
       boolean trace) {
     this.node = node;
-    server = new FleetServer(node, options, store -> newEngine(store, listen));
+    server = new FleetServer(node, options, (store, disk) -> newEngine(store, disk, listen));
     if (trace) {
       CacheTracing.install(server.engine());
     }
@@ -53,14 +53,14 @@ final class ServerRole implements Role {
     node.own(port::drain);
   }
 
-  private Engine newEngine(ArenaStore store, Address listen) {
+  private Engine newEngine(ArenaStore store, DiskOpener disk, Address listen) {
     Rehearsal.runOnce(node.fleet(), node.scheduler(), RehearsedSidecar::new);
     // A second start by mistake must not join the fleet under the running server's name.
     node.network().checkFree(listen);
     // The first three collections under load would each copy all that the start has left alive.
     System.gc();
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
-    return node.own(new Engine(store, timers, new SecureRandom().nextLong()));
+    return node.own(new Engine(store, disk.await(), timers, new SecureRandom().nextLong()));
   }
 
   @Override

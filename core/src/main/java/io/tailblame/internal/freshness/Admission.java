@@ -11,6 +11,7 @@ import io.tailblame.source.Dating;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ final class Admission {
   private final boolean hasFeed;
   private final Partition partition;
   private final Packer packer;
+  private final SecondTier disk;
   private final Notices notices;
   private final FeedRun run;
   private final EntryReader reader;
@@ -47,6 +49,7 @@ final class Admission {
       Source source,
       boolean hasFeed,
       Partition partition,
+      SecondTier disk,
       Packer packer,
       Notices notices,
       FeedRun run,
@@ -60,6 +63,7 @@ final class Admission {
     this.hasFeed = hasFeed;
     this.partition = partition;
     this.packer = packer;
+    this.disk = disk;
     this.notices = notices;
     this.run = run;
     this.reader = reader;
@@ -169,6 +173,7 @@ final class Admission {
     refill.arrived(held.present() && before.lost(held.stamp()));
     // A pass over the entries may have gone by since its group changed.
     long stored = notices.settled(stamp, before, () -> key);
+    disk.arrived(key, arrival, stored, tier);
     if (handedOver) {
       partition.takeOver(key, arrival.value(), stored);
     } else {
@@ -184,6 +189,35 @@ final class Admission {
     }
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes(), handedOver);
     return best;
+  }
+
+  /** Runs a task under the lock, if a peer's value is one that the feed would renew for good. */
+  void ifRenewable(Key key, Evidenced arrival, Runnable task) {
+    synchronized (notices) {
+      FeedState before = run.state();
+      long safeNanos = arrival.evidenceNanos() - notices.unheardNanos;
+      long stamp = Lease.stamp(arrival.evidenceNanos(), Lease.FOREVER);
+      if (!notices.heardOfDropSince(key, safeNanos + 1)
+          && missedNoChange(key, arrival, before)
+          && notices.underGroups(key, before, stamp) == stamp) {
+        tookPeersValue = true;
+        hasStored = true;
+        task.run();
+      }
+    }
+  }
+
+  /** Does the same with the key's own entry, which a batch of changes may have yet to reach. */
+  void withRenewedEntry(Key key, Consumer<Evidenced> task) {
+    HeapSink sink = new HeapSink();
+    synchronized (notices) {
+      Reading held = reader.peek(key, sink);
+      Evidenced entry =
+          new Evidenced(sink.value(), Lease.evidenceNanos(held.stamp()), held.goodAt());
+      if (held.present() && missedNoChange(key, entry, held.feed())) {
+        task.accept(entry);
+      }
+    }
   }
 
   /**

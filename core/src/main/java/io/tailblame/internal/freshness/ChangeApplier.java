@@ -30,6 +30,7 @@ final class ChangeApplier {
   private final Partition partition;
   private final HeldValues values;
   private final Consumer<Key[]> warm;
+  private final SecondTier disk;
   private final Notices notices;
   private final FeedRun run;
   private final EntryReader reader;
@@ -40,6 +41,7 @@ final class ChangeApplier {
 
   ChangeApplier(
       Partition partition,
+      SecondTier disk,
       HeldValues values,
       Consumer<Key[]> warm,
       Notices notices,
@@ -52,6 +54,7 @@ final class ChangeApplier {
     this.partition = partition;
     this.values = values;
     this.warm = warm;
+    this.disk = disk;
     this.notices = notices;
     this.run = run;
     this.reader = reader;
@@ -94,6 +97,7 @@ final class ChangeApplier {
       long[] ended = new long[step.length];
       int count = 0;
       for (Key key : step) {
+        disk.remove(key.hash());
         Value value = carried.get(key);
         if (value == null || !takeInPlace(key, value, before)) {
           endRenewal(key, before);

@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 final class DropApplier {
   private final boolean hasFeed;
   private final Partition partition;
+  private final SecondTier disk;
   private final Notices notices;
   private final FeedRun run;
   private final EntryReader reader;
@@ -27,6 +28,7 @@ final class DropApplier {
   DropApplier(
       boolean hasFeed,
       Partition partition,
+      SecondTier disk,
       Notices notices,
       FeedRun run,
       EntryReader reader,
@@ -37,6 +39,7 @@ final class DropApplier {
       Clock clock) {
     this.hasFeed = hasFeed;
     this.partition = partition;
+    this.disk = disk;
     this.notices = notices;
     this.run = run;
     this.reader = reader;
@@ -56,6 +59,7 @@ final class DropApplier {
         changes.changeGroups(List.of(key), clock.nanos(), Lease.NO_EVIDENCE);
       }
       partition.remove(key);
+      disk.remove(key.hash());
       listener.settled(key);
     }
   }
@@ -79,6 +83,11 @@ final class DropApplier {
       if (hash.isEmpty() && Wildcards.isWildcard(key)) {
         notices.groups.allowForLateDrop(hasFeed ? doubtedUpToNanos - earliestNanos : 0);
         changes.changeGroups(List.of(key), doubtedUpToNanos, earliestNanos);
+      }
+      if (disk != SecondTier.NONE && (hash.isPresent() || !Wildcards.isWildcard(key))) {
+        disk.remove(hash.orElse(key.hash()));
+        // However old the drop is, the value may be on its way from the disk.
+        notices.peersDrops.add(key, clock.nanos());
       }
       FeedState before = run.state();
       for (Key held : hash.isEmpty() ? List.of(key) : partition.keysWithHash(hash.getAsLong())) {

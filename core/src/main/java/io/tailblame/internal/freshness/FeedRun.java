@@ -19,6 +19,7 @@ final class FeedRun {
   final Object applying = new Object();
 
   private final Source source;
+  private final SecondTier disk;
   private final Notices notices;
   private final SpotChecks checks;
   private final Refill refill;
@@ -43,11 +44,13 @@ final class FeedRun {
       Source source,
       boolean hasFeed,
       Partition partition,
+      SecondTier disk,
       Notices notices,
       SpotChecks checks,
       Refill refill,
       Clock clock) {
     this.source = source;
+    this.disk = disk;
     this.notices = notices;
     this.checks = checks;
     this.refill = refill;
@@ -69,6 +72,7 @@ final class FeedRun {
   }
 
   private void publish(FeedState next) {
+    disk.willPublish(next);
     feed = next;
     recordProof();
   }
@@ -80,7 +84,9 @@ final class FeedRun {
       boolean believed =
           feed.trust() == Trust.BELIEVED && verdict.leftNanos() <= 0 && !mayHaveMissedFailover();
       long afterNanos = Math.max(feed.firstNanos(), incompleteUntilNanos.get());
-      proof.update(feed.position(), believed ? afterNanos : Long.MAX_VALUE, verdict);
+      long coveredNanos = believed ? afterNanos : Long.MAX_VALUE;
+      proof.update(feed.position(), coveredNanos, verdict);
+      disk.update(feed, coveredNanos, verdict);
     }
   }
 
@@ -94,6 +100,7 @@ final class FeedRun {
   void changeGroups(List<Key> wildcards, long notedNanos, long evidenceNanos) {
     wildcards.forEach(wildcard -> notices.groups.add(wildcard, notedNanos, evidenceNanos));
     proof.changed(wildcards, notedNanos);
+    disk.changeGroups(wildcards);
   }
 
   /** Renews no value that a peer's feed may have vouched for before that peer heard some drops. */
@@ -149,7 +156,7 @@ final class FeedRun {
     synchronized (applying) {
       publish(feed.trusted(feed.trust(), Lease.evidenceNanos(KeptEntries.GOOD)));
     }
-    wasReset("a peer that may have had drops to tell did not come back from a crash");
+    wasReset("a peer that may have had drops to tell did not come back with them");
   }
 
   /** Notes why the feed has just been reset. */

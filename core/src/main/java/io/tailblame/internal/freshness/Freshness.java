@@ -3,6 +3,8 @@ package io.tailblame.internal.freshness;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.disk.DiskShare;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -46,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * <p>This class is the door to the parts that do the work. {@link FeedRun} keeps the feed's state,
  * and {@link Notices} what has been heard, under that one lock. {@link EntryReader} reads. {@link
  * Admission}, {@link ChangeApplier} and {@link DropApplier} write. {@link ProofKeeper} keeps all
- * this true for the next process.
+ * this true for the next process, and {@link DiskEntries} for the values on disk.
  */
 public final class Freshness {
   private final Source source;
@@ -62,12 +64,14 @@ public final class Freshness {
   private final Admission admission;
   private final ChangeApplier changes;
   private final DropApplier drops;
+  private final SecondTier disk;
 
   private volatile long leaseNanos = Lease.NANOS;
 
   /**
    * Starts with no feed position.
    *
+   * @param onDisk its part of the disk, if the server has one
    * @param warm is told of keys that are about to be looked for in the partition
    * @param memory bounds what all the server's backends remember of changes and drops
    */
@@ -75,6 +79,7 @@ public final class Freshness {
       Source source,
       boolean hasFeed,
       Partition partition,
+      @Nullable DiskShare onDisk,
       Packer packer,
       Consumer<Key[]> warm,
       BackendRecorder recorder,
@@ -91,15 +96,21 @@ public final class Freshness {
     this.clock = clock;
     Refill refill = new Refill(recorder);
     notices = new Notices(hasFeed, memory, clock);
-    run = new FeedRun(source, hasFeed, partition, notices, checks, refill, clock);
+    DiskEntries entries =
+        onDisk == null || !hasFeed
+            ? null
+            : new DiskEntries(onDisk, this, partition, recorder, new Allowance(memory), clock);
+    disk = entries == null ? SecondTier.NONE : entries;
+    run = new FeedRun(source, hasFeed, partition, disk, notices, checks, refill, clock);
     reader = new EntryReader(source, partition, notices, run, checks, clock);
     admission =
         new Admission(
-            source, hasFeed, partition, packer, notices, run, reader, checks, refill, recorder,
-            listener, clock);
+            source, hasFeed, partition, disk, packer, notices, run, reader, checks, refill,
+            recorder, listener, clock);
     changes =
         new ChangeApplier(
             partition,
+            disk,
             new HeldValues(partition, packer),
             warm,
             notices,
@@ -113,6 +124,7 @@ public final class Freshness {
         new DropApplier(
             hasFeed,
             partition,
+            disk,
             notices,
             run,
             reader,
@@ -121,6 +133,9 @@ public final class Freshness {
             listener,
             () -> leaseNanos,
             clock);
+    if (onDisk != null && entries != null) {
+      onDisk.judgeBy(entries);
+    }
   }
 
   Source source() {
@@ -132,7 +147,15 @@ public final class Freshness {
   }
 
   public DiskStop disk() {
-    return DiskStop.NONE;
+    return disk;
+  }
+
+  SecondTier secondTier() {
+    return disk;
+  }
+
+  Admission admission() {
+    return admission;
   }
 
   public SpotChecks checks() {
@@ -300,6 +323,7 @@ public final class Freshness {
   /** See {@link FeedRun#tick}. */
   void tick() {
     run.tick(leaseNanos);
+    disk.tick();
   }
 
   FeedRun run() {
@@ -384,5 +408,6 @@ public final class Freshness {
   /** See {@link Notices#close}. */
   public void close() {
     notices.close();
+    disk.close();
   }
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.internal.disk.DiskShare;
+import io.tailblame.internal.disk.MirroredNote;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Note;
@@ -11,6 +13,9 @@ import io.tailblame.internal.store.Note.Topic;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Usage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>No time is carried over, only the feed's position. An entry that the last {@link Proof} covers
  * is stamped as renewable and too old to serve, so it can be a hit only once the feed has been
  * replayed to the present without naming its key. Every other entry is stamped as never renewable.
+ *
+ * <p>The disk has a proof of its own, which is a moment older. The feed is replayed from the
+ * earlier of the two, and the values on disk wait for that as the entries do.
  *
  * <p>The samples behind its miss curves go with them. They remember keys that were evicted too, and
  * without those every backend would seem to have all the space that it can use.
@@ -53,27 +61,68 @@ public final class KeptEntries {
   public static final class Opened {
     private final Store store;
     private final Partition partition;
+    private final @Nullable DiskShare disk;
+
+    /** That of the tier whose position is the earlier. */
     private final @Nullable Proof proof;
+
+    private final Verdict verdict;
     private final long goodEntries;
     private final boolean hadEntries;
     private final boolean lostEntries;
+    private final boolean foundInMemory;
+    private final boolean foundOnDisk;
 
-    private Opened(Store store, String backend, String dataset, boolean hasFeed) {
+    private Opened(
+        Store store, @Nullable DiskShare disk, String backend, String dataset, boolean hasFeed) {
       this.store = store;
+      this.disk = disk;
       partition = store.reopen(backend);
       Usage held = store.usage().get(backend);
       hadEntries = held != null && held.entries() > 0;
       Proof left = Proof.read(partition.note(Topic.PROOF).read());
       goodEntries = left == null ? 0 : restamp(left);
-      boolean usable = left != null && hasFeed && left.datasetHash() == Proof.hashOf(dataset);
-      lostEntries = !usable && goodEntries > 0;
-      proof = left != null && usable && (goodEntries > 0 || left.hasVerdict()) ? left : null;
-      if (proof == null) {
+      Proof usable = hasFeed ? ofDataset(left, dataset) : null;
+      lostEntries = usable == null && goodEntries > 0;
+      Proof inMemory = usable != null && (goodEntries > 0 || usable.hasVerdict()) ? usable : null;
+      foundInMemory = inMemory != null;
+      if (!foundInMemory) {
         partition.note(Topic.PROOF).clear();
         partition.note(Topic.SAMPLES).clear();
         partition.clear();
       }
       partition.note(Topic.GROUPS).clear();
+
+      Proof onDisk = disk == null ? null : openDisk(disk, hasFeed ? dataset : "", usable);
+      foundOnDisk = onDisk != null;
+      proof = foundOnDisk ? onDisk : inMemory;
+      Proof latest = inMemory == null ? onDisk : inMemory;
+      verdict = latest == null ? new Verdict(0, 0) : latest.verdict();
+    }
+
+    private static @Nullable Proof ofDataset(@Nullable Proof proof, String dataset) {
+      return proof != null && proof.datasetHash() == Proof.hashOf(dataset) ? proof : null;
+    }
+
+    /**
+     * Empties the disk unless its proof holds, and returns that proof if it is of any use.
+     *
+     * @param later the proof in memory, which may know of a reset that never reached the disk
+     */
+    private static @Nullable Proof openDisk(DiskShare disk, String dataset, @Nullable Proof later) {
+      Proof left = ofDataset(Proof.read(disk.note(Topic.PROOF).read()), dataset);
+      boolean holds =
+          left != null
+              && !disk.isEmpty()
+              && left.renewsAfterNanos() != Long.MAX_VALUE
+              && (later == null || later.continues(left));
+      if (holds) {
+        return left;
+      }
+      disk.clear();
+      disk.note(Topic.PROOF).clear();
+      disk.note(Topic.GROUPS).clear();
+      return left != null && later == null && left.hasVerdict() ? left : null;
     }
 
     /** Under the old proof a new stamp is good only if it was so before, so this may be killed. */
@@ -99,8 +148,9 @@ public final class KeptEntries {
   /**
    * Opens a backend's partition, with the last process's entries if they came from this dataset.
    */
-  public static Opened open(Store store, String backend, String dataset, boolean hasFeed) {
-    return new Opened(store, backend, dataset, hasFeed);
+  public static Opened open(
+      Store store, @Nullable DiskShare disk, String backend, String dataset, boolean hasFeed) {
+    return new Opened(store, disk, backend, dataset, hasFeed);
   }
 
   /** Puts the feed back where the partition's last process left it, before it is first asked. */
@@ -112,7 +162,7 @@ public final class KeptEntries {
     this.openedNanos = nowNanos;
     this.savedNanos = nowNanos;
     if (opened.proof != null) {
-      freshness.checks().resume(opened.proof.verdict(), nowNanos);
+      freshness.checks().resume(opened.verdict, nowNanos);
       freshness.resumeAt(opened.proof.position());
       recorder.add(Counter.REATTACHED, opened.goodEntries);
       Note samples = partition.note(Topic.SAMPLES);
@@ -147,12 +197,32 @@ public final class KeptEntries {
 
   /** Returns whether the next process could take up any. */
   public boolean areKept() {
-    return partition.note(Topic.PROOF).length() > 0;
+    return partition.note(Topic.PROOF).length() > 0 || opened.disk != null;
   }
 
   /** Returns the place for the drops that its entries have heard. */
   public Note drops() {
-    return partition.note(Topic.DROPS);
+    Note inMemory = partition.note(Topic.DROPS);
+    return opened.disk == null
+        ? inMemory
+        : new MirroredNote(inMemory, opened.disk.note(Topic.DROPS));
+  }
+
+  /**
+   * Returns what that place has for each tier, the disk first. A tier with neither entries nor
+   * drops is left out, unless the other is too.
+   */
+  public List<ByteBuffer> dropsOfEachTier() {
+    Note onDisk = opened.disk == null ? Note.NONE : opened.disk.note(Topic.DROPS);
+    Note inMemory = partition.note(Topic.DROPS);
+    List<ByteBuffer> notes = new ArrayList<>();
+    if (opened.foundOnDisk || onDisk.length() > 0) {
+      notes.add(onDisk.read());
+    }
+    if (opened.foundInMemory || inMemory.length() > 0 || notes.isEmpty()) {
+      notes.add(inMemory.read());
+    }
+    return notes;
   }
 
   /** Returns whether the server has lost entries that its peers should first give back. */
@@ -196,5 +266,9 @@ public final class KeptEntries {
     freshness.run().bringProofUpToDate();
     saveWhatWasLearned();
     partition.keep();
+    freshness.secondTier().keep();
+    if (opened.disk != null) {
+      opened.disk.close();
+    }
   }
 }

@@ -51,6 +51,11 @@ record Proof(long datasetHash, Position position, long renewsAfterNanos, Verdict
         && Lease.evidenceNanos(stamp) > renewsAfterNanos;
   }
 
+  /** Returns whether the feed has only moved on since an earlier proof, and has ended no entry. */
+  boolean continues(Proof earlier) {
+    return renewsAfterNanos == earlier.renewsAfterNanos && position.covers(earlier.position);
+  }
+
   boolean hasVerdict() {
     return verdict.mark() != 0 || verdict.leftNanos() > 0;
   }

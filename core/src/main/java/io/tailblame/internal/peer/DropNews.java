@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.disk.DiskTier;
+import io.tailblame.internal.disk.DropConfirmer;
 import io.tailblame.internal.peer.DropLog.Stream;
-import io.tailblame.internal.store.Note;
-import io.tailblame.internal.store.Store;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -55,6 +55,12 @@ final class DropNews {
   /** Has a run that was slow to arrive. There is no answer. */
   private static final byte OVERDUE = 3;
 
+  /** Has nothing. The answer has the server's lineage (4), and whether it has a disk (1). */
+  private static final byte LINEAGE = 4;
+
+  /** See {@link DropKeepers}. */
+  private static final byte KEEP = 5;
+
   /** Drops that come closer together than this share frames. */
   private static final long FLUSH_EVERY_NANOS = MILLISECONDS.toNanos(10);
 
@@ -76,6 +82,8 @@ final class DropNews {
 
   private final KeptDrops kept;
   private final RollCall rollCall;
+  private final DiskTier disks;
+  private final DropKeepers keepers;
   private final UntimedRuns untimed = new UntimedRuns();
 
   /** For each of its own streams that has drops yet to be sent, the number before them. */
@@ -101,7 +109,7 @@ final class DropNews {
       PeerNetwork network,
       Frame frame,
       LongConsumer flushIn,
-      Store store,
+      DiskTier disks,
       long nowNanos) {
     this.members = members;
     this.network = network;
@@ -110,10 +118,10 @@ final class DropNews {
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
     this.kept = new KeptDrops(log);
     this.intake = new DropIntake(log, kept);
-    this.rollCall = new RollCall(store.note(Note.Topic.PEERS), members, log, nowNanos);
-    store
-        .unopenedNotes(Note.Topic.DROPS)
-        .forEach((backend, note) -> kept.loadUnopened(backend, note, nowNanos));
+    this.disks = disks;
+    this.rollCall = new RollCall(disks, members, log, nowNanos);
+    this.keepers = new DropKeepers(members, log, kept, disks, () -> flushIn.accept(0));
+    disks.unopenedDrops().forEach((backend, note) -> kept.loadUnopened(backend, note, nowNanos));
   }
 
   /** Names all this server's backends, pooled or not. */
@@ -149,6 +157,7 @@ final class DropNews {
     if (closed) {
       return;
     }
+    keepers.made(stream, nowNanos);
     unsent.putIfAbsent(stream, stream.newest - 1);
     onlyHere.putIfAbsent(stream, stream.newest - 1);
     if (hasFullFrame() || nowNanos >= nextFlushNanos) {
@@ -180,6 +189,11 @@ final class DropNews {
 
   void flush(long nowNanos) {
     flushDue = false;
+    keepers.takeAnswers(
+        (peer, number) -> {
+          begin(MessageKind.DROPS_HEARD, KEEP, nowNanos).putLong(number);
+          network.send(peer, frame);
+        });
     sendNew(nowNanos);
     if (offersDue) {
       tick(nowNanos);
@@ -211,17 +225,34 @@ final class DropNews {
    * outlive a crash of this server or of its zone.
    */
   void sendAhead(long nowNanos) {
-    List<Peer> keepers = members.oneOfEachZone(2);
-    if (keepers.isEmpty()) {
+    List<Peer> first = members.oneOfEachZone(2);
+    if (first.isEmpty()) {
       sendNew(nowNanos);
       return;
     }
     onlyHere.forEach(
         (stream, after) -> {
           write(NEW, stream.after(after), nowNanos);
-          keepers.forEach(peer -> network.send(peer.name, frame));
+          first.forEach(peer -> network.send(peer.name, frame));
         });
     onlyHere.clear();
+  }
+
+  /** See {@link DropConfirmer.Peers#askToKeepDrops}. */
+  boolean askToKeep(Runnable done, long nowNanos) {
+    Peer keeper = closed ? null : keepers.choose();
+    if (keeper == null) {
+      return false;
+    }
+    unsent.forEach(
+        (stream, after) -> {
+          write(NEW, stream.after(after), nowNanos);
+          network.send(keeper.name, frame);
+        });
+    begin(MessageKind.DROP, KEEP, nowNanos);
+    keepers.writeRequest(frame, done, nowNanos);
+    network.send(keeper.name, frame);
+    return true;
   }
 
   /** Returns a backend's part of the log, for the next pool that it joins. */
@@ -251,6 +282,10 @@ final class DropNews {
       Hearing hearing = peer.hearing;
       if (members.hasTurn(peer) || (hearing.through == 0 && hearing.unanswered == 0)) {
         offer(peer.name, hearing, nowNanos);
+      }
+      if (!closed && peer.health.isPrompt() && rollCall.lacksLineage(peer)) {
+        begin(MessageKind.DROP, LINEAGE, nowNanos);
+        network.send(peer.name, frame);
       }
     }
   }
@@ -292,6 +327,17 @@ final class DropNews {
       rollCall.offeredBy(from, in);
       listMissing(in, nowNanos);
       network.send(from, frame);
+      return;
+    }
+    if (form == LINEAGE) {
+      begin(MessageKind.DROPS_HEARD, LINEAGE, sentNanos)
+          .putInt(disks.lineage.name())
+          .put((byte) (disks.hasDisk() ? 1 : 0));
+      network.send(from, frame);
+      return;
+    }
+    if (form == KEEP) {
+      keepers.onRequest(from, in);
       return;
     }
     DropRun run = DropRun.read(in, form == OVERDUE ? Drop.MAX_HOPS : 1, nowNanos);
@@ -357,9 +403,19 @@ final class DropNews {
   private void onAnswer(String from, @Nullable Hearing hearing, ByteBuffer in, long nowNanos) {
     byte form = in.get();
     long sentNanos = in.getLong();
-    if (form == OFFER && hearing != null && sentNanos >= hearing.sinceNanos) {
-      onMissing(from, hearing, in, nowNanos);
-    } else if (form != OFFER && nowNanos - sentNanos > Drop.HOP_NANOS) {
+    if (form == KEEP) {
+      keepers.onAnswer(in.getLong());
+    } else if (form == OFFER || form == LINEAGE) {
+      if (hearing == null || sentNanos < hearing.sinceNanos) {
+        return;
+      }
+      if (form == OFFER) {
+        onMissing(from, hearing, in, nowNanos);
+      } else {
+        hearing.lineage = in.getInt();
+        hearing.hasDisk = in.get() != 0;
+      }
+    } else if (nowNanos - sentNanos > Drop.HOP_NANOS) {
       Stream stream = log.stream(in.getLong());
       long after = in.getLong();
       long count = Math.min(in.getLong() - after, Frame.MAX_KEYS);

@@ -1,5 +1,7 @@
 package io.tailblame.internal.peer;
 
+import io.tailblame.internal.disk.Lineage;
+
 /**
  * How much of this server's {@link DropLog} another server has shown that it has heard. Guarded by
  * the pool's lock.
@@ -16,6 +18,11 @@ final class Hearing {
 
   /** Names the process that last gave its status. A process may count its random run up. */
   long process;
+
+  /** That process's {@link Lineage}, once it has been asked, and whether it has a disk. */
+  int lineage = Lineage.UNKNOWN;
+
+  boolean hasDisk;
 
   private long run;
 
@@ -36,6 +43,8 @@ final class Hearing {
   void part(long nowNanos) {
     run = 0;
     through = 0;
+    lineage = Lineage.UNKNOWN;
+    hasDisk = false;
     sinceNanos = nowNanos;
   }
 }

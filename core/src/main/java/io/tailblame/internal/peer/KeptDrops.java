@@ -76,6 +76,10 @@ final class KeptDrops {
         });
   }
 
+  boolean keeps(long backendId) {
+    return byBackend.containsKey(backendId);
+  }
+
   /** Stops keeping the drops of backends that have gone. */
   void retainOnly(BackendTable backends) {
     byBackend.keySet().removeIf(backendId -> backends.forDrops(backendId) == null);
@@ -128,11 +132,17 @@ final class KeptDrops {
   }
 
   /**
-   * Takes what a note or {@link #save} left, and applies the drops of the log that are not among
-   * those.
+   * Takes what each tier's note, or {@link #save}, left. It applies the drops of the log that any
+   * of them lacks.
    */
-  void load(PooledBackend backend, ByteBuffer in, long nowNanos) {
-    Contents kept = Contents.read(in, backend.nameId, nowNanos);
+  void load(PooledBackend backend, List<ByteBuffer> notes, long nowNanos) {
+    List<Contents> tiers =
+        notes.stream().map(note -> Contents.read(note, backend.nameId, nowNanos)).toList();
+    tiers.forEach(kept -> addToLog(kept, nowNanos));
+    tiers.forEach(kept -> catchUp(backend, kept));
+  }
+
+  private void catchUp(PooledBackend backend, Contents kept) {
     Map<Long, Long> heard = new HashMap<>();
     kept.retired.forEach(each -> heard.put(each.streamId(), each.newest()));
     kept.runs.forEach(each -> heard.merge(each.streamId(), each.through(), Math::max));
@@ -142,7 +152,6 @@ final class KeptDrops {
       }
     }
     kept.runs.forEach(each -> each.barOldValues(backend.freshness));
-    addToLog(kept, nowNanos);
   }
 
   /** Keeps a backend's drops from now on. Its entries must have heard all that the log has. */

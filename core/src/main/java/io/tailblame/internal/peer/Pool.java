@@ -3,6 +3,8 @@ package io.tailblame.internal.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.disk.DiskTier;
+import io.tailblame.internal.disk.DropConfirmer;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.freshness.WildcardHashes;
 import io.tailblame.internal.store.Store;
@@ -70,6 +72,7 @@ public final class Pool implements Pooling {
       String self,
       long run,
       Store store,
+      DiskTier disks,
       Scheduler scheduler,
       PeerNetwork network,
       LongSupplier lateNanos) {
@@ -88,7 +91,7 @@ public final class Pool implements Pooling {
             network,
             frame,
             delay -> scheduler.schedule(delay, this::flushDrops),
-            store,
+            disks,
             scheduler.nanos());
     server = new PeerServer(lock, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);
@@ -373,6 +376,13 @@ public final class Pool implements Pooling {
           owned((nowNanos, dispatch) -> drops.sendAhead(nowNanos));
           network.afterSending(task);
         });
+  }
+
+  /** See {@link DropConfirmer.Peers#askToKeepDrops}. */
+  public boolean askToKeepDrops(Runnable kept) {
+    synchronized (lock) {
+      return drops.askToKeep(kept, scheduler.nanos());
+    }
   }
 
   @Override

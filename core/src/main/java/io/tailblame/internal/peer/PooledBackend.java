@@ -16,6 +16,7 @@ import io.tailblame.policy.Reach;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Scheduler;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -215,17 +216,21 @@ public final class PooledBackend implements KeyHomes {
   }
 
   /** Returns the drops of the pool that it has left, or else those that an earlier process kept. */
-  ByteBuffer keptDrops() {
+  List<ByteBuffer> keptDrops() {
     Pooling left = cell;
     if (left != null) {
-      return ByteBuffer.wrap(left.saveDrops(this));
+      return List.of(ByteBuffer.wrap(left.saveDrops(this)));
     }
-    return keptUntoldDrops() ? ByteBuffer.allocate(0) : kept.drops().read();
+    return kept.dropsOfEachTier().stream()
+        .map(note -> isUntoldDrops(note.remaining()) ? ByteBuffer.allocate(0) : note)
+        .toList();
   }
 
   /** Returns whether it has had drops that no log holds. */
   boolean hasUntoldDrops() {
-    return cell == null && (hasUntoldDrops || keptUntoldDrops());
+    return cell == null
+        && (hasUntoldDrops
+            || kept.dropsOfEachTier().stream().anyMatch(note -> isUntoldDrops(note.remaining())));
   }
 
   private boolean keptUntoldDrops() {

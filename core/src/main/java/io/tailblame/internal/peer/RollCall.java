@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
-import io.tailblame.internal.store.Note;
+import io.tailblame.internal.disk.DiskTier;
+import io.tailblame.internal.disk.Lineage;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,13 +17,14 @@ import java.util.Set;
  * Decides, after a crash, when this server has heard the drops that its kept entries missed.
  * Guarded by the pool's lock.
  *
- * <p>If every server was killed at once, a drop may be in the memory of its own server alone. So
- * each server keeps a <em>roll</em> of its peers in a note, and its next process waits to hear from
- * them all. One peer that lived through the crash is enough, since it knows all that a running
- * server can. A clean stop leaves no roll. The note has 8 bytes each of
+ * <p>If every server was killed at once, or lost power, a drop may be in the notes of its own
+ * server alone. So each server keeps a <em>roll</em> of its peers in a note, and its next process
+ * waits to hear from them all. Each must be of the same {@link Lineage} as before, or it may have
+ * lost such a drop. One peer that lived through the crash is enough, since it knows all that a
+ * running server can. For each peer, the note has
  *
  * <pre>
- * hash of a peer's name | its {@linkplain Hearing#process process}
+ * hash of its name 8 | its lineage 4 | its {@linkplain Hearing#process process} 4
  * </pre>
  */
 final class RollCall {
@@ -40,21 +42,25 @@ final class RollCall {
   /** It gives the entries up if a peer is still missing after this long. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
+  /** Machines take longer to come back than processes do, and a disk has far more to lose. */
+  private static final long DISK_PATIENCE_NANOS = SECONDS.toNanos(600);
+
   enum State {
     WAITING,
     HEARD,
     GIVEN_UP
   }
 
-  private record Listed(long process, long promptNanos) {}
+  private record Listed(int lineage, int process, long promptNanos) {}
 
-  private final Note note;
+  private final Lineage own;
+  private final long patienceNanos;
   private final Members members;
   private final DropLog log;
   private final long startedNanos;
 
-  /** The process of each peer on the last process's roll, by the hash of its name. */
-  private final Map<Long, Long> awaited = new HashMap<>();
+  /** Each peer on the last process's roll, by the hash of its name. */
+  private final Map<Long, Listed> awaited = new HashMap<>();
 
   private final Map<String, Long> firstPromptNanos = new HashMap<>();
 
@@ -68,13 +74,16 @@ final class RollCall {
   private boolean rollIsKept;
   private State state;
 
-  RollCall(Note note, Members members, DropLog log, long nowNanos) {
-    this.note = note;
+  RollCall(DiskTier disks, Members members, DropLog log, long nowNanos) {
+    this.own = disks.lineage;
+    this.patienceNanos = disks.hasDisk() ? DISK_PATIENCE_NANOS : PATIENCE_NANOS;
     this.members = members;
     this.log = log;
     this.startedNanos = nowNanos;
-    for (ByteBuffer in = note.read(); in.hasRemaining(); ) {
-      awaited.put(in.getLong(), in.getLong());
+    for (ByteBuffer in = own.roll(); in.hasRemaining(); ) {
+      long name = in.getLong();
+      long both = in.getLong();
+      awaited.put(name, new Listed((int) (both >>> Integer.SIZE), (int) both, nowNanos));
     }
     state = awaited.isEmpty() ? State.HEARD : State.WAITING;
   }
@@ -105,54 +114,83 @@ final class RollCall {
       keepRoll(nowNanos);
       return false;
     }
-    if (hasHeardAll(nowNanos)) {
-      state = State.HEARD;
-    } else if (nowNanos - startedNanos > PATIENCE_NANOS) {
+    state = call(nowNanos);
+    if (state == State.WAITING && nowNanos - startedNanos > patienceNanos) {
       state = State.GIVEN_UP;
     }
     return state != State.WAITING;
   }
 
-  private boolean hasHeardAll(long nowNanos) {
+  private State call(long nowNanos) {
     long waitNanos = OFFERS_WITHIN_NANOS * (awaited.size() > MANY_PEERS ? MANY_PEERS_FACTOR : 1);
     int heard = 0;
     boolean anyLivedOn = false;
+    boolean allInLine = true;
     for (Peer peer : members.peers()) {
-      Long process = awaited.get(hashOf(peer.name));
-      if (process != null
+      Listed listed = awaited.get(hashOf(peer.name));
+      if (listed != null
           && peer.health.isPrompt()
           && nowNanos - firstPromptNanos.computeIfAbsent(peer.name, unused -> nowNanos) >= waitNanos
           && !probing.contains(peer.name)) {
-        heard++;
-        anyLivedOn |= process == peer.hearing.process;
+        heard += lacksLineage(peer) ? 0 : 1;
+        anyLivedOn |= listed.process == (int) peer.hearing.process;
+        allInLine &= listed.lineage != Lineage.UNKNOWN && listed.lineage == peer.hearing.lineage;
       }
     }
-    return (anyLivedOn || heard == awaited.size())
-        && offered.entrySet().stream().allMatch(it -> log.heard(it.getKey()) >= it.getValue());
+    if ((!anyLivedOn && heard < awaited.size())
+        || offered.entrySet().stream().anyMatch(it -> log.heard(it.getKey()) < it.getValue())) {
+      return State.WAITING;
+    }
+    return anyLivedOn || allInLine ? State.HEARD : State.GIVEN_UP;
+  }
+
+  /** Returns whether a peer should be asked for its lineage. Release 0.8.0 has none. */
+  boolean lacksLineage(Peer peer) {
+    return own.keepsRoll()
+        && peer.hearing.lineage == Lineage.UNKNOWN
+        && peer.format >= PeerStatus.FLEET_WIDE_FORMAT;
   }
 
   private void keepRoll(long nowNanos) {
-    if (note == Note.NONE) {
+    if (!own.keepsRoll()) {
       return;
     }
     for (Peer peer : members.peers()) {
       if (peer.health.isPrompt()) {
-        Listed before = roll.put(peer.name, new Listed(peer.hearing.process, nowNanos));
-        rollIsKept &= before != null && before.process == peer.hearing.process;
+        list(peer, nowNanos);
       }
     }
     rollIsKept &= !roll.values().removeIf(each -> nowNanos - each.promptNanos > LISTED_NANOS);
-    if (!rollIsKept) {
+    // A server that has only just started may not have met its peers yet.
+    if (!rollIsKept && (!roll.isEmpty() || nowNanos - startedNanos > LISTED_NANOS)) {
       ByteBuffer out = ByteBuffer.allocate(roll.size() * 2 * Long.BYTES);
-      roll.forEach((name, listed) -> out.putLong(hashOf(name)).putLong(listed.process));
-      rollIsKept = note.replace(out.flip());
+      roll.forEach(
+          (name, listed) ->
+              out.putLong(hashOf(name))
+                  .putLong(
+                      (long) listed.lineage << Integer.SIZE
+                          | Integer.toUnsignedLong(listed.process)));
+      rollIsKept = own.replaceRoll(out.flip());
     }
+  }
+
+  /** Until a peer has given its lineage, it is listed with the last that it gave. */
+  private void list(Peer peer, long nowNanos) {
+    Listed before = roll.get(peer.name);
+    int lineage = peer.hearing.lineage;
+    if (lacksLineage(peer)) {
+      Listed last = before == null ? awaited.get(hashOf(peer.name)) : before;
+      lineage = last == null ? lineage : last.lineage;
+    }
+    int process = (int) peer.hearing.process;
+    roll.put(peer.name, new Listed(lineage, process, nowNanos));
+    rollIsKept &= before != null && before.process == process && before.lineage == lineage;
   }
 
   /** A server that stops while it waits leaves the wait to its next process. */
   void close() {
     if (state != State.WAITING) {
-      note.clear();
+      own.dismissRoll();
     }
   }
 

@@ -139,7 +139,13 @@ public enum Counter {
    * Pages that missed their goal only because they were behind a page that waited for this backend,
    * on a connection that answers in order.
    */
-  SLOW_PAGES_ON_SHARED_CONNECTIONS;
+  SLOW_PAGES_ON_SHARED_CONNECTIONS,
+
+  /** Misses, this server's or its peers', that its disk answered. */
+  DISK_HITS,
+
+  /** Values that were written to its disk. */
+  DISK_WRITES;
 
   private final String label = name().toLowerCase(Locale.ROOT);
 
@@ -182,6 +188,8 @@ public enum Counter {
           FRESH_READ_FETCHES,
           LEFT_OUT,
           SLOW_PAGES_ON_SHARED_CONNECTIONS,
+          DISK_HITS,
+          DISK_WRITES,
           GAVE_WAY ->
           true;
       default -> !isShown();

@@ -107,6 +107,7 @@ class FreshnessInterleavingTest {
             batch -> {},
             /* hasFeed= */ true,
             new OneEntry(),
+            /* onDisk= */ null,
             PACKER,
             keys -> {},
             RECORDER,

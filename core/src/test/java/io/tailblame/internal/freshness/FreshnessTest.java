@@ -37,6 +37,7 @@ class FreshnessTest {
           batch -> {},
           /* hasFeed= */ true,
           interruptedAtTheLastChange(),
+          /* onDisk= */ null,
           new Packer(new Repacker(ZstdCompressor.INSTANCE, null), partition, recorder),
           keys -> {},
           recorder,

@@ -84,11 +84,6 @@ public final class RunFlags {
 
   /** Returns the scenario as the flags change it. Call it before the run, since it checks them. */
   public Scenario applyTo(Scenario scenario) {
-    if (scenario.disk() != null && !noDisk) {
-      throw new ConfigException(
-          scenario.name()
-              + ": disk: tailblame has no disk tier; add --no-disk to run on memory alone");
-    }
     if (json != null) {
       checkWritable("--json", json);
     }
@@ -99,8 +94,7 @@ public final class RunFlags {
               scenario.name() + ", " + policyName() + ", pool " + (pooled() ? "on" : "off"));
     }
     Scenario changed =
-        scenario
-            .withoutDisk()
+        (noDisk ? scenario.withoutDisk() : scenario)
             .withRun(
                 seed == null ? scenario.seed() : seed,
                 warmup == null ? scenario.warmupNanos() : nanos("--warmup", warmup),

@@ -26,8 +26,8 @@ final class SharedMemory {
 
   /** Returns a starting process's store. The baselines' stores start empty. */
   Store open() {
-    Store store =
-        left instanceof ArenaStore ? left : world.setup.stores().apply(world.scenario.cacheBytes());
+    long capacityBytes = world.scenario.cacheBytes() - SimDisk.indexBytes(world.scenario);
+    Store store = left instanceof ArenaStore ? left : world.setup.stores().apply(capacityBytes);
     left = isTakenUp && store instanceof ArenaStore arena ? arena.successor() : store;
     return left;
   }

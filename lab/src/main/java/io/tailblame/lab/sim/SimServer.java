@@ -3,6 +3,7 @@ package io.tailblame.lab.sim;
 import io.tailblame.cluster.control.Reporter;
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.disk.Disk;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
@@ -69,6 +70,7 @@ final class SimServer {
   private final SimCell cell;
   private final SimControl control;
   private final SharedMemory memory;
+  private final SimDisk disk;
   private final Queue<Runnable> laterDeploys = new ArrayDeque<>();
   private LongConsumer readyListener = startedNanos -> {};
   private String name;
@@ -77,6 +79,9 @@ final class SimServer {
   private int starts;
   private boolean listening;
   private @Nullable Run run;
+
+  /** The process that is alive. It has no run while it opens or closes its disk. */
+  private @Nullable Host process;
 
   /** The deploy that is under way, from its signal until the server is ready again. */
   private @Nullable Deploying deploying;
@@ -97,6 +102,7 @@ final class SimServer {
     this.cell = cell;
     this.control = control;
     memory = new SharedMemory(world, index);
+    disk = new SimDisk(world.scenario);
     name = "server-" + index;
     versions = backends.stream().map(backend -> backend.writes.versions).toArray(Versions[]::new);
     tally = new Tally(backends.size());
@@ -160,22 +166,31 @@ final class SimServer {
   /** Starts, freezes or wakes the process, as the time requires. */
   void followTimeline() {
     boolean held = deploying != null && !deploying.mayStart;
-    if (run == null && !held && !world.timeline.serverDown(index, machine.nanos())) {
+    if (process == null && !held && !world.timeline.serverDown(index, machine.nanos())) {
       start();
     }
-    if (run != null) {
-      run.host().setPaused(world.timeline.serverPaused(index, machine.nanos()));
+    if (process != null) {
+      process.setPaused(world.timeline.serverPaused(index, machine.nanos()));
     }
   }
 
-  /** Starts the process, with what shared memory holds and the policy that it last saved. */
+  /**
+   * Starts the process, with what shared memory and the disk hold, and the policy that it last
+   * saved.
+   */
   private void start() {
     Host host = machine.spawn();
     long incarnation = Seeds.derive(world.scenario.seed(), name, starts++);
+    process = host;
+    disk.open(host, incarnation, opened -> start(host, incarnation, opened));
+  }
+
+  private void start(Host host, long incarnation, @Nullable Disk opened) {
     Store store = memory.open();
     Compressor compressor = StandInCompressor.of(world.scenario.content());
     // Its ticks keep the phase of the first, and each is as much work as several pages.
-    Engine engine = host.gathering(() -> new Engine(store, compressor, host, incarnation));
+    Engine engine =
+        host.gathering(() -> new Engine(store, opened, compressor, host, host, incarnation));
     engine.setPageKinds(world.kinds);
     apply(engine, saved);
     SplittableRandom service = Seeds.random(incarnation, "service", 0);
@@ -249,11 +264,13 @@ final class SimServer {
   private void exit(Run current) {
     current.engine().close();
     memory.close();
-    kill();
+    endRun();
+    disk.close(this::kill);
   }
 
   private void losePower() {
     memory.lose();
+    disk.cutPower();
     kill();
   }
 
@@ -274,6 +291,7 @@ final class SimServer {
     name = "server-" + index + "." + starts;
     saved = Policy.INITIAL;
     memory.lose();
+    disk.replace();
     world.checker.diskLost(index, machine.nanos());
     if (world.setup.allocator().pooling()) {
       cell.members.announce(this);
@@ -307,13 +325,21 @@ final class SimServer {
                 .withDeadlineNanos(world.scenario.deadlineNanos()));
   }
 
-  private void kill() {
+  private void endRun() {
     if (run != null) {
-      run.host().kill();
       run = null;
       abandonPages();
       cell.disconnect(this);
     }
+  }
+
+  private void kill() {
+    if (process != null) {
+      process.kill();
+      process = null;
+    }
+    disk.kill();
+    endRun();
     if (deploying != null && !deploying.exited) {
       restartAfter(deploying);
     }
@@ -346,7 +372,7 @@ final class SimServer {
     }
     world.checker.policySeen(index, run.engine().policy().version(), machine.nanos());
     long targetBytes = 0;
-    long heldBytes = 0;
+    long heldBytes = disk.heldBytes();
     for (Usage usage : usage().values()) {
       targetBytes += usage.targetBytes();
       heldBytes += usage.heldBytes();

@@ -282,7 +282,6 @@ class RealProcessesTest {
         .contains("use --shrink");
     assertThat(refusal("bench", scenario("  - {at: 1s, relays_down: hung}\n"), "--relays=0"))
         .contains("--relays: cannot use 0");
-    assertThat(refusal("bench", scenario("disk: 1GB\n"))).contains("no disk tier");
     assertThat(refusal("demo", "--policy=caffeine")).contains("write one of tail-blame");
   }
 

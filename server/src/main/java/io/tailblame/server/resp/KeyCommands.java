@@ -83,7 +83,19 @@ final class KeyCommands {
         .findFirst()
         .ifPresentOrElse(this::explainGlob, out::ok);
     reply.hold();
-    connection.sidecar().engine().afterDropsLeave(reply::answered);
+    connection.sidecar().engine().confirmDrops(safe -> confirm(reply, safe));
+  }
+
+  private void confirm(Reply reply, boolean safe) {
+    if (safe) {
+      reply.answered();
+    } else {
+      reply.failed(
+          () ->
+              out.error(
+                  "NOTDURABLE the keys were dropped, but no disk has taken the drop, so a power cut"
+                      + " may undo it. Send it again"));
+    }
   }
 
   /** A real key may hold a star, so it is dropped all the same. */

@@ -30,6 +30,7 @@ public final class Reply {
   private final Connection connection;
   private Envelope envelope = Envelope.NONE;
   private @Nullable PendingValues gaps;
+  private @Nullable Runnable failure;
   private long heldBytes;
   private long missBytes;
 
@@ -88,6 +89,12 @@ public final class Reply {
   /** Says that all that it waits for has ended. Any thread may call it, once. */
   public void answered() {
     connection.answered(this);
+  }
+
+  /** Does the same, and has what a task writes sent in the place of what it holds. */
+  public void failed(Runnable writeError) {
+    failure = writeError;
+    answered();
   }
 
   private void missEnded() {
@@ -170,6 +177,11 @@ public final class Reply {
       lookups.writer().endPage(this);
       take(out);
       lookups.answered(nowNanos);
+    } else if (failure != null) {
+      parts.forEach(ReferenceCountUtil::release);
+      parts.clear();
+      failure.run();
+      take(out);
     }
     ended.release();
     gaps = null;

@@ -1,0 +1,125 @@
+package io.tailblame.faults;
+
+import io.tailblame.disk.Disk;
+import io.tailblame.disk.DiskSettings;
+import io.tailblame.disk.SimulatedDrive;
+import io.tailblame.disk.SimulatedDrive.Fault;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.ArenaStore;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** One server's machine, with shared memory and a drive that tears its unsynced writes. */
+final class Box {
+  static final long DRIVE_BYTES = 16 << 20;
+
+  final String name;
+  SimulatedDrive drive;
+  long writeBytesPerSecond = 4 << 20;
+
+  /** The process, or null until it has opened its disk. */
+  Server server;
+
+  private final Cell cell;
+  private ArenaStore memory = Server.emptyStore();
+  private SimulatedDrive snapshot;
+  private Host host;
+  private Disk disk;
+  private long earlierDiskHits;
+
+  Box(Cell cell, String name) {
+    this.cell = cell;
+    this.name = name;
+    replaceDrive();
+  }
+
+  void replaceDrive() {
+    drive = new SimulatedDrive(DRIVE_BYTES, cell.random.nextLong());
+  }
+
+  /** Starts a process, and hands it over once it has opened its disk. */
+  void start(double clockSpeed, UnaryOperator<BackendSettings> settings, Consumer<Server> then) {
+    Host own = new Host(cell.time, clockSpeed);
+    host = own;
+    var diskSettings =
+        new DiskSettings(
+            new byte[] {1},
+            writeBytesPerSecond,
+            1 << 20,
+            20 * Time.MS,
+            new Random(cell.random.nextLong()));
+    var unused =
+        Disk.open(drive.attach(own), own, diskSettings)
+            .thenAccept(opened -> own.schedule(0, () -> run(opened, settings, then)));
+  }
+
+  /** Starts one that is not told of the drive. */
+  Server startWithNoDisk() {
+    host = new Host(cell.time, 1);
+    run(null, settings -> settings, started -> {});
+    return server;
+  }
+
+  private void run(Disk opened, UnaryOperator<BackendSettings> settings, Consumer<Server> then) {
+    disk = opened;
+    memory.passTrial();
+    server = cell.start(name, host, memory, opened, settings);
+    then.accept(server);
+  }
+
+  /** Stops or kills the process. A stop gives the disk no time, as when it hangs. */
+  void end(boolean cleanly) {
+    if (server != null) {
+      earlierDiskHits = diskHits();
+      memory = cleanly ? server.stop() : server.crash();
+      server = null;
+    }
+    if (host != null) {
+      host.kill();
+    }
+    drive.kill();
+  }
+
+  /** Stops the process, and lets time pass while its disk closes. */
+  void shutDown() {
+    server.engine.close();
+    var unused = disk.close();
+    cell.time.pass(50 * Time.MS);
+    end(true);
+  }
+
+  void cutPower() {
+    end(false);
+    drive.cutPower();
+    memory = Server.emptyStore();
+  }
+
+  void spoilDrive(boolean on) {
+    List<Fault> faults = List.of(Fault.SLOW, Fault.HUNG, Fault.FULL, Fault.BROKEN);
+    drive.setFault(on ? faults.get(cell.random.nextInt(faults.size())) : Fault.NONE);
+  }
+
+  void takeSnapshot() {
+    snapshot = drive.copy();
+  }
+
+  void restoreSnapshot() {
+    if (snapshot != null) {
+      drive = snapshot.copy();
+    }
+  }
+
+  /** Returns how many misses its drives have answered, in all its processes. */
+  long diskHits() {
+    return earlierDiskHits + (server == null ? 0 : count(Counter.DISK_HITS));
+  }
+
+  long count(Counter counter) {
+    return server.engine.measure().backends().values().stream()
+        .mapToLong(backend -> backend.count(counter))
+        .sum();
+  }
+}

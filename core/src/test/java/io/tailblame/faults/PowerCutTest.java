@@ -1,0 +1,319 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.disk.SimulatedDrive.Fault;
+import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.stats.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers with disks that lose power. Any old value would break the cell's invariants. */
+class PowerCutTest {
+  private static final String KEY = "{g}dropped";
+  private static final String[] OTHERS =
+      IntStream.range(0, 60).mapToObj(rank -> "{o" + rank + "}k").toArray(String[]::new);
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+  private final Box a = new Box(cell, "a");
+  private final Box b = new Box(cell, "b");
+  private final Box c = new Box(cell, "c");
+  private List<Box> fleet = List.of(a, b, c);
+
+  private void fill() {
+    start(fleet.toArray(Box[]::new));
+    time.pass(5 * SECOND);
+    for (Box box : fleet) {
+      box.server.send(origin, OTHERS);
+      box.server.read(origin, KEY);
+      time.pass(SECOND);
+    }
+    time.pass(3 * SECOND);
+  }
+
+  private void start(Box... boxes) {
+    for (Box box : boxes) {
+      box.start(1, settings -> settings, this::join);
+    }
+    time.pass(2 * SECOND);
+  }
+
+  private void join(Server server) {
+    server.pool.setMembers(fleet.stream().map(box -> box.name).toList());
+  }
+
+  private void cutPowerToAll() {
+    fleet.forEach(Box::cutPower);
+    time.pass(3 * SECOND);
+  }
+
+  private void rebootAll() {
+    cutPowerToAll();
+    start(fleet.toArray(Box[]::new));
+  }
+
+  /** Returns whether the drop was confirmed. The task runs at that instant. */
+  private boolean drop(Box box, String dropped, Runnable task) {
+    origin.writeUnannounced(KEY);
+    box.server.drop(origin, dropped);
+    List<Boolean> answers = new ArrayList<>();
+    box.server.engine.confirmDrops(
+        safe -> {
+          answers.add(safe);
+          task.run();
+        });
+    time.pass(3 * SECOND);
+    assertThat(answers).hasSize(1);
+    return answers.get(0);
+  }
+
+  private void dropAndCutPower(String dropped) {
+    assertThat(drop(a, dropped, () -> fleet.forEach(Box::cutPower))).isTrue();
+  }
+
+  /** Returns how many fetches it takes to read the keys that have not changed. */
+  private int fetchesToReadOthersAt(Box box) {
+    int before = fetches();
+    List<Read> reads = box.server.send(origin, OTHERS);
+    time.pass(100 * MS);
+    assertThat(reads).allMatch(read -> read.content.startsWith("v"));
+    return fetches() - before;
+  }
+
+  private int fetches() {
+    return cell.servers.values().stream().mapToInt(server -> server.fetches).sum();
+  }
+
+  private void assertTheNewValueAt(Box... boxes) {
+    assertThat(Stream.of(boxes).map(box -> box.server.read(origin, KEY).content))
+        .containsOnly("v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "{g}*"})
+  void aRebootKeepsEveryValueButThoseThatChangedMeanwhile(String change) {
+    fill();
+    cutPowerToAll();
+    origin.writeUnannounced(KEY);
+    origin.announce(change);
+    start(a, b, c);
+
+    assertTheNewValueAt(a, b, c);
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "{g}*"})
+  void aChangeThatWasAppliedLongBeforeTheRebootIsNotUndone(String change) {
+    fill();
+    origin.writeUnannounced(KEY);
+    origin.announce(change);
+    time.pass(10 * SECOND);
+    rebootAll();
+
+    assertTheNewValueAt(a, b, c);
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+
+  @Test
+  void aFeedThatWasResetMeanwhileEndsEveryValue() {
+    fill();
+    cutPowerToAll();
+    origin.writeUnannounced(KEY);
+    origin.restart();
+    start(a, b, c);
+
+    assertTheNewValueAt(a, b, c);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "{g}*"})
+  void aConfirmedDropOutlivesAPowerCutOfTheWholeFleet(String dropped) {
+    fill();
+    dropAndCutPower(dropped);
+    start(a, b, c);
+
+    assertTheNewValueAt(c, b, a);
+    assertThat(fetchesToReadOthersAt(b)).isZero();
+  }
+
+  @Test
+  void aLoneServersConfirmedDropOutlivesAPowerCut() {
+    fleet = List.of(a);
+    fill();
+    dropAndCutPower(KEY);
+    start(a);
+
+    assertTheNewValueAt(a);
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+
+  @Test
+  void noDiskIsReadUntilEveryPeerIsBack() {
+    fill();
+    Stream.of(b, c).forEach(box -> box.drive.setFault(Fault.HUNG));
+    dropAndCutPower(KEY);
+    Stream.of(b, c).forEach(box -> box.drive.setFault(Fault.NONE));
+    start(b, c);
+    time.pass(100 * SECOND);
+
+    assertTheNewValueAt(b, c);
+    start(a);
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+
+  @Test
+  void aPeerThatIsBackWithoutTheOnlyDiskThatHadADropEndsEveryValue() {
+    fill();
+    Stream.of(b, c).forEach(box -> box.drive.setFault(Fault.HUNG));
+    dropAndCutPower(KEY);
+    Stream.of(b, c).forEach(box -> box.drive.setFault(Fault.NONE));
+    a.replaceDrive();
+    start(a, b, c);
+
+    assertTheNewValueAt(b, c, a);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HUNG", "SLOW", "FULL", "BROKEN"})
+  void aDropAtAServerWhoseDiskHasFailedOutlivesAPowerCut(Fault fault) {
+    fill();
+    a.drive.setFault(fault);
+    dropAndCutPower(KEY);
+    a.drive.setFault(Fault.NONE);
+    start(a, b, c);
+
+    assertTheNewValueAt(a, b, c);
+  }
+
+  @Test
+  void aDropOutlivesAPowerCutAfterWhichItsServerHasAnOldDisk() {
+    fill();
+    a.takeSnapshot();
+    dropAndCutPower(KEY);
+    a.restoreSnapshot();
+    start(a, b, c);
+
+    assertTheNewValueAt(a, b, c);
+  }
+
+  @Test
+  void aDropIsNotConfirmedWhileEveryDiskHangs() {
+    fill();
+    fleet.forEach(box -> box.drive.setFault(Fault.HUNG));
+
+    assertThat(drop(a, KEY, () -> {})).isFalse();
+    assertTheNewValueAt(a, b, c);
+  }
+
+  @Test
+  void anOldDiskCatchesUpFromPeersThatLivedOn() {
+    fill();
+    fleet.forEach(Box::takeSnapshot);
+    assertThat(drop(a, KEY, () -> {})).isTrue();
+    for (Box box : fleet) {
+      box.cutPower();
+      box.restoreSnapshot();
+      start(box);
+    }
+
+    assertTheNewValueAt(a, b, c);
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+
+  @Test
+  void aDiskThatALaterProcessWentWithoutStartsEmpty() {
+    fleet = List.of(a);
+    fill();
+    a.shutDown();
+    a.startWithNoDisk();
+    time.pass(SECOND);
+    assertThat(drop(a, KEY, () -> a.end(false))).isTrue();
+    start(a);
+
+    assertTheNewValueAt(a);
+    assertThat(a.count(Counter.DISK_HITS)).isZero();
+  }
+
+  @Test
+  void aCrashWhileTheDiskHangsLeavesItToCatchUpFromMemory() {
+    fleet = List.of(a);
+    fill();
+    a.drive.setFault(Fault.HUNG);
+    drop(a, KEY, () -> {});
+    origin.write(OTHERS[0]);
+    time.pass(3 * SECOND);
+    a.end(false);
+    a.drive.setFault(Fault.NONE);
+    start(a);
+    time.pass(3 * SECOND);
+    rebootAll();
+
+    assertTheNewValueAt(a);
+    assertThat(fetchesToReadOthersAt(a)).isOne();
+  }
+
+  @Test
+  void aFleetThatWasShutDownKeepsItsValuesThroughAReboot() {
+    fill();
+    fleet.forEach(Box::shutDown);
+    rebootAll();
+
+    assertThat(fetchesToReadOthersAt(b)).isZero();
+  }
+
+  @Test
+  void changesToAnyNumberOfOtherGroupsEndNoValue() {
+    fleet = List.of(a);
+    fill();
+    origin.writeUnannounced(KEY);
+    origin.announce("{g}*");
+    for (int group = 0; group < 500_000; group++) {
+      origin.announce("{n" + group + "}*");
+      if (group % 1000 == 0) {
+        time.pass(250 * MS);
+      }
+    }
+    time.pass(5 * SECOND);
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+    rebootAll();
+
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+    assertTheNewValueAt(a);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HUNG", "SLOW", "BROKEN"})
+  void aDiskThatFailsMakesNoPageLate(Fault fault) {
+    fill();
+    rebootAll();
+    fleet.forEach(box -> box.drive.setFault(fault));
+
+    Consumer<String> readInTime =
+        key -> assertThat(a.server.read(origin, key).tookNanos).isLessThan(60 * MS);
+    Stream.of(OTHERS).forEach(readInTime);
+  }
+
+  @Test
+  void entriesThatCameWhileTheDiskFailedAreWrittenOnceItWorks() {
+    fleet = List.of(a);
+    a.drive.setFault(Fault.FULL);
+    fill();
+    a.drive.setFault(Fault.NONE);
+    time.pass(60 * SECOND);
+    rebootAll();
+
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+}
