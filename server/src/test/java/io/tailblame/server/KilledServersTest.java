@@ -10,6 +10,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.tailblame.sources.testkit.Child;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +27,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -42,12 +46,15 @@ import org.junit.jupiter.api.io.TempDir;
 class KilledServersTest {
   private static final Duration LONG = Duration.ofMinutes(1);
   private static final int KEYS_A_PAGE = 20;
+  private static final Pattern DISK_HITS = Pattern.compile("disk_hits_total\\{.*} (\\d+)");
 
   /** A write that a lookup must see, if it is sent at this instant or later. */
   private record Due(long nanos, int key, int version) {}
 
   @TempDir(factory = ReattachTest.InSharedMemory.class)
   Path place;
+
+  @TempDir Path disks;
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed.first", 1));
   private final List<Server> servers = Stream.of("a", "b", "c").map(Server::new).toList();
@@ -64,6 +71,7 @@ class KilledServersTest {
     final String id;
     final int port = Child.freePort();
     final int peerPort = Child.freePort();
+    final int httpPort = Child.freePort();
     Process process;
 
     Server(String id) {
@@ -73,10 +81,33 @@ class KilledServersTest {
     void start() throws IOException {
       List<String> command = new ArrayList<>(Child.java(Main.class));
       command.addAll(List.of("server", "fleet.yaml", "--id=" + id, "--listen=" + port));
-      command.addAll(List.of("--peer-listen=127.0.0.1:" + peerPort, "--shared-memory=" + place));
+      command.addAll(List.of("--peer-listen=127.0.0.1:" + peerPort, "--shared-memory=" + memory()));
+      command.addAll(List.of("--disk=" + disks.resolve(id), "--http=127.0.0.1:" + httpPort));
       ProcessBuilder builder = new ProcessBuilder(command).directory(place.toFile());
       process =
           builder.redirectErrorStream(true).redirectOutput(place.resolve(id).toFile()).start();
+    }
+
+    Path memory() throws IOException {
+      return Files.createDirectories(place.resolve(id + ".memory"));
+    }
+
+    /** Leaves it as a reboot would. */
+    void loseMemory() throws IOException {
+      try (Stream<Path> files = Files.walk(memory())) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+
+    /** Returns how many misses this process has answered from its disk. */
+    long diskHits() throws IOException {
+      try (InputStream in =
+          URI.create("http://127.0.0.1:" + httpPort + "/metrics").toURL().openStream()) {
+        Matcher hits = DISK_HITS.matcher(new String(in.readAllBytes(), ISO_8859_1));
+        return hits.find() ? Long.parseLong(hits.group(1)) : 0;
+      }
     }
 
     String log() throws IOException {
@@ -101,12 +132,26 @@ class KilledServersTest {
 
   @Test
   void noKillBringsBackAnOldValueOrATornOne() throws Exception {
+    killAgainAndAgain("");
+
+    assertThat(counts.get("recoveries")).isGreaterThan(counts.get("kills") / 3);
+  }
+
+  @Test
+  void norDoesAKillThatLeavesAServerOnlyItsDisk() throws Exception {
+    killAgainAndAgain("disk: 32MB, disk_writes: 32MB, disk_key: '0123456789abcdef', ");
+
+    assertThat(counts.get("disks that outlasted memory")).isPositive();
+    assertThat(counts.get("disk hits")).isPositive();
+  }
+
+  private void killAgainAndAgain(String diskSettings) throws Exception {
     String seeds =
         servers.stream().map(it -> "'127.0.0.1:" + it.peerPort + "'").collect(joining(","));
     Files.writeString(
         place.resolve("fleet.yaml"),
-        "{cache: 8MB, cells: {default: [%s]}, backends: [{name: a, type: http, source: %s}]}"
-            .formatted(seeds, service.source()));
+        "{cache: 8MB, %scells: {default: [%s]}, backends: [{name: a, type: http, source: %s}]}"
+            .formatted(diskSettings, seeds, service.source()));
     start(servers);
     for (Server server : servers) {
       keepCalling(server, this::readPage);
@@ -119,8 +164,20 @@ class KilledServersTest {
     for (int round = 0; counts.getOrDefault("kills", 0L) < Long.getLong("kills", 4); round++) {
       Thread.sleep(random.nextLong(1000, 3000));
       List<Server> victims = round % 2 == 0 ? servers : List.of(servers.get(random.nextInt(3)));
+      for (Server victim : victims) {
+        count("disk hits", victim.diskHits());
+      }
       kill(victims);
+      boolean reboots = !diskSettings.isEmpty() && round % 3 < 2;
+      for (Server victim : reboots ? victims : List.<Server>of()) {
+        victim.loseMemory();
+      }
       start(victims);
+      for (Server victim : reboots ? victims : List.<Server>of()) {
+        count(
+            "disks that outlasted memory",
+            victim.log().matches("(?s).* has [1-9]\\d* values.*") ? 1 : 0);
+      }
       assertThat(wrong).isEmpty();
     }
     long checked = counts.get("values checked");
@@ -129,7 +186,6 @@ class KilledServersTest {
 
     System.out.println(counts);
     assertThat(wrong).isEmpty();
-    assertThat(counts.get("recoveries")).isGreaterThan(counts.get("kills") / 3);
   }
 
   private void kill(List<Server> victims) throws InterruptedException {
