@@ -89,6 +89,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is short of processor time. Give it more cores or --threads, or fewer pages."
+      - alert: TailblameDiskFails
+        expr: max(tailblame_fleet_condition_servers{condition="disk_failing"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A server's disk is slow, damaged or full, so the backends take its misses. Find it by tailblame_condition, and read its log.
       - alert: TailblameSharedConnection
         expr: rate(tailblame_pipeline_wait_seconds_total[5m]) > 0.01
         for: 5m

@@ -162,6 +162,17 @@ function live() {
     await page.locator("#selected").waitFor();
   });
 
+  check("a picked backend shows what its disks answer", DESKTOP, async (page) => {
+    await page.route("**/latest", async (route) => {
+      const json = await (await route.fetch()).json();
+      Object.assign(json.status.backends.reviews.per_second, { disk_hits: 1200 });
+      await route.fulfill({ json });
+    });
+    await nextFrame(page);
+    await row(page, "reviews").click();
+    await shows(page, "#figures", /disk hits\/s\s*1,200/);
+  });
+
   check("a refill is shown with its reason", DESKTOP, async (page) => {
     await pull("reset-ads");
     await shows(page, "#notices", /ads is refilling on 3 of 3 servers.*the database restarted/);

@@ -13,6 +13,7 @@ import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
+import io.tailblame.server.status.DiskWatch;
 import io.tailblame.server.status.FailureLog;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
@@ -65,6 +66,7 @@ final class FleetServer {
     // Pages and peers wait, or they would fetch what is about to be a hit.
     waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
+    node.own(new DiskWatch(engine, node.scheduler()));
     member = node.own(FleetMember.join(engine, node.network(), membership, memory.policyFile()));
     if (relays != null) {
       relays.join(member.cell());

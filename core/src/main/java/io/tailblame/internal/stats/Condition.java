@@ -45,7 +45,10 @@ public enum Condition {
   CANNOT_STAND_IN("has a stand-in for the relays that cannot read its feed"),
 
   /** Its fetches have a price, since it cannot serve them all. */
-  OVERLOADED("seems overloaded");
+  OVERLOADED("seems overloaded"),
+
+  /** Its server's disk is slow, damaged or cannot be written. */
+  DISK_FAILING("loses hits to a failing disk");
 
   /** Those that raise a notice in their own words. */
   public static final List<Condition> NOTICED =

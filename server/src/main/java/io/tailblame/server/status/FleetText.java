@@ -1,6 +1,7 @@
 package io.tailblame.server.status;
 
 import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.status.FleetStatus.Move;
 import java.util.Locale;
@@ -125,6 +126,13 @@ final class FleetText {
     Map<String, Map<String, ? extends Number>> rates = new TreeMap<>();
     fleet.backends().forEach((name, each) -> rates.put(name, each.perSecond()));
     text.addFetchCauses("fetches/s by cause", rates);
+    double diskHits = total(fleet, Counter.DISK_HITS);
+    double diskWrites = total(fleet, Counter.DISK_WRITES);
+    if (diskHits + diskWrites > 0) {
+      text.line(
+          "Disks answer %s misses a second, and take %s values."
+              .formatted(Text.count(diskHits), Text.count(diskWrites)));
+    }
     if (fleet.blameOnPeers() + fleet.blameOutside() > 0) {
       text.line(
           "Peers have %s of the blame, and time outside the cache or shed pages %s."
@@ -147,6 +155,12 @@ final class FleetText {
                             Text.percent(each.reach().inCell())));
               }
             });
+  }
+
+  private static double total(FleetStatus fleet, Counter counter) {
+    return fleet.backends().values().stream()
+        .mapToDouble(each -> each.perSecond().getOrDefault(counter.label(), 0.0))
+        .sum();
   }
 
   private static void addMoves(Text text, FleetStatus fleet) {

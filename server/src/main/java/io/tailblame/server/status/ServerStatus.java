@@ -11,6 +11,7 @@ import io.tailblame.server.config.Units;
 import io.tailblame.server.sidecar.Clients;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A server. Counts are since it started, and all targets and bytes held are from one instant. */
 public record ServerStatus(
@@ -22,6 +23,7 @@ public record ServerStatus(
     long peerBytesSent,
     long zoneBytesSent,
     ClientStatus clients,
+    @Nullable DiskStatus disk,
     Map<String, BackendTotals> backends)
     implements Status {
   /** The figures of {@link Clients}. */
@@ -117,6 +119,7 @@ public record ServerStatus(
             clients.shedPages(),
             clients.unknownKinds(),
             clients.pipelineWaitNanos() / 1e9),
+        engine.diskUsage().map(DiskStatus::of).orElse(null),
         backends);
   }
 
@@ -133,6 +136,9 @@ public record ServerStatus(
         .counter("tailblame.shed.pages", clients.shedPages())
         .counter("tailblame.unknown.kind.pages", clients.unknownKinds())
         .counter("tailblame.pipeline.wait.seconds", clients.pipelineWaitSeconds());
+    if (disk != null) {
+      disk.register(new Meters(registry));
+    }
   }
 
   /** Returns the lines of the Redis protocol's {@code INFO}. */
@@ -148,6 +154,7 @@ public record ServerStatus(
     out.append("\r\npolicy_version:").append(policy.counter());
     out.append('/').append(policy.controller()).append('/').append(policy.incarnation());
     out.append("\r\ncapacity_bytes:").append(capacityBytes).append("\r\n");
+    out.append(disk == null ? "" : disk.info());
     backends.forEach(
         (name, each) ->
             out.append("backend_" + name + ":target_bytes=" + each.targetBytes())
@@ -176,6 +183,9 @@ public record ServerStatus(
                 Text.count(failedPages),
                 Text.count(clients.shedPages()),
                 Text.duration(clients.pipelineWaitSeconds())));
+    if (disk != null) {
+      text.line(disk.describe());
+    }
     if (clients.unknownKinds() > 0) {
       text.line(
           "WARNING: %s pages were refused, for naming a kind that the fleet file lacks"

@@ -93,6 +93,21 @@ class AlertRulesTest {
     assertFiring(status, "alertname='TailblameNoRelay'");
   }
 
+  @Test
+  void aFailingDiskRaisesAWarningAndAnAlert() throws Exception {
+    var json = (ObjectNode) new ObjectMapper().readTree(Json.write(fleet.run(15)));
+    json.withObject("/backends/stock/conditions/" + Condition.DISK_FAILING.label())
+        .put("servers", 1)
+        .put("reason", "the disk is too slow, or has hung");
+    json.withObject("/backends/stock/per_second").put("disk_hits", 1200);
+    Status status = Json.read(json.toString());
+
+    assertThat(status.describe())
+        .containsPattern("WARNING.*failing disk on 1 of 3 servers")
+        .contains("Disks answer 1,200 misses a second");
+    assertFiring(status, "alertname='TailblameDiskFails'");
+  }
+
   private void assertFiring(String... alerts) throws Exception {
     assertFiring(fleet.run(15), alerts);
   }
