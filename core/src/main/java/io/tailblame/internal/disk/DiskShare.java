@@ -28,7 +28,7 @@ public final class DiskShare {
   /** What a value takes of the disk and its index, beyond its own bytes. */
   private static final int OVERHEAD_BYTES = 256;
 
-  /** The counts of hits and fetches fade in about two minutes. */
+  /** The counts of hits and fetches, and the cost of a miss, fade in about two minutes. */
   private static final double KEPT_A_TICK = 1 - 1 / 512.0;
 
   /** A key that has been used again is taken to have this many uses to come. */
@@ -72,7 +72,11 @@ public final class DiskShare {
   private final Map<Topic, ShelfNote> notes = new EnumMap<>(Topic.class);
   private volatile @Nullable Entries entries;
   private volatile boolean closed;
+  private volatile double latestMissCost = Terms.MOST_COST;
+
+  /** Blame moves within seconds, but a value stays on disk for hours. */
   private volatile double missCost = Terms.MOST_COST;
+
   private volatile double hitRatio = 0.5;
 
   // For the thread that ticks.
@@ -98,7 +102,7 @@ public final class DiskShare {
 
   /** Takes the policy's word on the harm of one more fetch. */
   public void setMissCost(double cost) {
-    missCost = cost;
+    latestMissCost = cost;
   }
 
   public Note note(Topic topic) {
@@ -211,6 +215,7 @@ public final class DiskShare {
     }
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread ticks.
   void tick() {
     long allHits =
         recorder.total(Counter.HITS)
@@ -221,6 +226,7 @@ public final class DiskShare {
     fetches = fetches * KEPT_A_TICK + (double) (allFetches - countedFetches);
     countedHits = allHits;
     countedFetches = allFetches;
+    missCost = missCost * KEPT_A_TICK + latestMissCost * (1 - KEPT_A_TICK);
     hitRatio = (hits + 1) / (hits + fetches + 2);
   }
 
@@ -229,11 +235,10 @@ public final class DiskShare {
     @Override
     public double worth(Key key, byte[] stamp, int sizeBytes, int reads) {
       Entries judge = entries;
-      if (reads > 0 || (judge != null && judge.isInMemory(key))) {
-        return DiskShare.this.worth(sizeBytes, Reason.PROVEN);
-      }
-      double unread = DiskShare.this.worth(sizeBytes, Reason.SPARE);
-      return tier.price.beatsNewValues(unread) ? unread : 0;
+      boolean inUse = reads > 0 || (judge != null && judge.isInMemory(key));
+      double worth = DiskShare.this.worth(sizeBytes, inUse ? Reason.PROVEN : Reason.SPARE);
+      tier.price.displaced(worth, sizeBytes);
+      return inUse || tier.price.beatsNewValues(worth) ? worth : 0;
     }
 
     @Override

@@ -176,7 +176,8 @@ public final class DiskTier {
     if (disk == null) {
       return;
     }
-    price.tick();
+    DiskUsage usage = disk.usage();
+    price.tick((double) usage.heldBytes() / Math.max(1, usage.sizeBytes()));
     shares.values().forEach(DiskShare::tick);
     backUpMemory();
   }

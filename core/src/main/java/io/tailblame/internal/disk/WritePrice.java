@@ -9,6 +9,9 @@ import java.util.function.DoubleSupplier;
  * <p>A value is ranked among the bytes that were offered lately. With the whole budget in hand, any
  * value is written. With half of it, only those in the better half are. So what is in hand settles
  * where the writes match the budget, and there is no threshold to tune.
+ *
+ * <p>On a crowded disk, a write also turns the log, and not every old value can be carried on. So a
+ * value must then not be far worse than those that it would displace, however ample the budget is.
  */
 final class WritePrice {
   /** Worths are counted by their powers of two, from 1 down. */
@@ -20,6 +23,15 @@ final class WritePrice {
   /** This part of the budget is left for notes, and for carrying values on. */
   private static final double RESERVE = 0.1;
 
+  /** A disk is crowded once this much of it holds values. */
+  private static final double CROWDED = 0.7;
+
+  /** A value is far worse than another if it is this many levels below it. */
+  private static final int FAR_LEVELS = 5;
+
+  /** While nothing is displaced, a level more is let in every ten minutes, to look again. */
+  private static final double LEVELS_A_TICK = 1 / 2400.0;
+
   private final DoubleSupplier budgetLeft;
   private final double[] offeredBytes = new double[LEVELS];
 
@@ -28,6 +40,13 @@ final class WritePrice {
 
   private double writtenBytes;
   private double writtenLevels;
+  private double displacedBytes;
+  private double displacedLevels;
+
+  /** The mean level of the values that were last displaced. */
+  private double tailLevel = LEVELS;
+
+  private boolean crowded;
 
   WritePrice(DoubleSupplier budgetLeft) {
     this.budgetLeft = budgetLeft;
@@ -41,7 +60,9 @@ final class WritePrice {
   boolean isMetBy(double worth) {
     double left = budgetLeft.getAsDouble();
     synchronized (this) {
-      return left > RESERVE + (1 - 2 * RESERVE) * ranks[levelOf(worth)];
+      int level = levelOf(worth);
+      return left > RESERVE + (1 - 2 * RESERVE) * ranks[level]
+          && !(crowded && level > tailLevel + FAR_LEVELS);
     }
   }
 
@@ -61,7 +82,18 @@ final class WritePrice {
     return levelOf(worth) * writtenBytes < writtenLevels;
   }
 
-  synchronized void tick() {
+  /** Takes note of a value whose part of the log is about to be overwritten. */
+  synchronized void displaced(double worth, int sizeBytes) {
+    displacedBytes += sizeBytes;
+    displacedLevels += (double) sizeBytes * levelOf(worth);
+  }
+
+  /** Takes the part of the disk that holds values. */
+  synchronized void tick(double heldPart) {
+    crowded = heldPart > CROWDED;
+    tailLevel = displacedBytes > 0 ? displacedLevels / displacedBytes : tailLevel + LEVELS_A_TICK;
+    displacedBytes = 0;
+    displacedLevels = 0;
     double allBytes = 1;
     for (double bytes : offeredBytes) {
       allBytes += bytes;
