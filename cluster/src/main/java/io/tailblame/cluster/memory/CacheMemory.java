@@ -176,7 +176,7 @@ public final class CacheMemory implements AutoCloseable {
 
   private static boolean canInherit(SharedFile file, Owner owner, long fileBytes)
       throws IOException {
-    if (file.length() == 0) {
+    if (Seal.isUnused(file)) {
       LOG.info("The cache is in {}, so that it can outlive this process", file.path);
       return false;
     }

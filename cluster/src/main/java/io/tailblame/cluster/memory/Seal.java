@@ -45,14 +45,21 @@ final class Seal {
     this.file = file;
     this.mapped = mapped.order(ByteOrder.BIG_ENDIAN);
     mapped.putLong(BOOT, boot()).putLong(OWNER, hash(owner.id() + " " + owner.fleet()));
-    mapped.putLong(END, MARK);
     renew();
+    mapped.putLong(END, MARK);
   }
 
   /** Notes that the file is in use. A page that comes back from swap counts as a change. */
   void renew() throws IOException {
     mapped.putLong(SEEN_MILLIS, System.currentTimeMillis());
     mapped.putLong(CHANGED_NANOS, file.changedNanos());
+  }
+
+  /** Returns whether a file is empty, or its first process was killed before it had sealed it. */
+  static boolean isUnused(SharedFile file) throws IOException {
+    long length = file.length();
+    return length == 0
+        || (length >= BYTES && ByteBuffer.wrap(file.read(length - BYTES, BYTES)).getLong(END) == 0);
   }
 
   /** Returns why a server cannot take up a file, or null if it can. */
