@@ -46,6 +46,10 @@ final class ChangeScript {
           IF NOT FOUND THEN RETURN; END IF;
         END IF;
         PERFORM set_config('tailblame.pruning', 'on', true);
+        -- After a time with no reader, the other readers get as long as ever to come back.
+        IF now() - head.stamped_at > make_interval(secs => %2$d) THEN
+          UPDATE %1$s_head SET marked_at = DEFAULT RETURNING marked_at INTO head.marked_at;
+        END IF;
         IF abs(extract(epoch FROM now() - head.stamped_at)) > 1 THEN
           UPDATE %1$s_head
           SET stamps = (trunc(random() * %4$d)::int || stamps)[1:%5$d], stamped_at = now();

@@ -34,7 +34,7 @@ final class RowTrigger {
           RETURN NULL;
         ELSIF sampled OR current_setting('session_replication_role') = 'replica' THEN
           IF NOT EXISTS (SELECT FROM %1$s_head
-              WHERE run = pg_postmaster_start_time() AND stamped_at > now() - interval '1 minute') THEN
+              WHERE run = pg_postmaster_start_time() AND stamped_at > now() - %7$s) THEN
             PERFORM set_config('%1$s_unread', pg_current_xact_id()::text, true);
             IF (sampled OR hashtext(pg_current_xact_id()::text) %% 64 = 0)
                 AND current_setting('transaction_isolation') = 'read committed' THEN
@@ -64,6 +64,13 @@ final class RowTrigger {
   /** The function outlives a change table whose schema is dropped, and so do its triggers. */
   private static final String UNLESS_DROPPED =
       "\n  IF to_regclass('%s') IS NULL THEN RETURN NULL; END IF;";
+
+  /**
+   * Lets rows wait for readers whose machines have lost power, if a new reader could take them all
+   * at once. Release 0.8.0 would refuse a trigger that has this.
+   */
+  private static final String WAIT_FOR_READERS =
+      "interval '1 minute' * CASE WHEN pg_relation_size('%s') < 32e6 THEN 15 ELSE 1 END";
 
   /** Unlike {@code IF NOT EXISTS}, this needs no right to make a schema once there is one. */
   private static final String SCHEMA =
@@ -123,7 +130,8 @@ final class RowTrigger {
         spell(key, "NEW"),
         spell(key, "($1)"),
         spell(key, "($2)"),
-        schema.hasOwnSchema() ? UNLESS_DROPPED.formatted(schema.table()) : "");
+        schema.hasOwnSchema() ? UNLESS_DROPPED.formatted(schema.table()) : "",
+        schema.hasOwnSchema() ? WAIT_FOR_READERS.formatted(schema.table()) : "interval '1 minute'");
   }
 
   /** Returns an expression for a row's key, which is null if any of its columns is. */

@@ -335,6 +335,36 @@ class ChangeTableTest extends EachVersion {
     }
   }
 
+  @Test
+  void aNewReaderGoesOnFromWhereAllTheReadersStoppedTenMinutesAgo() throws Exception {
+    PostgresChangeTable own =
+        PostgresChangeTable.at(db.url(), "tailblame_outage.changes").user("follower");
+    db.sql(own.watch("p", "id").sql());
+    try {
+      Position server;
+      try (SteppedReader before = new SteppedReader(own.watch("p", "id"))) {
+        server = before.round().to();
+        db.sql("UPDATE tailblame_outage.changes_head SET mark = DEFAULT");
+      }
+      db.sql(
+          """
+          UPDATE tailblame_outage.changes_head
+          SET stamped_at = now() - interval '10 minutes', marked_at = now() - interval '10 minutes';
+          INSERT INTO p (id) SELECT generate_series(100, 30099)
+          """);
+
+      try (SteppedReader after = new SteppedReader(own.watch("p", "id"))) {
+        after.round();
+        assertThat(after.log.read(server).from()).isEqualTo(server);
+        assertThat(db.sql("SELECT count(*) FROM tailblame_outage.changes WHERE key <> '{}*'"))
+            .isEqualTo("30000");
+      }
+    } finally {
+      db.sql(PostgresChangeTable.at(db.url(), "tailblame_outage.changes").user("follower").sql());
+      db.sql("DROP SCHEMA tailblame_outage CASCADE");
+    }
+  }
+
   private SteppedReader readerOfGoods() throws Exception {
     db.sql(PostgresMigrations.SCHEMA + changes.watch("goods", "id").sql());
     return new SteppedReader(changes);
