@@ -21,6 +21,9 @@ final class Cell {
   final Map<String, Origin> origins = new LinkedHashMap<>();
   final Map<String, Server> servers = new LinkedHashMap<>();
 
+  /** Whether the servers that start join a cell. */
+  boolean pools = true;
+
   private final Map<List<String>, Wire> peerWires = new HashMap<>();
   private final List<String> broken = new ArrayList<>();
 

@@ -150,6 +150,29 @@ class FleetCrashTest {
   }
 
   @Test
+  void aServerThatIsBackWithoutItsMemoryEndsTheOthersEntries() {
+    dropAndCrashAll(KEY);
+    memories.put("a", Server.emptyStore());
+    restart("a", "b", "c");
+
+    assertNobodyServesTheOldValueFor(5 * SECOND);
+  }
+
+  @Test
+  void soDoesItForABackendThatOnlyTheirNextProcessesOpen() {
+    dropAndCrashAll(KEY);
+    memories.put("a", Server.emptyStore());
+    cell.origins.clear();
+    restart("a", "b", "c");
+    time.pass(3 * SECOND);
+    crash(NAMES);
+    cell.origins.put(origin.name, origin);
+    restart("a", "b", "c");
+
+    assertNobodyServesTheOldValueFor(5 * SECOND);
+  }
+
+  @Test
   void onePeerThatLivedOnIsEnough() {
     crash(List.of("a", "b"));
     origin.writeUnannounced(KEY);

@@ -50,7 +50,9 @@ class PowerCutTest {
   }
 
   private void join(Server server) {
-    server.pool.setMembers(fleet.stream().map(box -> box.name).toList());
+    if (cell.pools) {
+      server.pool.setMembers(fleet.stream().map(box -> box.name).toList());
+    }
   }
 
   private void cutPowerToAll() {
@@ -230,6 +232,35 @@ class PowerCutTest {
 
     assertTheNewValueAt(a, b, c);
     assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+
+  @Test
+  void aServerInNoCellThatHasKeptItsMemoryEmptiesAnOldDisk() {
+    fleet = List.of(a);
+    cell.pools = false;
+    fill();
+    a.takeSnapshot();
+    assertThat(drop(a, KEY, () -> a.end(false))).isTrue();
+    a.restoreSnapshot();
+    start(a);
+
+    assertTheNewValueAt(a);
+  }
+
+  @Test
+  void aBackendThatWasNotOpenWhenADropWasFoundLostStartsEmptyLater() {
+    fill();
+    Stream.of(b, c).forEach(box -> box.drive.setFault(Fault.HUNG));
+    dropAndCutPower(KEY);
+    Stream.of(b, c).forEach(box -> box.drive.setFault(Fault.NONE));
+    a.replaceDrive();
+    cell.origins.clear();
+    start(a, b, c);
+    time.pass(3 * SECOND);
+    cell.origins.put(origin.name, origin);
+    rebootAll();
+
+    assertTheNewValueAt(b, c, a);
   }
 
   @Test

@@ -156,7 +156,7 @@ final class Server {
     engine =
         new Engine(
             store, disk, new ZstdCompressor(Runnable::run), host, host, cell.random.nextLong());
-    pool = engine.joinCell(name, this::sendToPeer, host);
+    pool = cell.pools ? engine.joinCell(name, this::sendToPeer, host) : null;
 
     cell.origins.values().forEach(origin -> add(origin, settings));
   }

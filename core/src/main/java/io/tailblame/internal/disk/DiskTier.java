@@ -76,7 +76,7 @@ public final class DiskTier {
     if (!lineage.diskIsInLine()) {
       forEachUnopened((backend, shelf) -> empty(shelf));
     }
-    lineage.record(store.note(Topic.DROPS), notes.apply(Topic.DROPS));
+    lineage.record();
     sync(() -> {});
   }
 
@@ -85,7 +85,7 @@ public final class DiskTier {
     TOPICS.forEach(topic -> new ShelfNote(shelf, topic).clear());
   }
 
-  private void forEachUnopened(BiConsumer<String, Shelf> action) {
+  private synchronized void forEachUnopened(BiConsumer<String, Shelf> action) {
     if (disk != null) {
       for (String name : disk.names().stream().sorted().toList()) {
         if (!name.equals(SERVER) && !shares.containsKey(name)) {
@@ -104,7 +104,7 @@ public final class DiskTier {
   }
 
   /** Returns a backend's part of the disk, as the last process left it, or null with no disk. */
-  public @Nullable DiskShare open(String backend, BackendRecorder recorder) {
+  public synchronized @Nullable DiskShare open(String backend, BackendRecorder recorder) {
     if (disk == null) {
       return null;
     }
@@ -124,6 +124,12 @@ public final class DiskTier {
         (backend, shelf) -> drops.put(backend, new ShelfNote(shelf, Topic.DROPS).read()));
     drops.putAll(store.unopenedNotes(Topic.DROPS));
     return drops;
+  }
+
+  /** Ends the entries and values of the backends that have not been opened, in both tiers. */
+  public void giveUpUnopened() {
+    store.clearUnopenedNotes(Topic.PROOF);
+    forEachUnopened((backend, shelf) -> new ShelfNote(shelf, Topic.PROOF).clear());
   }
 
   /**
@@ -161,11 +167,13 @@ public final class DiskTier {
       tasks = awaitingSync;
       awaitingSync = new ArrayList<>();
     }
+    long number = lineage.beginSync();
     var unused =
         target
             .sync()
             .thenRun(
                 () -> {
+                  lineage.endSync(number);
                   syncNext(target);
                   tasks.forEach(Runnable::run);
                 });

@@ -11,28 +11,31 @@ import java.util.function.Function;
  * before it confirmed. A process that finds the name, in shared memory or on disk, keeps it. Any
  * other takes a new name, which tells its peers that drops may have been lost.
  *
- * <p>The note has the name (4 bytes), and whether the process had a disk (1). A disk that the last
- * process did not use has missed drops, so adding or losing a disk starts a new line.
+ * <p>The note has the name (4 bytes), and how many syncs the line has made (8), which is 0 with no
+ * disk. A disk that the last process did not use, or that lacks a sync which memory knows of, may
+ * have missed drops. So it starts a new line, as does going without the disk.
  */
 public final class Lineage {
   /** No line has this name. */
   public static final int UNKNOWN = 0;
 
-  private record Mark(int name, boolean withDisk) {
+  private record Mark(int name, long syncs) {
     static Mark read(Note note) {
       ByteBuffer in = note.read();
-      return in.hasRemaining() ? new Mark(in.getInt(), in.get() != 0) : new Mark(UNKNOWN, false);
+      return in.remaining() == BYTES ? new Mark(in.getInt(), in.getLong()) : new Mark(UNKNOWN, 0);
     }
 
-    ByteBuffer write() {
-      return ByteBuffer.allocate(Integer.BYTES + 1)
-          .putInt(name)
-          .put((byte) (withDisk ? 1 : 0))
-          .flip();
+    void writeTo(Note note) {
+      boolean unused = note.replace(ByteBuffer.allocate(BYTES).putInt(name).putLong(syncs).flip());
     }
   }
 
+  private static final int BYTES = Integer.BYTES + Long.BYTES;
+
   private final int name;
+  private final Note inMemory;
+  private final Note onDisk;
+  private long syncs;
   private final boolean diskIsInLine;
   private final Note rollInMemory;
   private final Note rollOnDisk;
@@ -40,16 +43,18 @@ public final class Lineage {
 
   /** Takes the disk's notes for the whole server, which are {@link Note#NONE} with no disk. */
   Lineage(Store store, Function<Topic, Note> disk, long seed) {
-    Note inMemory = store.note(Topic.DROPS);
-    Note onDisk = disk.apply(Topic.DROPS);
+    inMemory = store.note(Topic.DROPS);
+    onDisk = disk.apply(Topic.DROPS);
     boolean withDisk = onDisk != Note.NONE;
     Mark remembered = Mark.read(inMemory);
     Mark stored = Mark.read(onDisk);
     boolean rebooted = remembered.name == UNKNOWN;
-    diskIsInLine = stored.name != UNKNOWN && (rebooted || stored.equals(remembered));
+    boolean agree = stored.name == remembered.name && stored.syncs >= remembered.syncs;
+    diskIsInLine = stored.name != UNKNOWN && (rebooted || agree);
     Mark found = withDisk ? stored : remembered;
-    boolean unbroken = withDisk ? diskIsInLine : !rebooted && !remembered.withDisk;
+    boolean unbroken = withDisk ? diskIsInLine : !rebooted && remembered.syncs == 0;
     name = unbroken ? found.name : Long.hashCode(seed) | 1;
+    syncs = withDisk ? Math.max(1, stored.syncs) : 0;
 
     rollInMemory = store.note(Topic.PEERS);
     rollOnDisk = disk.apply(Topic.PEERS);
@@ -60,9 +65,20 @@ public final class Lineage {
   }
 
   /** Writes its name down. A disk that is not in line must have been emptied first. */
-  void record(Note inMemory, Note onDisk) {
-    boolean unused =
-        new MirroredNote(inMemory, onDisk).replace(new Mark(name, onDisk != Note.NONE).write());
+  synchronized void record() {
+    new Mark(name, syncs).writeTo(inMemory);
+    new Mark(name, syncs).writeTo(onDisk);
+  }
+
+  /** Numbers a sync that is about to begin. */
+  synchronized long beginSync() {
+    new Mark(name, ++syncs).writeTo(onDisk);
+    return syncs;
+  }
+
+  /** Notes that the disk has all that came before that sync. */
+  void endSync(long number) {
+    new Mark(name, number).writeTo(inMemory);
   }
 
   public int name() {

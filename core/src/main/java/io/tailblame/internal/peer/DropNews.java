@@ -277,6 +277,9 @@ final class DropNews {
     kept.tick(nowNanos);
     if (!closed && rollCall.tick(nowNanos)) {
       backends.all.forEach(this::heedRollCall);
+      if (rollCall.state() == RollCall.State.GIVEN_UP) {
+        disks.giveUpUnopened();
+      }
     }
     for (Peer peer : members.peers()) {
       Hearing hearing = peer.hearing;

@@ -261,6 +261,13 @@ public final class ArenaStore implements Store {
   }
 
   @Override
+  public void clearUnopenedNotes(Note.Topic topic) {
+    partitions().stream()
+        .filter(each -> each.state() == State.INHERITED)
+        .forEach(each -> each.note(topic).clear());
+  }
+
+  @Override
   public void passTrial() {
     if (annex != null) {
       partitions().forEach(ArenaPartition::unlistIfUnopened);

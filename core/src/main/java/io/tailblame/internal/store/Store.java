@@ -34,6 +34,9 @@ public interface Store {
     return Map.of();
   }
 
+  /** Clears those notes. */
+  default void clearUnopenedNotes(Note.Topic topic) {}
+
   /** Says that the process has run for so long that a crash would not be its cache's doing. */
   default void passTrial() {}
 
