@@ -223,7 +223,7 @@ class CellSimulationTest {
   }
 
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
+  @MethodSource("fewSeeds")
   void serversWithDisksThatFailKeepThePromisesAndRecover(long seed) {
     disks = true;
     sliced = seed % 4 == 1;

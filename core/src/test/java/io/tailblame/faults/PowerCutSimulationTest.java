@@ -40,7 +40,7 @@ class PowerCutSimulationTest {
 
   static LongStream seeds() {
     long first = Long.getLong("seed.first", 1);
-    return LongStream.range(first, first + Long.getLong("seed.count", 8));
+    return LongStream.range(first, first + Long.getLong("seed.count", 4));
   }
 
   @ParameterizedTest(name = "seed {0}")

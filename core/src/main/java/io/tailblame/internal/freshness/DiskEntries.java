@@ -105,8 +105,7 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
   }
 
   @Override
-  public boolean read(
-      Key key, long oldestNanos, long deadlineNanos, Consumer<@Nullable Evidenced> then) {
+  public boolean read(Key key, long oldestNanos, Consumer<@Nullable Evidenced> then) {
     // The state comes first, then the groups, and then the value: each is changed in reverse order.
     FeedState before = freshness.feed();
     if (before.trust() != Trust.BELIEVED || before.evidenceNanos() < oldestNanos) {

@@ -23,11 +23,10 @@ public interface DiskStop {
    * Starts a read, or returns false if that could give no value with evidence from {@code
    * oldestNanos} on. It does not block.
    *
-   * @param then is given the value, or null if there is none within a small part of the deadline.
-   *     That happens once, never inside this call, and with no lock held.
+   * @param then is given the value, or null if there is none within the disk's short patience. That
+   *     happens once, never inside this call, and with no lock held.
    */
-  default boolean read(
-      Key key, long oldestNanos, long deadlineNanos, Consumer<@Nullable Evidenced> then) {
+  default boolean read(Key key, long oldestNanos, Consumer<@Nullable Evidenced> then) {
     return false;
   }
 

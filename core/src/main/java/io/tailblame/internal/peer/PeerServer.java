@@ -174,9 +174,10 @@ final class PeerServer {
     } else {
       backend.recorder.peerLookup(key.hash(), hit ? out.sizeBytes() : -1);
     }
-    backend.recorder.hopServed(need.leg() != Leg.HOME, hit || backend.fetcher().isFetching(key));
+    boolean held = hit || backend.freshness.disk().mayHold(key);
+    backend.recorder.hopServed(need.leg() != Leg.HOME, held || backend.fetcher().isFetching(key));
     if (cellCopy && need.leg() == Leg.HOME) {
-      backend.cellHop.stoppedHere(key, hit);
+      backend.cellHop.stoppedHere(key, held);
     }
     if (hit) {
       found(request, backend, key, entry);

@@ -178,7 +178,6 @@ public abstract class Search extends Waiter {
     return disk.read(
         key,
         oldestNanos,
-        deadlineNanos(),
         found -> Dispatch.after(dispatch -> leaveDisk(found, beganNanos, dispatch)));
   }
 
