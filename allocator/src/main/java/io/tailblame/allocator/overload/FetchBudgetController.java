@@ -44,6 +44,9 @@ final class FetchBudgetController {
   /** The mean wait in a short queue, as a part of its p96. */
   private static final double MEAN_OF_AIM = 0.7;
 
+  /** A wait that moves by less than this part of itself in a round is not growing. */
+  private static final double STILL = 0.1;
+
   private static final double RAISE = 1.5;
   private static final double FLOOR_KEPT = 0.97;
 
@@ -155,7 +158,8 @@ final class FetchBudgetController {
     }
     if (round.slowNanos() < aimNanos
         || round.meanNanos() < 2 * unqueuedNanos
-        || answersManyAsUsual(round)) {
+        || answersManyAsUsual(round)
+        || (budget == 0 && isOnlyLate(round))) {
       return 0;
     }
     boolean queueing = speed.isQueueing() || medianNanos > failingNanos;
@@ -181,6 +185,20 @@ final class FetchBudgetController {
     return queueing && rising && comingNanos > failingNanos && round.meanNanos() < failingNanos
         ? round.skew() * perSecond * failingNanos / 1e9
         : 0;
+  }
+
+  /**
+   * A queue of fetches that are all sent and all answered must grow. So a wait that stays where one
+   * step has put it is a delay, which no budget would shorten.
+   */
+  private boolean isOnlyLate(FetchRound round) {
+    double medianNanos = round.medianNanos();
+    return medianNanos > failingNanos
+        && round.answersAll()
+        && (lastMedianNanos > failingNanos
+            ? Math.abs(medianNanos - lastMedianNanos) < STILL * lastMedianNanos
+            : round.oldestNanos() < SAME * SAME * medianNanos
+                && lastMedianNanos < 2 * speed.usualNanos());
   }
 
   private double steer(double budget, FetchRound round) {

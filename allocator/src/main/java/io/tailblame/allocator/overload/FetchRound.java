@@ -58,6 +58,11 @@ record FetchRound(BackendObservation backend, Observation fleet) {
     return 1e9 * backend.fetchesInFlight() / answersPerSecond();
   }
 
+  /** Returns about how long ago the oldest fetch in flight was sent. */
+  double oldestNanos() {
+    return 1e9 * backend.fetchesInFlight() / sentPerSecond();
+  }
+
   /** Returns how many times the mean server's fetches the busiest makes. */
   double skew() {
     return backend.fetchSkew(fleet.serversKnown());
@@ -86,6 +91,11 @@ record FetchRound(BackendObservation backend, Observation fleet) {
         && backend.shedFetchesPerSecond() < BackendObservation.FAILING_RATIO * sentPerSecond()
         && SAME * answersPerSecond() > sentPerSecond()
         && SAME * sentPerSecond() > answersPerSecond();
+  }
+
+  /** Returns whether about every miss is sent, and every fetch is answered in the end. */
+  boolean answersAll() {
+    return !shedsFetches() && backend.lostLookupsPerSecond() < SAME * sentPerSecond();
   }
 
   boolean shedsFetches() {

@@ -192,7 +192,7 @@ class FetchBudgetControllerTest {
   @ParameterizedTest
   @ValueSource(doubles = {0.03, 0.15, 0.33, 0.6})
   void refusalsThatNoCutWouldLessenDoNotKeepUpABudget(double refusedPart) {
-    run(30).networkSeconds = 0.6;
+    passForAQueue(0.6);
     assertThat(run(2).last.allocation().fetchBudgets()).isNotEmpty();
     networkSeconds = 0.2;
     errorPart = refusedPart;
@@ -269,7 +269,7 @@ class FetchBudgetControllerTest {
 
   @Test
   void soonGivesUpWhenADelayOutlastsTheFailures() {
-    run(30).networkSeconds = 0.6;
+    passForAQueue(0.6);
     run(2).networkSeconds = 0.2;
 
     assertThat(run(20).heldPart).isPositive().isLessThan(0.3);
@@ -278,7 +278,7 @@ class FetchBudgetControllerTest {
 
   @Test
   void aBudgetWithNothingLeftToCutGivesWayToADelay() {
-    run(30).networkSeconds = 0.6;
+    passForAQueue(0.6);
     run(2).networkSeconds = 0.2;
     Allocation paced = last.allocation();
     last = Decision.keep(new Allocation(paced.mode(), paced.shares(), Map.of("a", 0.3f)));
@@ -302,7 +302,7 @@ class FetchBudgetControllerTest {
 
   @Test
   void aBudgetFromAnOutageEndsWithTheFirstGoodRound() {
-    run(30).networkSeconds = 2;
+    passForAQueue(2);
     assertThat(run(2).last.allocation().fetchBudgets()).isNotEmpty();
     networkSeconds = 0;
 
@@ -331,6 +331,12 @@ class FetchBudgetControllerTest {
     run(30).serviceSeconds = 0.025;
 
     assertThat(run(30).heldPart).isZero();
+  }
+
+  /** A delay that comes in two steps, both past the deadline, looks like a growing queue. */
+  private void passForAQueue(double delaySeconds) {
+    run(30).networkSeconds = delaySeconds / 1.2;
+    run(1).networkSeconds = delaySeconds;
   }
 
   private static AllocatorSettings withDeadline(AllocatorSettings settings) {

@@ -326,6 +326,17 @@ class OverloadOrFaultTest {
     assertThat(failedOver(2)).isLessThan(0.05);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750})
+  void aSteadyDelayPastTheDeadlineStartsNoBudget(int phaseMillis) {
+    fleet.run(15);
+    fleet.schedule(MILLISECONDS.toNanos(phaseMillis), () -> backend.delayMillis = 700);
+
+    for (int second = 0; second < 15; second++) {
+      assertThat(fleet.run(1).backends().get("a").fetchBudget()).isZero();
+    }
+  }
+
   @Test
   void aBackendThatHangsIsNotCalledOverloaded() {
     fleet.run(15);
