@@ -26,7 +26,8 @@ import java.util.function.ObjLongConsumer;
  * io.tailblame.policy.PageKinds#rankOf rank}. Rank decides what a page gets when its turn comes. A
  * minor page is refused whole after a much shorter wait, which keeps the queue too short for others
  * to be refused. A major page that would be refused is served, within a further allowance of time.
- * One that is known to be major as it joins a backlog starts on the next turn, within another.
+ * One that is known to be major as it joins a backlog has a line of its own. No other page starts
+ * while that line waits.
  */
 final class AdmissionQueue {
   static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
@@ -71,7 +72,7 @@ final class AdmissionQueue {
   private final ObjLongConsumer<Runnable> laterTurn;
   private final ArrayDeque<Place> places = new ArrayDeque<>();
 
-  /** Those of the places that have joined since the last turn with a major page. */
+  /** The places that are known to have a major page, which are not among the others. */
   private final ArrayDeque<Place> major = new ArrayDeque<>();
 
   private final HitAllowance allowance = new HitAllowance();
@@ -120,10 +121,7 @@ final class AdmissionQueue {
   /** Takes the rank of the member's next page, or 0 if that is unknown. */
   void join(Member member, int rank) {
     Place place = new Place(member, clock.nanos(), rank);
-    places.add(place);
-    if (rank > 0) {
-      major.add(place);
-    }
+    (rank > 0 ? major : places).add(place);
     if (!scheduled) {
       scheduled = true;
       thisTurn.execute(turn);
@@ -192,14 +190,18 @@ final class AdmissionQueue {
       long nowNanos = clock.nanos();
       turnBeforeLastNanos = lastTurnNanos;
       lastTurnNanos = nowNanos;
-      admit(major.isEmpty() ? nowNanos : admitMajor(nowNanos));
+      long beganNanos = major.isEmpty() ? nowNanos : admitMajor(nowNanos);
+      if (major.isEmpty()) {
+        admit(beganNanos);
+      }
       refuseOld(nowNanos);
     } finally {
-      scheduled = !places.isEmpty();
+      scheduled = !places.isEmpty() || !major.isEmpty();
       behindNanos = scheduled || service != Service.FULL ? clock.nanos() : NEVER;
       if (scheduled) {
         gate.fellBehind(behindNanos);
-        laterTurn.accept(turn, gate.isOpen(clock.nanos()) ? 0 : SLICE_NANOS / 2);
+        int rank = major.isEmpty() ? 0 : major.element().rank();
+        laterTurn.accept(turn, gate.isOpen(rank, clock.nanos()) ? 0 : SLICE_NANOS / 2);
       }
     }
   }
@@ -209,14 +211,13 @@ final class AdmissionQueue {
     service = Service.FULL;
     long nowNanos = beganNanos;
     for (int left = major.size(); left > 0; left--) {
-      Place place = major.remove();
+      Place place = major.element();
       long allowedNanos = Math.min(forRank(SLICE_NANOS, place.rank()), STANDING_MISSES_NANOS);
-      if (nowNanos - beganNanos < allowedNanos
-          && gate.isOpen(place.rank(), nowNanos)
-          && places.removeLastOccurrence(place)) {
-        call(place, nowNanos);
-        nowNanos = clock.nanos();
+      if (nowNanos - beganNanos >= allowedNanos || !gate.isOpen(place.rank(), nowNanos)) {
+        break;
       }
+      call(major.remove(), nowNanos);
+      nowNanos = clock.nanos();
     }
     return nowNanos;
   }
@@ -245,6 +246,11 @@ final class AdmissionQueue {
     favouredNanos = 0;
     favouredPages = 0;
     long nextTurnNanos = nowNanos + stallNanos;
+    while (!major.isEmpty() && nextTurnNanos - major.element().joinedNanos() > HOPELESS_NANOS) {
+      service = Service.NONE;
+      gate.refused(nowNanos);
+      call(major.remove(), clock.nanos());
+    }
     long sliceEndNanos = clock.nanos() + SLICE_NANOS;
     while (!places.isEmpty()
         && nextTurnNanos - places.element().joinedNanos() > longestWaitNanos(nowNanos)) {

@@ -35,6 +35,7 @@ class AdmissionQueueTest {
           (turn, nanos) -> tasks.add(turn));
   private boolean pagesMiss = true;
   private int[] ranksInTurn = {0};
+  private boolean ranksAreKnown;
   private int arrivals;
   private long hitsMicros = 50;
 
@@ -390,6 +391,32 @@ class AdmissionQueueTest {
         .allMatch(page -> page.waitedNanos() < longestNanos);
   }
 
+  @Test
+  void knownMajorPagesAreAllServedInAnOverloadThoughTheyComeInBursts() {
+    ranksAreKnown = true;
+    for (int burst = 0; burst < 10; burst++) {
+      ranksInTurn = new int[] {1};
+      for (int i = 0; i < 180; i++) {
+        arrive(nowNanos);
+      }
+      ranksInTurn = new int[] {0};
+      offer(3000, 1);
+    }
+
+    assertThat(shareInFull(1)).isEqualTo(1);
+    assertThat(shareInFull(0)).isGreaterThan(0.1);
+  }
+
+  @Test
+  void tooManyKnownMajorPagesAreRefusedBeforeTheirDeadlines() {
+    ranksAreKnown = true;
+    ranksInTurn = new int[] {1, 1, 0};
+    offer(3000, 5);
+
+    assertThat(shareInFull(1)).isGreaterThan(0.45);
+    assertThat(served).allMatch(page -> page.waitedNanos() < AdmissionQueue.HOPELESS_NANOS * 5 / 4);
+  }
+
   private double shareInFull(int rank) {
     return served.stream()
         .filter(page -> page.rank() == rank)
@@ -446,7 +473,7 @@ class AdmissionQueueTest {
                   });
           queue.started(pagesMiss);
         },
-        0);
+        ranksAreKnown ? rank : 0);
   }
 
   private void drain() {
