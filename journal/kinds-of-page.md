@@ -44,6 +44,9 @@ The aim is a little over the backend's calm latency. In the first version, that 
 
 A rest was first worked out once, from the fetch that had just ended. A review showed that one stall of a second then shut crawlers out for 19 s. It now follows the present window and latency.
 
+The window first started at one fetch at any backend, so a burst at a backend of 150 ms was mostly refused. It now starts at one fetch for each 15 ms of the calm latency, which is the same rate for all, and at 12 at most. With no cap, a calm latency of 540 ms gave a window of 47 as a jam began.
+Each server also used to refuse a minor page's fetches by itself, after others had made theirs. A full queue is now [a price](whole-pages.md#whole-pages-exactly) that no minor page can pay.
+
 ## Results
 
 Eighteen simulated servers in three zones, on lean backends, with seed 1. Crawlers surge twentyfold for 30 s, an optional backend then slows twentyfold, and another goes down.

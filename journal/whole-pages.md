@@ -80,7 +80,60 @@ At a thousand values a second, the calm latency followed a growing queue, so no 
 An audit found that one in seven refused pages had still had some of its keys fetched. A server whose price is 0 for a moment now names a token price, so that the page still decides.
 
 In `short-goal.yaml`, a backend takes 75 ms, and servers that started in an overload took it for a quick one. They refused a third of the pages for good, and 54 to 60% were slow.
-A price now ends if the wait stays a quarter over its aim for 8 s, and the server then keeps the latency that it saw. That gave 0.046%. Only that scenario shows the fault; it has no test.
+A price now ends if the wait stays a quarter over its aim for 8 s, and the server then keeps the latency that it saw. That gave 0.046%. `WholePagesTest.serversThatStartInAnOverloadSoonLearnThatTheBackendIsSlowWithNoQueue` fails without it.
+
+## A second look
+
+An audit and a log of each server's price showed that several of those rules were wrong. The figures are the slow pages of the whole 60 s, with seed 1. Each row adds to those above it.
+
+| change | `lean-crash` | `lean-split` | why |
+| --- | --- | --- | --- |
+| As it was | 17.3% | 5.05% | We suspected the allocator's new ceilings. The cause was the cure for `short-goal`. |
+| A price is not spent for a second after any short wait | about 15% | 6.2% | Prices had ended just as they drained the queue, and took the stale mean for the calm latency. This first cure would let a price last at a backend just over the aim. |
+| In its place: a calm wait refills the credit, and a price ends only while the wait is long | 15.0% | 4.9% | It also ends the [lasting overload](bugs/budget-sustains-overload.md). |
+| A queue stays suspected for 15 s after its price | 15.1% | 5.07% | The 6.2% was a queue that crept back, which the calm latency followed to 113 ms. Chance decides whether a scenario has one, so a test makes one: 47% of its pages were quick, and now over 90% are. |
+
+We then tried one constant at a time, on seeds 1 to 3. These are the means.
+
+| | `lean-crash` | `lean-split` |
+| --- | --- | --- |
+| No change | 15.1% | 4.96% |
+| **With nothing in flight, a long wait is doubted after a half; a tenth of the aim** | 14.4; 14.3% | 4.84; 4.87% |
+| The controller starts no budget in a price's first 2.5 s | 15.0% | 4.96% |
+| *The first of those doubts and that rule, which the rest build on* | 14.4% | 4.84% |
+| **The level moves at 0.15**; 0.6 a second, for 0.3 | 14.1; 14.9% | 4.90; 4.99% |
+| **A price starts at 1.3 aims**, for 1.75 | 14.4% | 4.73% |
+| An aim of 0.4; 0.6; 1.2 brief waits, for 0.9 | 15.0; 14.8; 14.3% | 5.17; 4.86; 5.23% |
+| A hot key is free under a sixteenth; a sixth; a third, for a sixty-fourth | 14.6; 15.5; 16.9% | 4.83; 5.02; 5.13% |
+| Demand to the power 1.5; 3, for 2 | 14.3; 14.8% | 4.87; 5.00% |
+| A first level of 0.15; 0.6, for 0.3 | 14.3; 14.9% | 4.97; 4.96% |
+
+Gains, the keys' half-life and the spread of purses moved little. We took a quarter of the aim, 0.2 a second and 1.5 aims, which lie between the old values and the best.
+We expected free hot keys to refill the cache sooner. They do harm, since their fetches go to pages that fail anyway. No constant brings the crash near its target of 13%.
+
+### Whole pages, exactly
+
+A server with no price used to fetch at once, while another refused the same page. Now the page's own server decides the terms, and they travel in two bits of its standing:
+
+| terms | when | the server that would fetch |
+| --- | --- | --- |
+| Together | The page's server has lately heard of a price, or the page is minor. | Always names a price, if only a token. |
+| Alone | The page has one miss. | Decides for the page, with no round trip. |
+| Unaware | Otherwise. | Names a price if it has one. The page pays any such price, since its other fetches have begun. |
+
+A bill now knows which prices are to come, so it no longer waits 10 ms for them. In a test of 8 and 16 servers, 37 and 27 refused pages had had some fetches, and now none has.
+
+### Major pages
+
+A budget's price was said to stop at 8, but reached 26 billion while the first backlog drained. That refused checkouts for the sake of fetches that product pages had made.
+A cap would let hot keys pass any budget. So a major page now pays only while major pages have most of the fetches in flight.
+
+In a surge at a server, checkouts were lost in the sidecar's queue, and not to prices. A major page got one chance to go to the front, and was otherwise refused with the rest after 20 ms. It now waits in a line of its own.
+
+### One control or two
+
+We looked again for one mechanism. A budget that each server finds for itself would need no price of the wait. But a server has about one fetch in flight, so its slack is mostly noise, and servers would name different prices for one backend. It was not built.
+The two controls do now share one rule: a flight that waits under a budget leaves when its page could pay the budget's price.
 
 ## A backend that answers nothing
 

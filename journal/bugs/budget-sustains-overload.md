@@ -1,6 +1,6 @@
 # A fetch budget keeps a backend overloaded after the cause has gone
 
-Open.
+Fixed for a surge and a cold start.
 
 **Found by** [`retry-storm.yaml`](../../scenarios/retry-storm.yaml), the first scenario in which clients retry and backends slow under load. Until then no simulated overload had outlived its cause.
 
@@ -44,6 +44,9 @@ That is no fix. A fixed aim would starve a backend whose usual latency is longer
 A surge or a cold start now gets [a price](../whole-pages.md) from each server, which aims at a queue of 45 ms and acts before the controller does. The surge in `retry-storm.yaml` then ends within 5 s.
 The price first gave up here, since the backend served so little while the first backlog drained. It now spends no credit while that backlog is out.
 
+It still gave up 8 s in, because the slowed backend served less than usual, and the budget then took over. The second fix is that a price which brings the wait back to calm is never spent. The overload then ends within 5 s of the surge.
+We had blamed the price's aim. A shorter aim passed the test too, but made fewer pages whole.
+
 A budget still aims at the goal. So a backend that loses capacity by itself, slows further under a queue, and gets retries, has only the earlier cure: the table's first column.
 
-**Test.** `LastingOverloadTest.anOverloadEndsWithItsCauseThoughClientsRetryAndTheBackendSlowsThreefold`, which is expected to fail. At the price's aim, that test's backend serves about what is asked of it, so small changes tip the result either way. A shorter aim for quick backends passed it, but made fewer pages whole, and does not ship.
+**Test.** `LastingOverloadTest.anOverloadEndsWithItsCauseThoughClientsRetryAndTheBackendSlowsThreefold`, which failed until the second fix.

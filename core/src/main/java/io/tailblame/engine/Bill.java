@@ -1,21 +1,26 @@
 package io.tailblame.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.fetch.Quote;
 import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.lookup.MissRouter;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Round}'s fetches would cost at overloaded backends. The round gets all of those
  * fetches or none, so no scarce fetch goes to a page that fails anyway. Thread-safe.
  */
 final class Bill {
-  /** The other misses have had their prices by then, unless they need no fetch that has one. */
-  private static final long GATHER_NANOS = MILLISECONDS.toNanos(10);
+  /** A miss that has no price by then is held up, as by a silent peer, and is not charged. */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(25);
 
   /** An optional part is fetched only if it costs at most this much of the purse. */
   private static final double OPTIONAL_PART = 1 / 8.0;
@@ -25,11 +30,26 @@ final class Bill {
           Failure.Kind.OVERLOADED,
           "it is overloaded, and is kept for pages that need fewer fetches");
 
+  private enum Verdict {
+    OPEN,
+    PAID,
+    REFUSED
+  }
+
   private final Round round;
   private final Scheduler scheduler;
   private final double purse;
-  private List<OpenMiss> unpaid = new ArrayList<>();
+
+  /** The misses that will each name a price, unless they end first. */
+  private final List<OpenMiss> expected = new ArrayList<>();
+
+  /** So many of those, from the first, have done one or the other. */
+  private int heard;
+
+  private final List<OpenMiss> unpaid = new ArrayList<>();
   private double total;
+  private Verdict verdict = Verdict.OPEN;
+  private Scheduler.@Nullable Timer timer;
 
   Bill(Round round, Scheduler scheduler) {
     this.round = round;
@@ -37,53 +57,85 @@ final class Bill {
     this.purse = Standing.purse(round.standing);
   }
 
-  /** Adds the price of one miss's fetch. */
+  synchronized void expect(OpenMiss miss) {
+    expected.add(miss);
+  }
+
+  /** Takes the price of one miss's fetch. */
   void add(OpenMiss miss, double price) {
-    if (miss.isOptional()) {
-      settle(List.of(miss), price <= OPTIONAL_PART * purse);
-      return;
-    }
-    boolean first;
+    boolean onBill = !miss.isOptional() && (miss.awaitsBill || miss.isAlone());
+    Verdict known;
     synchronized (this) {
-      first = unpaid.isEmpty();
-      unpaid.add(miss);
-      total += price;
+      if (miss.price > 0) {
+        return;
+      }
+      miss.price = price;
+      known = verdict;
+      if (onBill && known == Verdict.OPEN) {
+        unpaid.add(miss);
+        total += price;
+      }
     }
-    if (!settleIfKnown() && first) {
-      scheduler.schedule(GATHER_NANOS, this::settleNow);
+    if (onBill && known == Verdict.OPEN) {
+      settleIfKnown();
+    } else {
+      // Any other price comes too late to refuse the page, whose other fetches have begun.
+      boolean pays = miss.isOptional() ? price <= OPTIONAL_PART * purse : known != Verdict.REFUSED;
+      settle(List.of(miss), each -> pays);
     }
   }
 
-  /** Settles if it is already too dear, or if no other miss can add to it. */
-  boolean settleIfKnown() {
+  /** Settles if no other miss can add to it. */
+  void settleIfKnown() {
     synchronized (this) {
-      if (total <= purse && unpaid.size() < round.openMisses()) {
-        return false;
+      if (unpaid.isEmpty() || verdict != Verdict.OPEN) {
+        return;
+      }
+      while (heard < expected.size()
+          && (expected.get(heard).price > 0 || expected.get(heard).ended())) {
+        heard++;
+      }
+      if (heard < expected.size()) {
+        timer = timer == null ? scheduler.schedule(GATHER_NANOS, this::settleNow) : timer;
+        return;
       }
     }
     settleNow();
-    return true;
   }
 
   private void settleNow() {
-    List<OpenMiss> due;
     boolean affordable;
     synchronized (this) {
-      if (unpaid.isEmpty()) {
+      if (verdict != Verdict.OPEN) {
         return;
       }
-      due = unpaid;
-      unpaid = new ArrayList<>();
       affordable = total <= purse;
-      total = affordable ? 0 : total;
+      verdict = affordable ? Verdict.PAID : Verdict.REFUSED;
+      if (timer != null) {
+        timer.cancel();
+      }
     }
-    settle(due, affordable);
+    // Nothing is added to the bill after its verdict.
+    settle(unpaid, affordable ? miss -> true : worthFetchingAnyway());
   }
 
-  private void settle(List<OpenMiss> misses, boolean affordable) {
+  /** A refused page still fills the cache with hot keys, and from backends that have room. */
+  private Predicate<OpenMiss> worthFetchingAnyway() {
+    if (Standing.isMinor(round.standing)) {
+      return miss -> false;
+    }
+    Set<Backend> scarce =
+        unpaid.stream()
+            .filter(miss -> Quote.charges(miss.price))
+            .map(miss -> miss.backend)
+            .collect(toSet());
+    return miss -> miss.price == Quote.SHARED || !scarce.contains(miss.backend);
+  }
+
+  private void settle(List<OpenMiss> misses, Predicate<OpenMiss> pays) {
     MissRouter router = new MissRouter();
     for (OpenMiss miss : misses) {
-      if (affordable) {
+      if (pays.test(miss)) {
         miss.pay();
         round.route(miss, router);
       } else {

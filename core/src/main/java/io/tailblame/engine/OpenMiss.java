@@ -7,6 +7,7 @@ import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Standing;
+import io.tailblame.internal.fetch.Standing.Terms;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.Search;
@@ -67,7 +68,12 @@ final class OpenMiss extends Search implements Miss {
   /** Whether it has been left out, and its value is still sought for the next page. */
   private volatile boolean fillsCache;
 
-  private volatile boolean quoted;
+  /** Whether no server fetches it until its page has paid. */
+  final boolean awaitsBill;
+
+  /** What it has been asked to pay, or 0. Written under the lock of its {@link Bill}. */
+  double price;
+
   private volatile boolean paid;
 
   OpenMiss(Round round, Backend backend, Key key, long oldestNanos, boolean direct) {
@@ -76,6 +82,11 @@ final class OpenMiss extends Search implements Miss {
     this.round = round;
     this.backend = backend;
     this.direct = direct;
+    this.awaitsBill =
+        !isOptional() && (Standing.isMinor(round.standing) || pooled.fetcher().mayHavePrice());
+    if (awaitsBill) {
+      round.bill().expect(this);
+    }
   }
 
   @Override
@@ -145,8 +156,7 @@ final class OpenMiss extends Search implements Miss {
 
   @Override
   public void quoted(double price) {
-    if (state == OPEN && !quoted) {
-      quoted = true;
+    if (state == OPEN) {
       round.bill().add(this, price);
     }
   }
@@ -156,13 +166,18 @@ final class OpenMiss extends Search implements Miss {
     startAgain();
   }
 
+  boolean isAlone() {
+    return round.hasOneMiss() && !isOptional();
+  }
+
   boolean isOptional() {
     return leftOutNanos != Long.MAX_VALUE;
   }
 
   @Override
   public int standing() {
-    return round.standing;
+    Terms terms = isAlone() ? Terms.ALONE : awaitsBill ? Terms.TOGETHER : Terms.UNAWARE;
+    return Standing.on(terms, round.standing);
   }
 
   @Override

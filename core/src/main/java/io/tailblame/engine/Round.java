@@ -312,8 +312,8 @@ public final class Round {
     return known;
   }
 
-  int openMisses() {
-    return unanswered.get();
+  boolean hasOneMiss() {
+    return misses.size() == 1;
   }
 
   void missEnded() {
@@ -326,7 +326,7 @@ public final class Round {
       cancelDeadline();
       Tasks.runLogged(finished);
     } else if (bill != null) {
-      var unused = bill().settleIfKnown();
+      bill().settleIfKnown();
     }
   }
 

@@ -47,7 +47,6 @@ class PacingTest {
 
   @Test
   void holdsBackPagesWithManyMissesFirstAndWhole() {
-    useUpABudgetOf(1);
     List<Read> single = new ArrayList<>();
     List<Read> triple = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
@@ -71,12 +70,15 @@ class PacingTest {
   }
 
   @Test
-  void aKeyThatSeveralPagesWantGoesAhead() {
+  void aKeyThatASecondPageWantsGoesAhead() {
     limit(0.1f);
-    pagesFor(2 * SECOND, 1);
-    assertThat(server.read(origin, "hot").content).isEqualTo(Read.FAILED);
+    pagesFor(SECOND, 1);
+    Read first = server.send(origin, "hot").get(0);
+    time.pass(100 * MS);
+    assertThat(first.content).isEqualTo(Read.WAITING);
 
     assertThat(server.read(origin, "hot")).matches(PacingTest::isQuick);
+    assertThat(first.content).isEqualTo("v0");
   }
 
   @Test
@@ -94,9 +96,7 @@ class PacingTest {
     }
 
     assertThat(server.fetches).isBetween(190, 210);
-    assertThat(reads)
-        .filteredOn(read -> read.content.equals("v0") && read.tookNanos < FETCH_NANOS + 10 * MS)
-        .hasSizeGreaterThan(185);
+    assertThat(reads).filteredOn(PacingTest::isQuick).hasSizeGreaterThan(185);
   }
 
   @Test
@@ -179,12 +179,6 @@ class PacingTest {
 
     time.pass(400 * MS);
     assertThat(server.fetches).isEqualTo(200);
-  }
-
-  /** Lets lookups fail under a budget, after which its fetches have a price. */
-  private void useUpABudgetOf(float budget) {
-    limit(budget);
-    pagesFor(SECOND, 1);
   }
 
   private static boolean isQuick(Read read) {

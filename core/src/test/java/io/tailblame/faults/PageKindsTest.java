@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page's kind sets its deadline, what it can do without, and whose fetches go first. */
 class PageKindsTest {
@@ -126,6 +125,48 @@ class PageKindsTest {
   }
 
   @Test
+  void aMajorPageIsServedWhileOtherPagesFetchesAreFarOverANewBudget() {
+    start(1);
+    asker.fetchReplies.delay(800 * MS, 0);
+    for (int step = 0; step < 30; step++) {
+      limitTo(1);
+      send(PRODUCT, prices, 2);
+      time.pass(25 * MS);
+    }
+    limitTo(500);
+    time.pass(500 * MS);
+    send(PRODUCT, prices, 100);
+    limitTo(1);
+
+    List<Read> checkout = send(CHECKOUT, prices, 4);
+    time.pass(SECOND);
+
+    assertThat(served(checkout)).isEqualTo(4);
+  }
+
+  @Test
+  void aRefusedMinorPageGetsNoFetchFromAnyServer() {
+    start(3);
+    asker.fetchReplies.delay(100 * MS, 0);
+    sendForSeconds(2);
+    List<List<Read>> crawls = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      crawls.add(send(CRAWLER, prices, 4));
+      time.pass(MS);
+    }
+    time.pass(SECOND);
+
+    assertThat(crawls)
+        .filteredOn(
+            page ->
+                page.stream()
+                    .anyMatch(
+                        read -> read.content.equals(Read.FAILED) && read.tookNanos < 100 * MS))
+        .isNotEmpty()
+        .allMatch(page -> served(page) == 0);
+  }
+
+  @Test
   void minorPagesAreServedSoonAfterTheBackendHasStalled() {
     start(1);
     asker.fetchReplies.delay(10 * MS, 0);
@@ -157,7 +198,6 @@ class PageKindsTest {
   }
 
   @Test
-  @ExpectedToFail("the minor pages' window starts at one fetch, and must see answers to grow")
   void aBurstOfMinorPagesIsServedByASlowBackendThatHasRoom() {
     start(1);
     asker.fetchReplies.delay(150 * MS, 0);

@@ -123,6 +123,59 @@ class WholePagesTest {
     assertThat(large).allMatch(page -> page.stream().allMatch(WholePagesTest::isServed));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {70, 90})
+  void serversThatStartInAnOverloadSoonLearnThatTheBackendIsSlowWithNoQueue(int millis) {
+    startCold(8);
+    origin.serviceNanos = 6 * MS;
+    servers.forEach(server -> server.fetchReplies.delay(millis * MS, 0));
+    send(4 * SECOND, 0, 0.1);
+    send(25 * SECOND, 0, 0.03);
+    forgetPages();
+
+    send(5 * SECOND, 0, 0.03);
+    time.pass(SECOND);
+
+    assertThat(large).allMatch(page -> page.stream().allMatch(WholePagesTest::isServed));
+    assertThat(conditions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 16})
+  void aRefusedPageGetsNoFetchEvenAsServersFindTheQueueOneByOne(int count) {
+    start(count);
+    send(6 * SECOND, 0.2, 0.06);
+    time.pass(SECOND);
+
+    assertThat(large).anyMatch(WholePagesTest::isRefusedAtOnce);
+    assertThat(large)
+        .filteredOn(
+            page ->
+                page.stream()
+                    .anyMatch(
+                        read -> read.content.equals(Read.FAILED) && read.tookNanos < 100 * MS))
+        .allMatch(page -> page.stream().noneMatch(WholePagesTest::isServed));
+  }
+
+  @Test
+  void aQueueThatCreepsBackIsNotTakenForTheBackendsOwnSpeed() {
+    start(3);
+    surge(3 * SECOND);
+    send(6 * SECOND, 0.2, 0.025);
+    assertThat(conditions()).isEmpty();
+    forgetPages();
+
+    for (int tenth = 0; tenth < 100; tenth++) {
+      for (int page = 0; page < 41; page++) {
+        small.add(send(PRODUCT, 1));
+        time.pass(100 * MS / 41);
+      }
+    }
+    time.pass(SECOND);
+
+    assertThat(part(small, WholePagesTest::isQuick)).isGreaterThan(0.9);
+  }
+
   @Test
   void aServerThatIsShortOfCoresDoesNotBlameTheBackend() {
     start(1);
@@ -152,6 +205,12 @@ class WholePagesTest {
   }
 
   private void start(int count) {
+    startCold(count);
+    send(8 * SECOND, 0.2, 0);
+    forgetPages();
+  }
+
+  private void startCold(int count) {
     origin.serviceNanos = 2500_000;
     for (int i = 0; i < count; i++) {
       Server server = cell.start("s" + i, same -> same);
@@ -159,8 +218,6 @@ class WholePagesTest {
       servers.add(server);
     }
     cell.join();
-    send(8 * SECOND, 0.2, 0);
-    forgetPages();
   }
 
   /** Adds 200 large pages a second, of which a quarter can be served. */

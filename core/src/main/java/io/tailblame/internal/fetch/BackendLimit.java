@@ -4,6 +4,7 @@ import io.tailblame.internal.stats.FetchTimes;
 import io.tailblame.policy.Allocation;
 import io.tailblame.source.Concurrency;
 import io.tailblame.time.Clock;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +23,7 @@ final class BackendLimit {
   private final Clock clock;
 
   private int inFlight;
+  private int majorInFlight;
   private int openBatches;
 
   /** Keys whose fetches were cancelled, and are known to be running still. */
@@ -89,9 +91,17 @@ final class BackendLimit {
     budget.set(fetches, waitsAreBrief());
   }
 
-  void batchSent(int keys) {
-    budget.settle(inFlight, keys);
-    inFlight += keys;
+  /** Returns whether major pages have well over half of the fetches in flight. */
+  boolean isMostlyMajor() {
+    return majorInFlight > inFlight / 2 + 1;
+  }
+
+  void batchSent(List<Flight> flights) {
+    budget.settle(inFlight, flights.size());
+    inFlight += flights.size();
+    for (int i = 0; i < flights.size(); i++) {
+      majorInFlight += Standing.isMajor(flights.get(i).standing) ? 1 : 0;
+    }
     openBatches++;
   }
 
@@ -100,7 +110,8 @@ final class BackendLimit {
     openBatches--;
   }
 
-  void fetchEnded() {
+  void fetchEnded(Flight flight) {
+    majorInFlight -= Standing.isMajor(flight.standing) ? 1 : 0;
     budget.settle(inFlight, -1);
     inFlight--;
   }

@@ -91,7 +91,8 @@ final class Budget {
   }
 
   /**
-   * Returns a price that is 0 with all the slack, 1 as the budget runs out, and 8 at the most debt.
+   * Returns a price that is 0 with all the slack, and 1 as the budget runs out. Beyond that it
+   * grows eightfold with each full slack, so that even hot keys turn too dear in the end.
    */
   double price(int inFlight) {
     if (!isSet() || window > inFlight) {

@@ -68,9 +68,10 @@ final class FetchWaits {
 
   /**
    * Lowers a wait that is old news, or a price that refused every fetch would never learn better.
+   * With nothing in flight, even a long wait is soon old news: that queue has drained.
    */
-  void doubt(long nowNanos) {
-    if (unanswered == 0 && nowNanos - lastValueNanos > meanNanos) {
+  void doubt(double aimNanos, long nowNanos) {
+    if (unanswered == 0 && nowNanos - lastValueNanos > Math.min(meanNanos, aimNanos / 4)) {
       meanNanos *= KEPT_IN_DOUBT;
     }
   }

@@ -38,6 +38,9 @@ final class Flight {
   /** The highest {@link Standing} of its waiters, as it began to wait for a turn. */
   int standing;
 
+  /** Whether a page has paid for it, so that it may pass the {@link Budget}. */
+  boolean isPaid;
+
   /** Whether it counts against the {@link MinorQueue}'s window. */
   boolean isInMinorWindow;
 
@@ -98,6 +101,11 @@ final class Flight {
 
   void unbar() {
     bar(Stage.NEW, Bar.ENDLESS);
+  }
+
+  void failWaiters(Failure failure, Dispatch dispatch) {
+    waiters.forEach(waiter -> dispatch.fail(waiter, failure));
+    waiters.clear();
   }
 
   /** Lets go of the waiters that have ended, each of which holds on to its whole page. */

@@ -4,12 +4,11 @@ import io.tailblame.internal.fetch.Flight.Stage;
 import io.tailblame.internal.stats.FetchTimes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one queue in front of a backend. Every flight passes through it, most with no wait, and the
- * {@link BackendLimit} says how many may leave. Guarded by its {@link Fetcher}.
+ * The main queue in front of a backend. Most flights pass through it with no wait, and the {@link
+ * BackendLimit} says how many may leave. Guarded by its {@link Fetcher}.
  *
  * <p>It is served oldest first while the backend keeps up, so that a busy spell fails nothing.
  * Otherwise it is served newest first: some lookups are then quick and the rest fail, where oldest
@@ -18,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@linkplain Standing major} page's flight leaves the queue before any other.
  */
 final class FlightQueue {
+  /** A flight that has waited counts as so many, or it would take the turns of quick pages. */
+  private static final int WAITED_KEYS = 3;
+
+  private final FlightTable flights;
   private final BackendLimit limit;
   private final FetchTimes times;
   private @Nullable Flight oldest;
@@ -25,7 +28,8 @@ final class FlightQueue {
   private int size;
   private int majors;
 
-  FlightQueue(BackendLimit limit, FetchTimes times) {
+  FlightQueue(FlightTable flights, BackendLimit limit, FetchTimes times) {
+    this.flights = flights;
     this.limit = limit;
     this.times = times;
   }
@@ -45,73 +49,66 @@ final class FlightQueue {
         && nowNanos - oldest.queuedNanos + times.meanNanos() < 0.8 * deadlineNanos;
   }
 
-  /**
-   * Removes and returns the flights that may go now.
-   *
-   * @param page flights that have just been added together
-   * @param priced whether they have passed a price. If not, a budget still lets all go or none.
-   * @param unwanted takes those that were removed because nobody waits for them any more
-   */
-  List<Flight> take(
-      List<Flight> page,
-      boolean priced,
-      long deadlineNanos,
-      long nowNanos,
-      Consumer<Flight> unwanted) {
+  /** Removes and returns the flights that may go now, given those just added together. */
+  List<Flight> take(List<Flight> page, long deadlineNanos, long nowNanos, Dispatch running) {
     List<Flight> going = new ArrayList<>(page.size());
     page.forEach(flight -> flight.awaitsDispatch = false);
     if (majors > 0) {
-      takeMajors(going, nowNanos, unwanted);
+      takeMajors(going, nowNanos, running);
     }
+    double price = limit.budget.price(limit.inFlight());
     if (size <= page.size() || !servesOldestFirst(deadlineNanos, nowNanos)) {
-      int room = limit.room(priced || limit.room(false) > 0);
-      for (Flight flight : page) {
-        if (flight.stage == Stage.QUEUED && going.size() < room) {
+      int room = limit.room(true);
+      for (int i = 0; i < page.size() && going.size() < room; i++) {
+        Flight flight = page.get(i);
+        if (flight.stage == Stage.QUEUED && mayGoAt(price, flight, page.size())) {
           remove(flight);
           going.add(flight);
         }
       }
     }
-
     int room = size == 0 ? 0 : limit.room(false);
     boolean oldestFirst = servesOldestFirst(deadlineNanos, nowNanos);
     Flight next = oldestFirst ? oldest : newest;
-    while (next != null && going.size() < room) {
+    while (next != null && going.size() < room && mayGoAt(price, next, WAITED_KEYS)) {
       Flight flight = next;
       next = oldestFirst ? flight.newer : flight.older;
       if (!flight.awaitsDispatch) {
-        takeIfWanted(flight, going, nowNanos, unwanted);
+        takeIfWanted(flight, going, nowNanos, running);
       }
     }
     return going;
   }
 
-  private void takeMajors(List<Flight> going, long nowNanos, Consumer<Flight> unwanted) {
+  /** A flight that has not paid waits for a price that its page could pay. */
+  private static boolean mayGoAt(double price, Flight flight, int keys) {
+    return flight.isPaid || price * keys * KeyDemand.partOf(Math.max(1, flight.waiters.size())) < 1;
+  }
+
+  private void takeMajors(List<Flight> going, long nowNanos, Dispatch running) {
     int room = limit.room(true);
     for (Flight next = oldest; next != null && majors > 0 && going.size() < room; ) {
       Flight flight = next;
       next = flight.newer;
       if (Standing.isMajor(flight.standing) && !flight.awaitsDispatch) {
-        takeIfWanted(flight, going, nowNanos, unwanted);
+        takeIfWanted(flight, going, nowNanos, running);
       }
     }
   }
 
-  private void takeIfWanted(
-      Flight flight, List<Flight> going, long nowNanos, Consumer<Flight> unwanted) {
+  private void takeIfWanted(Flight flight, List<Flight> going, long nowNanos, Dispatch running) {
     remove(flight);
     if (flight.stillWanted(nowNanos)) {
       going.add(flight);
     } else {
-      unwanted.accept(flight);
+      flights.forget(flight, running);
     }
   }
 
   /** Adds a flight as the newest. */
-  void add(Flight flight, long nowNanos) {
+  void add(Flight flight) {
     flight.stage = Stage.QUEUED;
     flight.awaitsDispatch = true;
-    flight.queuedNanos = nowNanos;
     flight.older = newest;
     if (newest == null) {
       oldest = flight;

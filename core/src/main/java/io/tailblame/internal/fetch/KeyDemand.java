@@ -39,7 +39,12 @@ final class KeyDemand {
       counts[slot] = 0;
     }
     counts[slot]++;
-    return 1 / (counts[slot] * counts[slot]);
+    return partOf(counts[slot]);
+  }
+
+  /** Returns what each of so many pages pays of one fetch's price. */
+  static double partOf(double pages) {
+    return 1 / (pages * pages);
   }
 
   void fade(long nowNanos) {

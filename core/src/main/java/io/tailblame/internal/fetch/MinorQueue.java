@@ -1,11 +1,12 @@
 package io.tailblame.internal.fetch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.internal.fetch.Flight.Stage;
 import io.tailblame.internal.stats.FetchTimes;
 import io.tailblame.policy.Allocation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Holds the flights that only {@linkplain Standing minor} pages wait for, and lets them use what
@@ -28,11 +29,17 @@ final class MinorQueue {
   private static final double GAIN = 0.5;
   private static final double AIM_OF_CALM = 1.5;
 
+  /** A window that has not been tried has room for about one fetch in this time. */
+  private static final double FIRST_GAP_NANOS = (double) MILLISECONDS.toNanos(15);
+
+  private static final double MOST_FIRST_WINDOW = 12;
+
   // What each tick keeps of the recent latency, of a lower calm latency, and of an unused window.
   private static final double RECENT_KEPT = 0.875;
   private static final double CALM_KEPT = 0.99;
   private static final double UNUSED_KEPT = 0.98;
 
+  private final FlightTable flights;
   private final FetchTimes times;
 
   /** By standing, with the highest last. */
@@ -48,12 +55,21 @@ final class MinorQueue {
   private double recentNanos;
   private double calmNanos;
 
-  MinorQueue(FetchTimes times) {
+  MinorQueue(FlightTable flights, FetchTimes times) {
+    this.flights = flights;
     this.times = times;
   }
 
   boolean isEmpty() {
     return waiting.isEmpty();
+  }
+
+  /** Returns whether a new page's flight would wait too long, and notes it if so. */
+  boolean refuses(long deadlineNanos) {
+    double servedInTime = window * deadlineNanos / 2 / Math.max(1, times.medianNanos());
+    boolean full = waiting.size() >= Math.min(Turns.MAX_QUEUED, servedInTime);
+    isHoldingBack |= full;
+    return full;
   }
 
   void add(Flight flight) {
@@ -74,9 +90,8 @@ final class MinorQueue {
    * Removes and returns the flights that may go now. A page's flights go together.
    *
    * @param room the most that the backend's own limit allows
-   * @param refused takes those that were removed because they would have to wait too long
    */
-  List<Flight> take(int room, long deadlineNanos, long nowNanos, Consumer<Flight> refused) {
+  List<Flight> take(int room, long deadlineNanos, long nowNanos, Dispatch running) {
     List<Flight> going = new ArrayList<>();
     while (!waiting.isEmpty() && going.size() < room) {
       Flight best = waiting.get(waiting.size() - 1);
@@ -90,14 +105,17 @@ final class MinorQueue {
         inFlight++;
         going.add(best);
       } else {
-        refused.accept(best);
+        flights.forget(best, running);
       }
     }
-    double servedInTime = window * deadlineNanos / 2 / Math.max(1, times.medianNanos());
-    while (waiting.size() > Math.min(Fetcher.MAX_QUEUED, Math.ceil(servedInTime))) {
+    // The worst wait longest, and the first of them that is not yet late ends the search.
+    while (!waiting.isEmpty()
+        && (waiting.size() > Turns.MAX_QUEUED
+            || nowNanos - waiting.get(0).queuedNanos > deadlineNanos / 2)) {
       Flight worst = waiting.get(0);
       remove(worst);
-      refused.accept(worst);
+      worst.failWaiters(Failure.GIVES_WAY, running);
+      flights.forget(worst, running);
     }
     isHoldingBack |= !waiting.isEmpty();
     return going;
@@ -116,7 +134,7 @@ final class MinorQueue {
         Math.max(AIM_OF_CALM * calm, calm + Allocation.briefWaitNanos(deadlineNanos) / 2.0);
     double headroom = Math.max(-1, 1 - tookNanos / aimNanos);
     double moved = window * Math.exp(GAIN * headroom / Math.max(1, Math.sqrt(window)));
-    double most = waiting.isEmpty() ? Math.max(1, window) : moved;
+    double most = waiting.isEmpty() ? Math.max(firstWindow(), window) : moved;
     window = Math.max(LEAST_WINDOW, Math.min(moved, most));
   }
 
@@ -142,15 +160,22 @@ final class MinorQueue {
       } else if (window == LEAST_WINDOW && !mayBeQueueing) {
         recentNanos = medianNanos;
         calmNanos = medianNanos;
-        window = 1;
+        window = isHoldingBack ? 1 : firstWindow();
       } else if (!isHoldingBack || window == LEAST_WINDOW) {
         calmNanos = toward(recentNanos, calmNanos, CALM_KEPT);
       }
     }
-    if (!isHoldingBack && window > 1) {
-      window = toward(1, window, UNUSED_KEPT);
+    if (!isHoldingBack && window > firstWindow()) {
+      window = toward(firstWindow(), window, UNUSED_KEPT);
     }
     isHoldingBack = !waiting.isEmpty();
+  }
+
+  /**
+   * A slower backend needs more fetches in flight for the same rate, and has the workers for it.
+   */
+  private double firstWindow() {
+    return Math.max(1, Math.min(MOST_FIRST_WINDOW, calmNanos / FIRST_GAP_NANOS));
   }
 
   private static double toward(double next, double last, double kept) {

@@ -28,12 +28,15 @@ final class Overload {
 
   private static final long ENDS_AFTER_NANOS = SECONDS.toNanos(3);
 
+  /** A queue that has just gone may creep back, too slowly to show as a climb. */
+  private static final long RELAPSE_NANOS = SECONDS.toNanos(15);
+
   // The price aims at this many times the calm latency, and this much of a brief wait more.
   private static final double AIM_OF_CALM = 1.25;
   private static final double AIM_OF_BRIEF = 0.9;
 
   /** Pages can bear a wait of this many aims, so a shorter burst refuses none. */
-  private static final double BEARABLE_AIMS = 1.75;
+  private static final double BEARABLE_AIMS = 1.5;
 
   /** A server whose timers run this late may itself be why values are slow. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(4);
@@ -48,6 +51,7 @@ final class Overload {
   private final QueueSigns signs = new QueueSigns();
   private boolean pacing = true;
   private long suspectedUntilNanos = Long.MIN_VALUE;
+  private long heardUntilNanos = Long.MIN_VALUE;
 
   /** It is there while fetches have a price. */
   private @Nullable KeyDemand demand;
@@ -56,6 +60,7 @@ final class Overload {
   private @Nullable QueuePrice own;
 
   private long chargedNanos;
+  private volatile boolean mayBePriced;
 
   /** Takes what tells how late this server's timers run. */
   Overload(BackendLimit limit, LongSupplier lateNanos) {
@@ -68,6 +73,16 @@ final class Overload {
     return demand != null;
   }
 
+  /** Returns whether it is priced, or a peer has lately named a price. Any thread may call it. */
+  boolean mayBePriced() {
+    return mayBePriced;
+  }
+
+  /** Returns whether any price is the budget's, which a fetch can wait out in the queue. */
+  boolean isBudgetAlone() {
+    return own == null;
+  }
+
   /** Returns whether the wait has risen value by value, as a queue's does. */
   boolean isClimbing() {
     return signs.isClimbing();
@@ -75,7 +90,9 @@ final class Overload {
 
   /** Takes a peer's word that the backend has a queue. */
   void suspect(long nowNanos) {
-    suspectedUntilNanos = nowNanos + SUSPECTED_NANOS;
+    suspectedUntilNanos = Math.max(suspectedUntilNanos, nowNanos + SUSPECTED_NANOS);
+    heardUntilNanos = nowNanos + ENDS_AFTER_NANOS;
+    mayBePriced = true;
   }
 
   /** Says whether the server may find overloads for itself. */
@@ -103,7 +120,7 @@ final class Overload {
     waits.answered(tookNanos, nowNanos);
     signs.answered(tookNanos, isPriced() || nowNanos < suspectedUntilNanos, nowNanos);
     if (own != null) {
-      own.answered(signs.meanNanos(), aimNanos(), nowNanos);
+      own.answered(signs.meanNanos(), signs.calmNanos(), aimNanos(), nowNanos);
     } else if (tookNanos > briefNanos() && signs.showQueue(entriesWereLost, nowNanos)) {
       beginIfUnbearable(nowNanos);
     }
@@ -132,30 +149,34 @@ final class Overload {
   private void begin(long nowNanos) {
     demand = demand == null ? new KeyDemand(nowNanos) : demand;
     chargedNanos = nowNanos;
+    mayBePriced = true;
   }
 
-  /** Counts a page's need of a key, and returns that page's part of the fetch's price. */
-  double priceOf(Key key, long nowNanos) {
+  /**
+   * Counts a page's need of a key, and returns that page's part of its price, or a {@link Quote}.
+   */
+  double priceOf(Key key, int standing, long nowNanos) {
     if (nowNanos < suspectedUntilNanos && signs.showExtraFetches(nowNanos)) {
       signs.capCalmIfNew(briefNanos() / 4.0);
       beginIfUnbearable(nowNanos);
     }
     KeyDemand pages = demand;
     if (pages == null) {
-      return 0;
+      return Quote.UNPRICED;
     }
     double price = Math.max(ownPrice(nowNanos), budget.price(limit.inFlight()));
     boolean idle = own != null && own.isIdle();
-    // Even a fetch that is free here must wait for its page, which may cost too much elsewhere.
+    // Minor pages get nothing for as long as other pages may be refused.
     double part = Math.max(price, idle ? 0 : FREE) * pages.add(key);
     if (part < FREE) {
-      return 0;
+      return idle && price < FREE ? Quote.UNPRICED : Quote.SHARED;
     }
     if (price > 0 && !idle) {
       chargedNanos = nowNanos;
     }
-    waits.doubt(nowNanos);
-    return part;
+    waits.doubt(aimNanos(), nowNanos);
+    // Only other major pages can make a fetch too dear for a major page.
+    return Standing.isMajor(standing) && !limit.isMostlyMajor() ? FREE : part;
   }
 
   private double ownPrice(long nowNanos) {
@@ -164,10 +185,11 @@ final class Overload {
       return 0;
     }
     double price = current.at(limit.inFlight(), signs.calmNanos(), aimNanos(), nowNanos);
-    if (!current.isSpent()) {
+    if (!current.isSpent(aimNanos(), nowNanos)) {
       return price;
     }
     own = null;
+    suspectedUntilNanos = Long.MIN_VALUE;
     signs.startAfresh(/* wasVain= */ signs.meanNanos() > aimNanos());
     return 0;
   }
@@ -179,10 +201,12 @@ final class Overload {
     if (demand != null) {
       demand.fade(nowNanos);
       if (nowNanos - chargedNanos > ENDS_AFTER_NANOS || (own == null && !budget.isSet())) {
+        suspectedUntilNanos = own == null ? suspectedUntilNanos : nowNanos + RELAPSE_NANOS;
         demand = null;
         own = null;
       }
     }
+    mayBePriced = isPriced() || nowNanos < heardUntilNanos;
   }
 
   private double aimNanos() {

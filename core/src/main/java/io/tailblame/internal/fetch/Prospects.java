@@ -3,7 +3,6 @@ package io.tailblame.internal.fetch;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Flight.Stage;
 import io.tailblame.internal.stats.FetchTimes;
-import java.util.Map;
 
 /**
  * What a miss can hope for from this server's own fetches. The route asks, to decide whether
@@ -12,14 +11,14 @@ import java.util.Map;
  */
 public final class Prospects {
   private final Fetcher fetcher;
-  private final Map<Key, Flight> flights;
+  private final FlightTable flights;
   private final FlightQueue queue;
   private final BackendLimit limit;
   private final FetchTimes times;
 
   Prospects(
       Fetcher fetcher,
-      Map<Key, Flight> flights,
+      FlightTable flights,
       FlightQueue queue,
       BackendLimit limit,
       FetchTimes times) {

@@ -14,16 +14,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * <p>Every server sees the same queue, so all reach about the same price, with no word between
  * them.
  *
- * <p>A backend that has a queue serves all that it can. So if values come more slowly than a floor,
- * the price is only leaving workers idle, and it ends. It thus takes back little more than the
- * fetches that the server has added. It also ends if the wait is stuck above the aim, as at a
- * backend that is slower than was thought.
+ * <p>A backend that has a queue serves all that it can. So if values come more slowly than a floor
+ * while the wait stays long, the price is only leaving workers idle, and it ends. It thus takes
+ * back little more than the fetches that the server has added. It also ends if the wait is stuck
+ * above the aim, as at a backend that is slower than was thought.
  */
 final class QueuePrice {
   private static final double FIRST_LEVEL = 0.3;
   private static final double IDLE_LEVEL = 0.05;
   private static final double GAIN = 0.3;
-  private static final double GAIN_A_SECOND = 0.3;
+  private static final double GAIN_A_SECOND = 0.2;
 
   // The most error that counts toward the level, and toward the price at once.
   private static final double MOST_ERROR = 3;
@@ -88,8 +88,10 @@ final class QueuePrice {
   }
 
   /** Notes a value, after which the last few have this mean. */
-  void answered(double meanNanos, double aimNanos, long nowNanos) {
-    credit++;
+  void answered(double meanNanos, double calmNanos, double aimNanos, long nowNanos) {
+    // No delay lets the wait become calm again, so this price is working.
+    boolean drained = waits.seenNanos(nowNanos) < (aimNanos + calmNanos) / 2;
+    credit = drained ? fullCredit() : credit + 1;
     shortNanos = waits.seenNanos(nowNanos) < aimNanos ? nowNanos : shortNanos;
     boolean helps =
         meanNanos < NEAR_AIM * aimNanos
@@ -109,9 +111,9 @@ final class QueuePrice {
     return level < IDLE_LEVEL;
   }
 
-  /** Returns whether it has taken back all the extra fetches, and so must end. */
-  boolean isSpent() {
-    return credit < 0;
+  /** Returns whether it has taken back all the extra fetches and the wait is still long. */
+  boolean isSpent(double aimNanos, long nowNanos) {
+    return credit < 0 && waits.seenNanos(nowNanos) > aimNanos;
   }
 
   /** Brings the level and the credit up to date, and returns the price. */
@@ -148,7 +150,11 @@ final class QueuePrice {
     if (nowNanos - beganNanos > SETTLING_NANOS) {
       floorPerSecond = Math.max(floorPerSecond, FLOOR_OF_BEST * 1e9 / waits.gapNanos());
     }
-    credit = Math.min(credit, LEAST_CREDIT + CREDIT_SECONDS * floorPerSecond);
+    credit = Math.min(credit, fullCredit());
     credit -= floorPerSecond * seconds;
+  }
+
+  private double fullCredit() {
+    return LEAST_CREDIT + CREDIT_SECONDS * floorPerSecond;
   }
 }

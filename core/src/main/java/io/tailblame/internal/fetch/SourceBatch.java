@@ -265,7 +265,7 @@ final class SourceBatch implements Batch {
     }
     Dispatch dispatch = dispatch();
     try {
-      fetcher.fetched(this, flight, answer, recordEnd(false), dispatch);
+      fetcher.sent.fetched(this, flight, answer, recordEnd(false), dispatch);
       fetcher.homes.fetched(flight.key, answer.value().sizeBytes());
     } finally {
       finish(dispatch);
@@ -300,9 +300,9 @@ final class SourceBatch implements Batch {
     Dispatch dispatch = dispatch();
     Failure failure = new Failure(kind, reason, cause);
     if (fault == Fault.GATEWAY) {
-      fetcher.fetchFailedAtGateway(this, flight, failure, dispatch);
+      fetcher.sent.fetchFailedAtGateway(this, flight, failure, dispatch);
     } else {
-      fetcher.fetchFailed(flight, failure, dispatch);
+      fetcher.sent.fetchFailed(flight, failure, dispatch);
     }
     finish(dispatch);
   }
@@ -314,7 +314,8 @@ final class SourceBatch implements Batch {
       recordEnd(true);
       Dispatch dispatch = dispatch();
       Failure failure = new Failure(Kind.BACKEND_BUSY, reason);
-      fetcher.fetchPutOff(this, flight, failure, Math.min(forNanos, LONGEST_PAUSE_NANOS), dispatch);
+      fetcher.sent.fetchPutOff(
+          this, flight, failure, Math.min(forNanos, LONGEST_PAUSE_NANOS), dispatch);
       finish(dispatch);
     }
   }
@@ -327,10 +328,10 @@ final class SourceBatch implements Batch {
         lost = true;
         for (Flight flight : flights) {
           if (flight != null) {
-            fetcher.fetchLost(flight, reason, dispatch);
+            fetcher.sent.fetchLost(flight, reason, dispatch);
           }
         }
-        fetcher.batchEnded(this, dispatch);
+        fetcher.sent.batchEnded(this, dispatch);
       }
     }
     dispatch.run();
@@ -406,7 +407,7 @@ final class SourceBatch implements Batch {
       Flight flight = take(index);
       if (flight != null) {
         recordEnd(true);
-        fetcher.fetchExpired(flight, bar(clock.nanos()), dispatch);
+        fetcher.sent.fetchExpired(flight, bar(clock.nanos()), dispatch);
       }
     }
     finish(dispatch);
@@ -449,7 +450,7 @@ final class SourceBatch implements Batch {
 
   private void finish(Dispatch dispatch) {
     if (ended()) {
-      fetcher.batchEnded(this, dispatch);
+      fetcher.sent.batchEnded(this, dispatch);
     }
     dispatch.run();
   }

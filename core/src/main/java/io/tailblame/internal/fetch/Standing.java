@@ -1,10 +1,12 @@
 package io.tailblame.internal.fetch;
 
+import java.util.List;
+
 /**
  * How much a page's misses matter, as a number that fits in two bytes. A higher one goes first.
  *
  * <pre>
- * rank 8 bits, signed | lot 8 bits
+ * rank 8 bits, signed | lot 6 bits | terms 2 bits
  * </pre>
  *
  * <p>The <em>rank</em> is that of the page's kind, and is 0 for the main kind. A page of a lower
@@ -13,6 +15,19 @@ package io.tailblame.internal.fetch;
  * hold back the same pages' misses, and need not agree on that first.
  */
 public final class Standing {
+  /** What a server that would have to fetch does about its price, if the miss asks for that. */
+  public enum Terms {
+    /** The page knows of no price. A price is named if there is one. */
+    UNAWARE,
+    /** The page decides once it has all its prices, so one is named even if the fetch is free. */
+    TOGETHER,
+    /** It is the page's only miss, so the server decides for the page, with no round trip. */
+    ALONE
+  }
+
+  private static final List<Terms> TERMS = List.of(Terms.values());
+  private static final int TERMS_BITS = 2;
+  private static final int TERMS_MASK = (1 << TERMS_BITS) - 1;
   static final int LOTS = 256;
 
   /** That of a miss which is no page's, or whose server does not say. */
@@ -30,14 +45,24 @@ public final class Standing {
 
   /** Takes a number that differs from page to page, from which the lot is drawn. */
   public static int of(int rank, long pagesOwn) {
-    return rank * LOTS + (int) ((pagesOwn * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - Byte.SIZE));
+    int lot = (int) ((pagesOwn * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - Byte.SIZE));
+    return rank * LOTS + (lot & ~TERMS_MASK);
+  }
+
+  /** Returns the standing of a page's miss that has these terms. */
+  public static int on(Terms terms, int standing) {
+    return standing | TERMS.indexOf(terms);
+  }
+
+  static Terms termsOf(int standing) {
+    return TERMS.get((standing & TERMS_MASK) % TERMS.size());
   }
 
   /**
    * Returns how much a page may spend on its fetches at {@linkplain Overload overloaded} backends.
    */
   public static double purse(int standing) {
-    double lot = (double) Math.floorMod(standing, LOTS) / LOTS;
+    double lot = (double) Math.floorMod(standing & ~TERMS_MASK, LOTS) / LOTS;
     return Math.pow(PURSE_A_RANK, Math.floorDiv(standing, LOTS)) * (1 + PURSE_SPREAD * (lot - 0.5));
   }
 
@@ -51,6 +76,6 @@ public final class Standing {
 
   /** Returns whether a lookup is hidden from the store, so that a crawler's keys earn no space. */
   public static boolean isOverlooked(int standing) {
-    return isMinor(standing) && standing % MINOR_DISCOUNT != 0;
+    return isMinor(standing) && (standing >> TERMS_BITS) % MINOR_DISCOUNT != 0;
   }
 }

@@ -148,7 +148,7 @@ final class PeerClient {
           search.pooled.recorder.count(Counter.PEER_HITS);
         }
       } else if (outcome.price() > 0 && search.asksPrice()) {
-        search.pooled.fetcher().suspectQueue();
+        search.pooled.fetcher().heardPrice(outcome.price(), search.standing());
         if (ask.isAwaitedBy(search, nowNanos)) {
           ask.release(search, nowNanos);
           dispatch.later(() -> search.quoted(outcome.price()));

@@ -8,7 +8,6 @@ import io.tailblame.lab.score.Summary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backend is half busy, and overloaded from 10 s to 20 s. Only pages after 45 s are scored. */
 class LastingOverloadTest {
@@ -58,9 +57,6 @@ class LastingOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the queue that a price or a budget keeps is enough to keep this backend slow",
-      withExceptions = AssertionError.class)
   void anOverloadEndsWithItsCauseThoughClientsRetryAndTheBackendSlowsThreefold() {
     assertRecovers(3, 3, SURGE);
   }

@@ -1,0 +1,87 @@
+package io.tailblame.internal.fetch;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Flight.Stage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backend's flights, at most one for each key. Guarded by its {@link Fetcher}.
+ *
+ * <p>That holds across a change of source too: a successor starts no flight for a key until the
+ * flight here has ended.
+ */
+final class FlightTable {
+  private final Map<Key, Flight> flights = new HashMap<>();
+
+  /** The fetcher that has replaced this one's. Its lock is taken second. */
+  private @Nullable Fetcher successor;
+
+  private boolean closed;
+
+  @Nullable Flight get(Key key) {
+    return flights.get(key);
+  }
+
+  /** Returns the key's flight, which is new if there was none. */
+  Flight open(Key key) {
+    return flights.computeIfAbsent(key, Flight::new);
+  }
+
+  int size() {
+    return flights.size();
+  }
+
+  /** Returns a copy, so that the caller may end flights as it goes. */
+  List<Flight> all() {
+    return flights.isEmpty() ? List.of() : List.copyOf(flights.values());
+  }
+
+  void forget(Flight flight, Dispatch dispatch) {
+    flights.remove(flight.key);
+    if (successor != null) {
+      successor.release(flight.key, dispatch);
+    }
+  }
+
+  /** Bars a key for long, with a copy of it: the key may point into a whole page's request. */
+  void barLong(Flight flight, Stage why, Bar until) {
+    flights.remove(flight.key);
+    open(Key.wrap(flight.key.toBytes())).bar(why, until);
+  }
+
+  @Nullable Fetcher successor() {
+    return successor;
+  }
+
+  void handOverTo(Fetcher next) {
+    successor = next;
+    flights.keySet().forEach(next::hold);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Fails every waiter, and returns the keys that the backend may still be at work on. */
+  Map<Key, Bar> close(Failure why, long nowNanos, Dispatch dispatch) {
+    closed = true;
+    Map<Key, Bar> outstanding = new HashMap<>();
+    for (Flight flight : flights.values()) {
+      if (flight.batch != null) {
+        outstanding.put(flight.key, flight.batch.bar(nowNanos));
+      } else if (flight.stage == Stage.LOST || flight.stage == Stage.OVERRUN) {
+        outstanding.put(flight.key, flight.bar);
+      }
+      flight.failWaiters(why, dispatch);
+    }
+    Fetcher next = successor;
+    if (next != null) {
+      next.inherit(outstanding);
+      flights.keySet().forEach(key -> next.release(key, dispatch));
+    }
+    return outstanding;
+  }
+}
