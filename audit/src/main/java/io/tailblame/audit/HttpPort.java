@@ -30,6 +30,15 @@ public record HttpPort(int port, Supplier<Access> access) {
     return budgets;
   }
 
+  /** Whether a controller has set a budget for a backend, or hears that servers have a price. */
+  public boolean holdsBack(Backend backend) {
+    String priced =
+        "tailblame_fleet_condition_servers\\{cache=\"%s\",condition=\"overloaded\"} [1-9]"
+            .formatted(backend.label);
+    return fetchBudgets().containsKey(backend)
+        || Pattern.compile(priced).matcher(get("/metrics")).find();
+  }
+
   public double meter(String name, Backend backend) {
     return Objects.requireNonNull(meters(name).get(backend), name);
   }

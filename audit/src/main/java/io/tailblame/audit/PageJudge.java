@@ -72,9 +72,9 @@ public final class PageJudge {
       return;
     }
     boolean garbled = page.answers().get(0).version() == Answer.GARBLED;
-    if (!wentToOldRelease(page)) {
-      verdict.check(Promise.WELL_FORMED, !garbled, () -> faults.describe(page));
-    }
+    boolean misplaced =
+        page.error().startsWith(RespReplies.UNASKED_IN_PLACE) && !wentToOldRelease(page);
+    verdict.check(Promise.WELL_FORMED, !garbled && !misplaced, () -> faults.describe(page));
     boolean lost = page.answers().get(0).version() == Answer.LOST;
     double tookMs = page.tookMs();
     double deadlineMs = page.kind().deadlineMs;

@@ -42,7 +42,7 @@ public enum Promise {
   HOMES_STAY("only a lost server's keys move, and they come back with it"),
   FETCH_CAP("a server keeps within max_fetches"),
   NO_REFRESH("with refresh off, a server fetches no key that nobody asked for"),
-  PACED("a backend that queues until lookups fail is given a fetch budget"),
+  PACED("a backend that queues until lookups fail is held to a short queue"),
   DEADLINE("a page is answered by its deadline"),
   NO_SLACK("in a trial, the same with no allowance for a busy machine"),
   NOT_EARLY("a timeout is at most a tenth early"),

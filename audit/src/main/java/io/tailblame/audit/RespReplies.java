@@ -17,6 +17,9 @@ import redis.clients.jedis.exceptions.JedisDataException;
 
 /** Reads the reply to a GET, MGET or TB.FRESH, as docs/sidecar.md and docs/pages.md describe it. */
 final class RespReplies {
+  /** Begins the error of a page that got it inside an array, though it had not asked for that. */
+  static final String UNASKED_IN_PLACE = "an error inside an array: ";
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private RespReplies() {}
@@ -31,8 +34,8 @@ final class RespReplies {
     if (places.size() != first + keys.size()) {
       return Reply.garbled(keys, places.size() + " places for " + keys.size() + " keys");
     }
-    if (!inPlace && places.stream().anyMatch(JedisDataException.class::isInstance)) {
-      return Reply.garbled(keys, "an error inside an array");
+    if (first == 1 && places.get(0) instanceof JedisDataException e && !inPlace) {
+      return Reply.garbled(keys, "the kind's place has the error " + e.getMessage());
     }
     Map<Integer, String> leftOut = new HashMap<>();
     if (first == 1 && places.get(0) instanceof byte[] json) {
@@ -51,7 +54,10 @@ final class RespReplies {
         version = key.versionOf(value);
       } else if (element instanceof JedisDataException e) {
         version = Answer.failure(String.valueOf(e.getMessage()));
-        error = error.isEmpty() ? key + " " + e.getMessage() : error;
+        error =
+            error.isEmpty()
+                ? (inPlace ? "" : UNASKED_IN_PLACE) + key + " " + e.getMessage()
+                : error;
       } else if (element == null && first == 1 && leftOut.remove(place, key.toString())) {
         version = Answer.LEFT_OUT;
       }

@@ -24,7 +24,10 @@ public enum Restart {
   /** With the file of the clean stop before this one, which has missed more changes. */
   OLD_COPY,
   DAMAGED_VALUES,
+
+  /** The notes near its end, which say what its entries are, do not match their checksums. */
   DAMAGED_END,
+
   CUT_SHORT,
   HOUR_OLD,
   /** Under a new id, with the old id's file. */
@@ -33,6 +36,8 @@ public enum Restart {
   REPLACED;
 
   public static final String SHARED_MEMORY = "TAILBLAME_SHARED_MEMORY";
+  private static final int HEADS = 1024;
+  private static final int HEAD_WORDS = 16;
 
   /** Whether the server must have entries from its last process. If not, it must have none. */
   boolean reattaches() {
@@ -53,7 +58,7 @@ public enum Restart {
     switch (this) {
       case OLD_COPY -> write(file, Files.exists(copy) ? Files.readString(copy, ISO_8859_1) : bytes);
       case DAMAGED_VALUES -> reseal(write(file, bytes.replace(Key.MARK, "val?")), Duration.ZERO);
-      case DAMAGED_END -> reseal(write(file, flip(bytes, bytes.length() - 1)), Duration.ZERO);
+      case DAMAGED_END -> reseal(write(file, withWrongChecksums(bytes)), Duration.ZERO);
       case CUT_SHORT -> write(file, bytes.substring(0, bytes.length() / 2));
       case HOUR_OLD -> reseal(file, Duration.ofMinutes(61));
       case SWAPPED ->
@@ -76,8 +81,23 @@ public enum Restart {
     return Path.of(System.getenv().getOrDefault(SHARED_MEMORY, "/dev/shm"));
   }
 
-  private static String flip(String bytes, int at) {
-    return bytes.substring(0, at) + (char) (bytes.charAt(at) ^ 0x10) + bytes.substring(at + 1);
+  /**
+   * The notes' part of a file begins with a mark, and has a head of sixteen words for each backend
+   * from its third. From a head's third word on, each one's last byte is of a note's checksum.
+   */
+  private static String withWrongChecksums(String bytes) throws IOException {
+    int start = bytes.lastIndexOf("annx") - Integer.BYTES;
+    if (start < 0 || start % 4096 != 0) {
+      throw new IOException("the cache's file has no notes where they should be");
+    }
+    char[] damaged = bytes.toCharArray();
+    for (int word = 2 * HEAD_WORDS; word < HEADS * HEAD_WORDS; word++) {
+      int at = start + word * Long.BYTES;
+      if (word % HEAD_WORDS >= 2 && !bytes.startsWith("\0".repeat(Long.BYTES), at)) {
+        damaged[at + Long.BYTES - 1] = (char) (damaged[at + Long.BYTES - 1] ^ 0x10);
+      }
+    }
+    return new String(damaged);
   }
 
   /**

@@ -44,6 +44,27 @@ class KindsTest {
   }
 
   @Test
+  void theOldReleaseMayPutAnErrorInAnArrayButItsOtherKeysAreJudged() {
+    history.faults.add(new Fault("s", "old", Effect.OLD_RELEASE, 0, 1000));
+    down(Backend.CATALOG);
+    record(Kind.UNNAMED, 450, byDefault(timeout, NEEDED.value(0)));
+    assertBroken();
+    record(Kind.UNNAMED, 450, byDefault(timeout, OPTIONAL.value(0)));
+    assertBroken(Promise.RIGHT);
+  }
+
+  @Test
+  void theOldReleaseIsExcusedNoOtherMisshapenReply() {
+    history.faults.add(new Fault("s", "old", Effect.OLD_RELEASE, 0, 1000));
+    record(Kind.UNNAMED, 1, byDefault(OPTIONAL.value(0)));
+    assertBroken(Promise.WELL_FORMED);
+  }
+
+  private static Reply byDefault(Object... places) {
+    return RespReplies.read(Kind.UNNAMED, KEYS, List.of(places), false);
+  }
+
+  @Test
   void aKeyThatTheKindNeedsIsNeverLeftOut() {
     reply(Kind.CHECKOUT, 1000, FIRST_LEFT_OUT, null, NEEDED.value(0));
     assertBroken(Promise.LEFT_OUT);
@@ -93,6 +114,7 @@ class KindsTest {
 
   @Test
   void byDefaultNoErrorIsInsideAnArray() {
+    down(NEEDED.backend());
     List<?> places = List.of(OPTIONAL.value(0), timeout);
     record(Kind.UNNAMED, 450, RespReplies.read(Kind.UNNAMED, KEYS, places, false));
     assertBroken(Promise.WELL_FORMED);

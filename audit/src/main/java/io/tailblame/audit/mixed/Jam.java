@@ -6,6 +6,7 @@ import io.tailblame.audit.Fleet.Controller;
 import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.History;
 import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.HttpService;
 import io.tailblame.audit.PageJudge;
 import io.tailblame.audit.Promise;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Makes a backend queue until servers are told to hold their fetches back, and then mends it. The
+ * Makes a backend queue until servers hold their fetches back, and then mends it. A price or a
  * budget must not outlast the queue, even if no controller is left to lift it. Nor may one lengthen
  * a plain outage.
  */
@@ -28,16 +29,20 @@ final class Jam {
   private static final int KEYS_PER_SECOND = 200;
   private static final int PATIENCE_MS = 20_000;
   private static final int PACED_MS = 3000;
+  private static final int JUDGED_MS = 3000;
+  private static final int TIMELY_MS = 450;
   private static final List<Integer> OUTAGES_MS = List.of(2700, 6000);
 
   /** How long a mended backend is watched, once its excuse has run out. */
   private static final int WATCH_MS = 3000;
 
   private final MixedFleet fleet;
+  private final History history;
   private final Verdict verdict;
   private final Striker striker;
 
-  private Jam(MixedFleet fleet, Verdict verdict, Striker striker) {
+  private Jam(MixedFleet fleet, History history, Verdict verdict, Striker striker) {
+    this.history = history;
     this.fleet = fleet;
     this.verdict = verdict;
     this.striker = striker;
@@ -45,7 +50,7 @@ final class Jam {
 
   static void run(MixedFleet fleet, History history, Verdict verdict, SplittableRandom random)
       throws Exception {
-    var jam = new Jam(fleet, verdict, new Striker(history, random));
+    var jam = new Jam(fleet, history, verdict, new Striker(history, random));
     Threads.sleep(PageJudge.RECOVERY_MS);
     jam.jam(() -> {});
     jam.withControllersLost();
@@ -122,17 +127,32 @@ final class Jam {
           boolean paced = false;
           while (!paced && History.now() < giveUp) {
             Threads.sleep(200);
-            paced =
-                fleet.controllers.stream()
-                    .anyMatch(c -> c.http().fetchBudgets().containsKey(BACKEND));
+            paced = fleet.controllers.stream().anyMatch(c -> c.http().holdsBack(BACKEND));
           }
-          verdict.check(Promise.PACED, paced, () -> "no budget by %.0f".formatted(giveUp));
+          verdict.check(Promise.PACED, paced, () -> "no budget or price by %.0f".formatted(giveUp));
           Threads.sleep(PACED_MS);
+          checkThatFetchesAreTimely();
           oncePaced.run();
         };
     Task mend = () -> service.keysPerSecond = Double.POSITIVE_INFINITY;
     striker.hold(BACKEND.host(), "jammed", Effect.BACKEND_DOWN, 0, jam, mend);
     watch();
+  }
+
+  /** The backend must be both at work and quick enough, whichever of the two holds it back. */
+  private void checkThatFetchesAreTimely() {
+    double from = History.now();
+    Threads.sleep(JUDGED_MS);
+    List<Fetch> ended =
+        history.fetches.stream()
+            .filter(fetch -> fetch.key().backend() == BACKEND && fetch.ended() >= from)
+            .toList();
+    long timely =
+        ended.stream().filter(fetch -> fetch.ended() - fetch.arrived() < TIMELY_MS).count();
+    verdict.check(
+        Promise.PACED,
+        timely >= 0.9 * ended.size() && timely >= KEYS_PER_SECOND * JUDGED_MS / 1000 / 2,
+        () -> "%d of %d fetches were timely, from %.0f".formatted(timely, ended.size(), from));
   }
 
   private static void watch() {
