@@ -13,6 +13,7 @@ open module tailblame.cluster {
   requires static org.jspecify;
 
   exports io.tailblame.cluster;
+  exports io.tailblame.cluster.ask;
   exports io.tailblame.cluster.control;
   exports io.tailblame.cluster.feed;
   exports io.tailblame.cluster.link;

@@ -31,6 +31,9 @@ module tailblame.core {
       tailblame.allocator,
       tailblame.cluster,
       tailblame.server;
+  exports io.tailblame.internal.watch to
+      tailblame.cluster,
+      tailblame.server;
   exports io.tailblame.internal.store to
       tailblame.allocator,
       tailblame.cluster,

@@ -1,11 +1,11 @@
 // Uses the dashboard in Chromium, as the person on call would: node dashboard.mjs SUITE URL
-// DashboardTest and OperationsTest set up what each suite needs.
+// DashboardTest, OperationsTest and QuestionsTest set up what each suite needs.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
-const [suite, url] = process.argv.slice(2);
+const [suite, url, secret] = process.argv.slice(2);
 const DESKTOP = { viewport: { width: 1400, height: 800 } };
 const PHONE = { viewport: { width: 390, height: 800 }, hasTouch: true, isMobile: true };
 
@@ -414,4 +414,36 @@ function standby() {
   });
 }
 
-({ live, report, blind, paused, kinds, unusual, starting, standby })[suite]();
+/** Backend b has one slow key, which is made of markup. The fleet has a secret and TLS. */
+function keys() {
+  const access = { ignoreHTTPSErrors: true, httpCredentials: { username: "", password: secret } };
+  const planted = "b:<img src=x id=planted></td>";
+  for (const [name, device] of Object.entries({ desktop: DESKTOP, phone: PHONE })) {
+    check(`a click on a blame shows keys, on a ${name}`, { ...device, ...access }, async (page) => {
+      await row(page, "b").waitFor();
+      assert(!(await page.content()).includes("planted"));
+
+      await row(page, "b").locator("td").first().click();
+
+      await shows(page, "#slow tr", planted);
+      await shows(page, "#by-fetches tr", planted);
+      await shows(page, "#slow-note", "1 of 1 servers answered");
+      assert.equal(await page.locator("#planted").count(), 0);
+      assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+
+      await page.selectOption("#pick", "a");
+      await shows(page, "#by-reads tr", "a:1");
+      assert(!(await page.textContent("#keys")).includes("planted"));
+
+      await page.route("**/hot", (route) => route.abort());
+      await page.getByRole("button", { name: "Ask again" }).click();
+      await shows(page, "#hot-note", "gave no answer");
+      assert.equal(await page.locator("#by-reads tr").count(), 0);
+
+      await page.keyboard.press("Escape");
+      await page.locator("#keys").waitFor({ state: "hidden" });
+    });
+  }
+}
+
+({ live, report, blind, paused, kinds, unusual, starting, standby, keys })[suite]();

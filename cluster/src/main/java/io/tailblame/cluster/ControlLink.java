@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.cluster.ask.QuestionFrames;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.Directive;
@@ -20,6 +21,7 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.peer.Cell;
 import io.tailblame.engine.Engine;
+import io.tailblame.engine.Inspector;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
@@ -63,6 +65,7 @@ final class ControlLink implements AutoCloseable {
   private static final long MAPPER_SILENT_NANOS = SECONDS.toNanos(12);
 
   private final Engine engine;
+  private final Inspector inspector;
   private final PolicyKeeper keeper;
   private final Reporter reporter;
   private final @Nullable Cell cell;
@@ -90,6 +93,7 @@ final class ControlLink implements AutoCloseable {
       PolicyKeeper keeper,
       @Nullable Cell cell) {
     this.engine = engine;
+    this.inspector = new Inspector(engine);
     this.reporter = new Reporter(self);
     this.keeper = keeper;
     this.cell = cell;
@@ -225,6 +229,10 @@ final class ControlLink implements AutoCloseable {
 
     @Override
     public void received(Link link, ByteBuf frame) {
+      if (QuestionFrames.isOne(frame)) {
+        QuestionFrames.answer(link, frame, inspector, thread);
+        return;
+      }
       Directive directive = ControlCodec.readDirective(frame);
       Policy policy;
       synchronized (reporter) {

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.cluster.ask.Asker;
+import io.tailblame.cluster.ask.GoalNotice;
+import io.tailblame.cluster.ask.QuestionFrames;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerId;
@@ -46,11 +49,13 @@ public final class ControllerNode implements AutoCloseable {
   private final Controller controller;
   private final Map<ServerId, Arrival> arrivals = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Asker asker = new Asker();
   private final Listener listener;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("tailblame-controller", true));
   private volatile Status status;
+  private volatile GoalNotice goal;
 
   /**
    * Starts to listen for servers.
@@ -62,6 +67,7 @@ public final class ControllerNode implements AutoCloseable {
       Network network, Address address, String name, ControllerSettings settings) {
     ControllerId id = new ControllerId(name, new SecureRandom().nextLong());
     controller = new Controller(id, settings, this::send, Clock.SYSTEM.nanos());
+    goal = new GoalNotice(settings.allocator().goalNanos());
     status = controller.status();
     listener = network.listen(address, ControlCodec.PROTOCOL, name, new Handler());
     Tasks.repeat(thread, 0, Controller.TICK_NANOS, NANOSECONDS, this::tick);
@@ -76,6 +82,13 @@ public final class ControllerNode implements AutoCloseable {
     synchronized (controller) {
       controller.configure(settings);
     }
+    goal = new GoalNotice(settings.allocator().goalNanos());
+    var unused = asker.ask(goal, asker.linked());
+  }
+
+  /** Returns what puts questions to its servers. Even an event loop may call this. */
+  public Asker asker() {
+    return asker;
   }
 
   /** Says where this controller serves HTTP, so that the others can link to it while it leads. */
@@ -141,7 +154,17 @@ public final class ControllerNode implements AutoCloseable {
 
   private final class Handler implements LinkHandler {
     @Override
+    public void opened(Link link) {
+      asker.opened(link);
+      var unused = asker.ask(goal, List.of(link.remoteName()));
+    }
+
+    @Override
     public void received(Link link, ByteBuf frame) {
+      if (QuestionFrames.isOne(frame)) {
+        asker.received(link, frame);
+        return;
+      }
       Report report = ControlCodec.readReport(frame);
       arrivals.merge(
           report.server(),
@@ -152,6 +175,7 @@ public final class ControllerNode implements AutoCloseable {
     @Override
     public void closed(Link link) {
       links.remove(link.remoteName(), link);
+      asker.closed(link);
     }
   }
 }

@@ -45,7 +45,7 @@ public final class Aside {
 
   /** Counts a load as a fetch, until {@link #loadEnded}. */
   public void loadBegan(Key key) {
-    backend.recorder.count(backend.freshness.whyMissed(key).counter());
+    backend.recorder.fetching(key, backend.freshness.whyMissed(key));
     backend.recorder.fetchStarted(1);
   }
 

@@ -22,6 +22,7 @@ import io.tailblame.internal.stats.Recorder;
 import io.tailblame.internal.stats.Tracing;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
+import io.tailblame.internal.watch.Watch;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import io.tailblame.policy.Policy;
@@ -474,6 +475,14 @@ public final class Engine implements AutoCloseable {
     return sendTimers;
   }
 
+  Watch watch() {
+    return recorder.watch;
+  }
+
+  @Nullable Pool pool() {
+    return pool;
+  }
+
   long longestDeadlineNanos() {
     return longestDeadlineNanos;
   }
@@ -483,6 +492,7 @@ public final class Engine implements AutoCloseable {
       return;
     }
     scheduler.schedule(TICK_NANOS, this::tick);
+    recorder.watch.tick(scheduler.nanos());
     backends.values().forEach(Backend::tick);
     Tasks.runLogged(disks::tick);
     remains.values().removeIf(each -> each.isOver(scheduler.nanos()));

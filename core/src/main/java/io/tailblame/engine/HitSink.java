@@ -21,6 +21,9 @@ final class HitSink implements ValueSink {
   /** What the value takes in the store. */
   int sizeBytes;
 
+  /** The same before it was packed. */
+  int servedBytes;
+
   private @Nullable HeapSink packed;
 
   HitSink(ValueSink target) {
@@ -30,6 +33,7 @@ final class HitSink implements ValueSink {
   @Override
   public void begin(int lengthBytes, int sizeBytes) {
     this.sizeBytes = sizeBytes;
+    servedBytes = sizeBytes;
     packed = null;
     target.begin(lengthBytes, sizeBytes);
   }
@@ -37,6 +41,7 @@ final class HitSink implements ValueSink {
   @Override
   public void beginTagged(int lengthBytes, int sizeBytes, int encoding, long version) {
     this.sizeBytes = sizeBytes;
+    servedBytes = sizeBytes;
     packed = encoding == Value.PLAIN ? null : new HeapSink();
     (packed == null ? target : packed).beginTagged(lengthBytes, sizeBytes, encoding, version);
   }
@@ -53,6 +58,7 @@ final class HitSink implements ValueSink {
   @Override
   public void notFound() {
     sizeBytes = 0;
+    servedBytes = 0;
     packed = null;
     target.notFound();
   }
@@ -75,6 +81,7 @@ final class HitSink implements ValueSink {
   private boolean deliver(@Nullable Value plain) {
     packed = null;
     if (plain != null) {
+      servedBytes = plain.sizeBytes();
       target.accept(plain);
     }
     return plain != null;

@@ -285,6 +285,9 @@ final class OpenMiss extends Search implements Miss {
 
   private void end(long nowNanos) {
     waitNanos = nowNanos - round.beganNanos();
+    if (round.weight > 0) {
+      round.sample(backend, key, value == null ? 0 : value.sizeBytes());
+    }
     STATE.setVolatile(this, ENDED);
     if (listener != null) {
       Tasks.runLogged(listener);

@@ -138,8 +138,12 @@ public final class Page implements AutoCloseable {
     }
     noteRound();
     trace.lookup(backend.recorder, key.hash(), Tier.HOME, hitSizeBytes);
+    int weight = trace.reads().weightOf(startedNanos + key.hash());
+    if (weight > 0) {
+      trace.reads().add(backend.name(), key, weight, Math.max(0, hitSizeBytes));
+    }
     if (hitSizeBytes < 0) {
-      trace.waited(backend.recorder, waitNanos, /* onPeer= */ false);
+      trace.waited(backend.recorder, key, waitNanos, /* onPeer= */ false);
       trace.endRound();
     }
   }
@@ -215,7 +219,9 @@ public final class Page implements AutoCloseable {
     if (thin && !failed) {
       trace.wasThin();
     }
-    trace.finish(engine.scheduler().nanos() - startedNanos, failed);
+    long latencyNanos = engine.scheduler().nanos() - startedNanos;
+    trace.finish(latencyNanos, failed);
+    trace.keepIfSlow(kind, startedNanos, latencyNanos, failed);
   }
 
   private void attribute(Round round) {

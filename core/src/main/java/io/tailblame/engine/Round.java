@@ -47,6 +47,10 @@ public final class Round {
   private final long beganNanos;
   final long endsNanos;
   private final long wokeNanos;
+
+  /** How many rounds it stands for in the sample of keys, or 0, as it is for nearly all. */
+  final int weight;
+
   private final List<OpenMiss> misses = new ArrayList<>();
   private @Nullable HitSink lastSink;
   private long hitsFreshUntilNanos = Long.MAX_VALUE;
@@ -81,6 +85,7 @@ public final class Round {
     this.beganNanos = beganNanos;
     this.endsNanos = beganNanos + kind.deadlineOr(longestDeadlineNanos);
     this.wokeNanos = scheduler.wokeNanos();
+    this.weight = trace.reads().weightOf(beganNanos);
   }
 
   public long beganNanos() {
@@ -146,6 +151,9 @@ public final class Round {
       long untilNanos = entry.evidenceNanos() + backend.freshness.leaseNanos(entry);
       hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, untilNanos);
       count(backend, key, tier, hit.sizeBytes);
+      if (weight > 0) {
+        sample(backend, key, hit.servedBytes);
+      }
       if (!Standing.isMinor(standing)) {
         backend.pooled.refreshes.hit(
             key, entry, entry.neededNanos(oldestNanos, endsNanos), beganNanos);
@@ -193,6 +201,10 @@ public final class Round {
     } else {
       trace.lookup(backend.recorder, key.hash(), tier, hitSizeBytes);
     }
+  }
+
+  void sample(Backend backend, Key key, int servedBytes) {
+    trace.reads().add(backend.name(), key, weight, servedBytes);
   }
 
   /** Returns the deadline of its lookups at a backend. */
@@ -445,19 +457,28 @@ public final class Round {
   /** Tells the page's trace what the ended misses waited for, and returns whether any failed. */
   boolean attribute() {
     boolean failed = false;
+    long longestNanos = 0;
+    long neededNanos = 0;
     for (int i = 0; i < misses.size(); i++) {
       OpenMiss miss = misses.get(i);
+      if (miss.ended()) {
+        longestNanos = Math.max(longestNanos, miss.waitNanos);
+      }
       if (miss.ended() && !miss.isLeftOut()) {
         if (!miss.isOptional()) {
-          trace.waited(miss.backend.recorder, miss.waitNanos, miss.onPeer);
+          neededNanos = Math.max(neededNanos, miss.waitNanos);
+          trace.waited(miss.backend.recorder, miss.key, miss.waitNanos, miss.onPeer);
         }
         LookupException failure = miss.failure();
         failed |= failure != null;
         if (failure != null && isBackendsFailure(miss, failure)) {
-          trace.failedBy(miss.backend.recorder);
+          trace.failedBy(miss.backend.recorder, miss.key, miss.waitNanos, failure);
+        } else if (failure != null) {
+          trace.failedOtherwise(failure);
         }
       }
     }
+    trace.waitedForOptional(longestNanos - neededNanos);
     trace.endRound();
     return failed;
   }

@@ -5,6 +5,7 @@ import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Identity;
+import io.tailblame.server.ask.FleetQuestions;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.net.HttpPort;
@@ -49,6 +50,7 @@ final class ControllerRole implements Role {
   @Override
   public void route(HttpPort http) {
     dashboard.route(http);
+    new FleetQuestions(controller.asker(), controller::status).route(http);
     controller.advertise(reachable(http.address()));
     recordRoundAfter(controller.status().nanos());
   }

@@ -1,7 +1,10 @@
 package io.tailblame.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.ConfigException;
+import java.io.PrintWriter;
 import java.security.Security;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -25,7 +28,8 @@ public final class Main {
   public static int run(CommandLine commands, String... args) {
     // The JVM would remember a failed lookup for 10 s, and no system property can change that.
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    return withCommands(commands).execute(args);
+    // Keys are printed as they are, whatever the locale.
+    return withCommands(commands).setOut(new PrintWriter(System.out, true, UTF_8)).execute(args);
   }
 
   static CommandLine withCommands(CommandLine commands) {
@@ -36,7 +40,11 @@ public final class Main {
             .addSubcommand(new ControllerCommand())
             .addSubcommand(new RelayCommand())
             .addSubcommand(new SqlCommand())
-            .addSubcommand(new StatusCommand()));
+            .addSubcommand(new StatusCommand())
+            .addSubcommand(new SlowCommand())
+            .addSubcommand(new HotCommand())
+            .addSubcommand(new ExplainCommand())
+            .addSubcommand(new DropCommand()));
   }
 
   static CommandLine configure(CommandLine commands) {

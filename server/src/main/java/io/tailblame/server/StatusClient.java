@@ -18,6 +18,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -41,7 +42,8 @@ import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches a process's status with the fleet's secret and TLS settings.
+ * Fetches a process's status, or puts a question to a controller, with the fleet's secret and TLS
+ * settings.
  *
  * <p>It uses Netty, since the JDK's clients dial only the first address of a name, and a name may
  * stand for every controller.
@@ -49,6 +51,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends in the promise, or its timeout.
 public final class StatusClient {
   private static final int TIMEOUT_SECONDS = 5;
+
+  /** A question may go round the fleet twice. */
+  private static final int QUESTION_SECONDS = 10;
+
   private static final int MAX_BYTES = 16 << 20;
   private static final String WRONG_PORT =
       "that is not a tailblame process's --http port, which on a controller is its own port + 1";
@@ -77,7 +83,24 @@ public final class StatusClient {
     }
   }
 
+  /** Posts a question to one of the machines that the address stands for, and returns the JSON. */
+  String ask(Address address, InetAddress machine, String path, Object question)
+      throws IOException {
+    FullHttpRequest request = request(address, HttpMethod.POST, path);
+    request.content().writeCharSequence(Json.write(question), UTF_8);
+    request
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, "application/json")
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, request.content().readableBytes());
+    return exchange(address, machine, request, QUESTION_SECONDS);
+  }
+
   private String fetch(Address address, InetAddress machine) throws IOException {
+    return exchange(address, machine, request(address, HttpMethod.GET, "/status"), TIMEOUT_SECONDS);
+  }
+
+  private String exchange(Address address, InetAddress machine, HttpRequest request, int seconds)
+      throws IOException {
     SslContext tls = tls();
     EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try {
@@ -86,7 +109,7 @@ public final class StatusClient {
           new Bootstrap()
               .group(loop)
               .channel(NioSocketChannel.class)
-              .handler(pipeline(address, tls, new Exchange(request(address), status)))
+              .handler(pipeline(address, tls, new Exchange(request, status)))
               .connect(machine, address.port());
       connecting.addListener(
           done -> {
@@ -94,8 +117,8 @@ public final class StatusClient {
               status.tryFailure(done.cause());
             }
           });
-      if (!status.awaitUninterruptibly(TIMEOUT_SECONDS, SECONDS)) {
-        throw new IOException("it did not answer in " + TIMEOUT_SECONDS + " s");
+      if (!status.awaitUninterruptibly(seconds, SECONDS)) {
+        throw new IOException("it did not answer in " + seconds + " s");
       }
       if (!status.isSuccess()) {
         throw new IOException(status.cause().getMessage(), status.cause());
@@ -117,8 +140,8 @@ public final class StatusClient {
             .build();
   }
 
-  private HttpRequest request(Address address) {
-    HttpRequest request = new DefaultFullHttpRequest(HTTP_1_1, HttpMethod.GET, "/status");
+  private FullHttpRequest request(Address address, HttpMethod method, String path) {
+    FullHttpRequest request = new DefaultFullHttpRequest(HTTP_1_1, method, path);
     request.headers().set(HttpHeaderNames.HOST, address.toString());
     if (fleet.secret() != null) {
       String credentials =
@@ -164,6 +187,13 @@ public final class StatusClient {
         throws IOException {
       if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
         throw new IOException("its secret is not the one in this file");
+      }
+      if (request.method().equals(HttpMethod.POST)
+          && !response.status().equals(HttpResponseStatus.OK)) {
+        throw new IOException(
+            response.status().equals(HttpResponseStatus.METHOD_NOT_ALLOWED)
+                ? "its release is too old for this command"
+                : response.content().toString(UTF_8).strip());
       }
       if (!response.status().equals(HttpResponseStatus.OK)) {
         throw new IOException(WRONG_PORT);

@@ -43,7 +43,7 @@ class ReportMergerTest {
       for (int i = 0; i < pages; i++) {
         PageTrace page = recorder.startPage();
         page.lookup(blocker, i, Tier.HOME, -1);
-        page.waited(blocker, nanos, false);
+        page.waited(blocker, Key.of("any"), nanos, false);
         page.finish(nanos, false);
       }
       return this;

@@ -113,7 +113,7 @@ final class StoreFleet {
       long nanos = latencyNanos(medianMillis);
       counts.fetchStarted(1);
       counts.fetchEnded(nanos, down);
-      page.waited(counts, nanos, false);
+      page.waited(counts, Key.of("any"), nanos, false);
       if (down) {
         List.of(Counter.FETCH_ERRORS, Counter.FAILED_LOOKUPS, Counter.LOOKUP_ERRORS)
             .forEach(counts::count);

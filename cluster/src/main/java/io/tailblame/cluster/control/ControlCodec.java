@@ -20,7 +20,8 @@ import java.util.function.Function;
 
 /** The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do. */
 public final class ControlCodec {
-  public static final Protocol PROTOCOL = new Protocol("control", 5, 4 << 20).since(5);
+  /** Format 6 adds questions and answers to the reports and directives of format 5. */
+  public static final Protocol PROTOCOL = new Protocol("control", 6, 4 << 20).since(5);
 
   /** In the order of their numbers on the wire. */
   private static final List<Allocation.Mode> MODES =

@@ -9,6 +9,7 @@ import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.cluster.Fuzz;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Wire;
+import io.tailblame.data.Key;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.internal.stats.PageTrace;
@@ -58,7 +59,7 @@ class ControlCodecTest {
     for (long i = 0; i < 10 * second; i++) {
       PageTrace page = recorder.startPage(KINDS.all().get((int) i % 2));
       page.lookup(backend, i, Tier.HOME, -1);
-      page.waited(backend, 5_000_000, false);
+      page.waited(backend, Key.of("any"), 5_000_000, false);
       page.endRound();
       page.finish(5_000_000, false);
     }

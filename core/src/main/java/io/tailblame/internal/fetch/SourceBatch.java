@@ -167,8 +167,8 @@ final class SourceBatch implements Batch {
           fetcher.recorder.count(Counter.OVERLOOKED_FETCHES);
         }
         FetchCause cause = flight.cause;
-        fetcher.recorder.count(
-            (cause == null ? fetcher.freshness.whyMissed(flight.key) : cause).counter());
+        fetcher.recorder.fetching(
+            flight.key, cause == null ? fetcher.freshness.whyMissed(flight.key) : cause);
       }
     }
   }

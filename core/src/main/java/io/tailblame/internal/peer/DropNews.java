@@ -216,6 +216,10 @@ final class DropNews {
     return Math.max(FLUSH_EVERY_NANOS, members.peers().size() * NANOS_A_FRAME);
   }
 
+  long position() {
+    return log.position();
+  }
+
   boolean hasDropsOnlyHere() {
     return !onlyHere.isEmpty();
   }

@@ -1,6 +1,7 @@
 package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.disk.DiskTier;
@@ -376,6 +377,21 @@ public final class Pool implements Pooling {
           owned((nowNanos, dispatch) -> drops.sendAhead(nowNanos));
           network.afterSending(task);
         });
+  }
+
+  /** Returns the position of the latest drop in this server's log. */
+  public long dropPosition() {
+    synchronized (lock) {
+      return drops.position();
+    }
+  }
+
+  /** Returns whether each peer has shown that it has heard every drop up to such a position. */
+  public Map<String, Boolean> haveHeardDrops(long position) {
+    synchronized (lock) {
+      return members.peers().stream()
+          .collect(toMap(peer -> peer.name, peer -> peer.hearing.through >= position));
+    }
   }
 
   /** See {@link DropConfirmer.Peers#askToKeepDrops}. */

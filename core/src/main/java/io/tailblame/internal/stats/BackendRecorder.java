@@ -1,5 +1,6 @@
 package io.tailblame.internal.stats;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
 import java.nio.ByteBuffer;
@@ -180,6 +181,12 @@ public final class BackendRecorder {
 
   public @Nullable Tracing tracing() {
     return recorder.tracing;
+  }
+
+  /** Notes why a key is being fetched. */
+  public void fetching(Key key, FetchCause cause) {
+    count(cause.counter());
+    recorder.watch.fetching(name, key, cause.name());
   }
 
   public void fetchStarted(int keys) {

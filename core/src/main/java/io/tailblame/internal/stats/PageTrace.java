@@ -1,7 +1,12 @@
 package io.tailblame.internal.stats;
 
+import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
 import io.tailblame.internal.store.Tier;
+import io.tailblame.internal.watch.KeySampler;
+import io.tailblame.internal.watch.SlowPage;
+import io.tailblame.internal.watch.SlowPages;
+import io.tailblame.policy.PageKind;
 import io.tailblame.time.Clock;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +35,7 @@ public final class PageTrace {
   private static final long COPY = 1L << (2 * Stripe.FIELD_BITS);
 
   /** The page's waits for one backend, or for peers if there is none. */
-  private static final class Wait {
+  static final class Wait {
     final @Nullable BackendRecorder backend;
     final @Nullable Wait next;
     long roundNanos;
@@ -38,18 +43,32 @@ public final class PageTrace {
     long blockingNanos;
     boolean failed;
 
+    // Its longest lookup, or one that failed.
+    @Nullable Key key;
+    String keyBackend = "";
+    long keyNanos = -1;
+    @Nullable Throwable failure;
+
     Wait(@Nullable BackendRecorder backend, @Nullable Wait next) {
       this.backend = backend;
       this.next = next;
+    }
+
+    void name(BackendRecorder from, Key lookedUp, long nanos) {
+      key = lookedUp;
+      keyBackend = from.name;
+      keyNanos = nanos;
     }
   }
 
   private final Recorder recorder;
   private final KindRecorder kind;
   private long[] lookups;
-  private @Nullable Wait waits;
+  @Nullable Wait waits;
   private long outsideNanos;
-  private long behindNanos;
+  long behindNanos;
+  long optionalNanos;
+  @Nullable Throwable otherFailure;
   private Tracing.@Nullable OpenSpan span;
 
   PageTrace(Recorder recorder, KindRecorder kind, int slots) {
@@ -98,13 +117,21 @@ public final class PageTrace {
    *
    * @param onPeer whether the time went to a peer and not to the backend
    */
-  public void waited(BackendRecorder backend, long waitNanos, boolean onPeer) {
+  public void waited(BackendRecorder backend, Key key, long waitNanos, boolean onPeer) {
     if (onPeer) {
       backend.count(Counter.HOPS);
       backend.add(Counter.HOP_MICROS, waitNanos / 1000);
     }
     Wait wait = waitFor(onPeer ? null : backend);
     wait.roundNanos = Math.max(wait.roundNanos, waitNanos);
+    if (waitNanos > wait.keyNanos && wait.failure == null) {
+      wait.name(backend, key, waitNanos);
+    }
+  }
+
+  /** Notes time that a round waited for optional lookups alone, which takes no blame. */
+  public void waitedForOptional(long nanos) {
+    optionalNanos += nanos;
   }
 
   /**
@@ -113,6 +140,19 @@ public final class PageTrace {
    */
   public void failedBy(BackendRecorder backend) {
     waitFor(backend).failed = true;
+  }
+
+  /** Does the same, and says which lookup it failed, how long into its round, and with what. */
+  public void failedBy(BackendRecorder backend, Key key, long waitNanos, Throwable failure) {
+    Wait wait = waitFor(backend);
+    wait.failed = true;
+    wait.failure = failure;
+    wait.name(backend, key, waitNanos);
+  }
+
+  /** Notes a lookup's failure that is no backend's. */
+  public void failedOtherwise(Throwable failure) {
+    otherFailure = failure;
   }
 
   private Wait waitFor(@Nullable BackendRecorder cause) {
@@ -164,14 +204,13 @@ public final class PageTrace {
     kind.stripe().addPage(lookups, bucket);
     if (waits != null || outsideNanos > 0 || behindNanos > 0 || failed) {
       endRound();
-      Wait culprit = failed ? longestFailure() : longestWait(latencyNanos);
-      if (failed
-          || behindNanos <= (culprit == null ? lostNanos(latencyNanos) : culprit.blockingNanos)) {
+      Wait culprit = culprit(latencyNanos, failed);
+      if (failed || !lostMostBehind(culprit, latencyNanos)) {
         blame(culprit, bucket);
       } else {
         culprit = null;
         if (span != null) {
-          span.heldUpBy("(shared connection)");
+          span.heldUpBy(SlowPage.SHARED_CONNECTION);
         }
       }
       if ((failed ? Long.MAX_VALUE : latencyNanos) > kind.goalNanos) {
@@ -184,6 +223,30 @@ public final class PageTrace {
       }
       span.end();
     }
+  }
+
+  /** Keeps a page that has finished for the operator, if it failed or came near its goal. */
+  public void keepIfSlow(PageKind its, long startedNanos, long latencyNanos, boolean failed) {
+    SlowPages pages = recorder.watch.slowPages;
+    long goalNanos = kind.goalNanos == Long.MAX_VALUE ? pages.unlistedGoalNanos() : kind.goalNanos;
+    if (pages.wants(latencyNanos, goalNanos, failed)) {
+      pages.add(
+          PageStory.of(this, its.name(), goalNanos, latencyNanos, failed),
+          startedNanos + latencyNanos);
+    }
+  }
+
+  /** Returns the sample of the keys that pages read. */
+  public KeySampler reads() {
+    return recorder.watch.reads;
+  }
+
+  @Nullable Wait culprit(long latencyNanos, boolean failed) {
+    return failed ? longestFailure() : longestWait(latencyNanos);
+  }
+
+  boolean lostMostBehind(@Nullable Wait culprit, long latencyNanos) {
+    return behindNanos > (culprit == null ? lostNanos(latencyNanos) : culprit.blockingNanos);
   }
 
   /** Returns a trace for the lookups that the page makes after it has been recorded. */
@@ -238,7 +301,9 @@ public final class PageTrace {
   private void blame(@Nullable Wait culprit, int pageBucket) {
     if (span != null) {
       span.heldUpBy(
-          culprit == null ? "(app)" : culprit.backend == null ? "(peers)" : culprit.backend.name);
+          culprit == null
+              ? SlowPage.APP
+              : culprit.backend == null ? SlowPage.PEERS : culprit.backend.name);
     }
     if (!kind.isMain) {
       return;

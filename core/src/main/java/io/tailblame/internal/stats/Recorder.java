@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Usage;
+import io.tailblame.internal.watch.Watch;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import java.util.BitSet;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one server's counts. Any thread may call any method. */
 public final class Recorder {
   private static final Usage UNUSED = new Usage(0, 0, 0, 0, 0, 0);
+
+  public final Watch watch = new Watch();
 
   volatile @Nullable Tracing tracing;
   final StripedCounts blockedByPeers = new StripedCounts(LatencyScale.BUCKETS);

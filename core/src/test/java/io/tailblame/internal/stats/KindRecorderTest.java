@@ -2,6 +2,7 @@ package io.tailblame.internal.stats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.policy.PageKind;
@@ -72,7 +73,7 @@ class KindRecorderTest {
   private PageTrace start(PageKind kind, BackendRecorder backend) {
     PageTrace page = recorder.startPage(kind);
     page.lookup(backend, 1, Tier.HOME, -1);
-    page.waited(backend, 1_000_000, false);
+    page.waited(backend, Key.of("any"), 1_000_000, false);
     return page;
   }
 

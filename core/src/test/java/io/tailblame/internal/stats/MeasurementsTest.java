@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Tier;
 import java.util.Arrays;
@@ -85,7 +86,7 @@ class MeasurementsTest {
       backend.fetchStarted(1);
       backend.fetchEnded(nanos, false);
       backend.filled(hash, Tier.HOME, 1000);
-      page.waited(backend, nanos, false);
+      page.waited(backend, Key.of("any"), nanos, false);
       page.finish(nanos, false);
     }
     return recorder.measure(ArenaStore.sizesOnly(64 << 20), 1);

@@ -3,6 +3,7 @@ package io.tailblame.internal.stats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
@@ -22,9 +23,9 @@ class RecorderTest {
   @Test
   void blamesTheLastToFinishAndKeepsWhoElseWouldHaveBlocked() {
     PageTrace page = recorder.startPage();
-    page.waited(stock, 200 * MS, false);
-    page.waited(reviews, 300 * MS, false);
-    page.waited(reviews, 20 * MS, false);
+    page.waited(stock, Key.of("any"), 200 * MS, false);
+    page.waited(reviews, Key.of("any"), 300 * MS, false);
+    page.waited(reviews, Key.of("any"), 20 * MS, false);
     page.finish(300 * MS, false);
 
     assertThat(measured("reviews").get(Series.BLOCKED)).isEqualTo(oneAt(300 * MS));
@@ -37,10 +38,10 @@ class RecorderTest {
   void blamesWhoBlockedLongestOverAllRounds() {
     PageTrace page = recorder.startPage();
     for (int round = 0; round < 3; round++) {
-      page.waited(stock, 40 * MS, false);
+      page.waited(stock, Key.of("any"), 40 * MS, false);
       page.endRound();
     }
-    page.waited(reviews, 90 * MS, false);
+    page.waited(reviews, Key.of("any"), 90 * MS, false);
     page.finish(210 * MS, false);
 
     assertThat(measured("stock").get(Series.BLOCKED)).isEqualTo(oneAt(210 * MS));
@@ -50,11 +51,11 @@ class RecorderTest {
   @Test
   void blamesNoBackendForASlowPeerOrAQueueOutside() {
     PageTrace slowPeer = recorder.startPage();
-    slowPeer.waited(reviews, 80 * MS, true);
+    slowPeer.waited(reviews, Key.of("any"), 80 * MS, true);
     slowPeer.finish(80 * MS, false);
     PageTrace queued = recorder.startPage();
     queued.waitedOutside(400 * MS);
-    queued.waited(reviews, 5 * MS, false);
+    queued.waited(reviews, Key.of("any"), 5 * MS, false);
     queued.finish(405 * MS, false);
 
     Measurements all = recorder.measure(store, 0);
@@ -66,9 +67,9 @@ class RecorderTest {
   @Test
   void blamesAFailedPageOnTheBackendThatFailedItHoweverSoon() {
     PageTrace page = recorder.startPage();
-    page.waited(stock, MS, false);
+    page.waited(stock, Key.of("any"), MS, false);
     page.failedBy(stock);
-    page.waited(reviews, 30 * MS, false);
+    page.waited(reviews, Key.of("any"), 30 * MS, false);
     page.finish(30 * MS, true);
 
     Measurements all = recorder.measure(store, 0);
@@ -82,7 +83,7 @@ class RecorderTest {
   @Test
   void blamesNoBackendForAPageThatThisServerShed() {
     PageTrace page = recorder.startPage();
-    page.waited(reviews, 30 * MS, false);
+    page.waited(reviews, Key.of("any"), 30 * MS, false);
     page.finish(30 * MS, true);
 
     assertThat(recorder.measure(store, 0).blockedOutside()).isEqualTo(oneIn(LatencyScale.FAILED));
@@ -92,7 +93,7 @@ class RecorderTest {
   @Test
   void blamesNoBackendForThePagesOwnWork() {
     PageTrace page = recorder.startPage();
-    page.waited(reviews, 3 * MS, false);
+    page.waited(reviews, Key.of("any"), 3 * MS, false);
     page.finish(300 * MS, false);
 
     assertThat(recorder.measure(store, 0).blockedOutside()).isEqualTo(oneAt(300 * MS));

@@ -11,6 +11,7 @@ import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Link.Kind;
@@ -122,8 +123,11 @@ final class ReportTap implements Router, AutoCloseable {
 
     Outlet(Link server, Address address) {
       this.server = server;
-      this.dialer =
-          network.dial(List.of(address), ControlCodec.PROTOCOL, server.remoteName(), this);
+      // Frames pass as they are, so both links must have one format.
+      var protocol =
+          new Protocol(
+              ControlCodec.PROTOCOL.name(), server.format(), ControlCodec.PROTOCOL.maxFrameBytes());
+      this.dialer = network.dial(List.of(address), protocol, server.remoteName(), this);
     }
 
     void pass(byte[] report) {

@@ -26,7 +26,7 @@ public final class Dashboard {
   private static final int MAX_FRAMES = 900;
   private static final int LATEST_FRAMES = 5;
   private static final List<String> SCRIPTS =
-      List.of("text.js", "chart.js", "charts.js", "tables.js", "page.js");
+      List.of("text.js", "chart.js", "charts.js", "tables.js", "keys.js", "page.js");
 
   /** Statuses come each second, so a longer wait than this is a gap. */
   private static final double GAP_SECONDS = 3;
@@ -157,8 +157,9 @@ public final class Dashboard {
     // In JSON a "<" can only be inside a string, where its escape means the same but ends no tag.
     String data = json(MAX_FRAMES).replace("<", "\\u003c");
     return resource("page.html")
-        .replace("/* style */", resource("page.css"))
-        .replace("/* script */", SCRIPTS.stream().map(Dashboard::resource).collect(joining()))
+        .replace("/* style */", parts(List.of("page.css", "keys.css")))
+        .replace("<!-- keys -->", parts(List.of("keys.html")))
+        .replace("/* script */", parts(SCRIPTS))
         .replace("/* data */", data);
   }
 
@@ -188,6 +189,14 @@ public final class Dashboard {
               moves.entries());
     }
     return Json.write(data);
+  }
+
+  /** Joins resources. A saved report has no server to ask about keys, so it lacks those parts. */
+  private String parts(List<String> names) {
+    return names.stream()
+        .filter(name -> live || !name.startsWith("keys."))
+        .map(Dashboard::resource)
+        .collect(joining());
   }
 
   private static String resource(String name) {

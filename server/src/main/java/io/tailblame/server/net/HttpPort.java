@@ -1,23 +1,31 @@
 package io.tailblame.server.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
@@ -25,17 +33,23 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The operator's read-only HTTP port. Any thread but an event loop may call it.
+ * The operator's HTTP port. Any thread but an event loop may call it.
  *
  * <p>{@code /health} and {@code /ready} are open, as probes carry no secret and learn one bit.
  * Every other page needs the fleet's secret, if there is one: as a bearer token, or as the password
@@ -48,9 +62,14 @@ public final class HttpPort implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
   private static final long LIFETIME_SECONDS = 10;
 
+  private static final int MAX_REQUEST_BYTES = 8 << 20;
+  private static final String JSON = "application/json";
+
   private record Page(String contentType, Supplier<String> body) {}
 
   private final Map<String, Page> pages = new ConcurrentSkipListMap<>();
+  private final Map<String, Function<String, CompletionStage<String>>> actions =
+      new ConcurrentHashMap<>();
   private final Queue<Channel> oldestFirst = new ConcurrentLinkedQueue<>();
   private final Security security;
   private final BooleanSupplier ready;
@@ -65,6 +84,15 @@ public final class HttpPort implements AutoCloseable {
   /** Serves a page. {@code body} is called for each request, on the network's event loop. */
   public void route(String path, String contentType, Supplier<String> body) {
     pages.put(path, new Page(contentType, body));
+  }
+
+  /**
+   * Answers a POST of JSON with JSON. No other site's page can send that without this port's leave.
+   * {@code action} is called on the event loop, and refuses a request by throwing {@link
+   * IllegalArgumentException}.
+   */
+  public void accept(String path, Function<String, CompletionStage<String>> action) {
+    actions.put(path, action);
   }
 
   public Address address() {
@@ -90,14 +118,19 @@ public final class HttpPort implements AutoCloseable {
     channel.pipeline().addLast(new HttpServerCodec(), new Exchange());
   }
 
-  private FullHttpResponse answer(HttpRequest request) {
+  /** Returns null for a request whose body is to be read, and given to its action. */
+  private @Nullable FullHttpResponse answer(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
       return response(HttpResponseStatus.BAD_REQUEST, TEXT, "this port speaks HTTP\n");
     }
-    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
-      return response(HttpResponseStatus.METHOD_NOT_ALLOWED, TEXT, "use GET\n");
+    String path = pathOf(request);
+    boolean isAction = actions.containsKey(path);
+    Set<HttpMethod> allowed =
+        isAction ? Set.of(HttpMethod.POST) : Set.of(HttpMethod.GET, HttpMethod.HEAD);
+    if (!allowed.contains(request.method())) {
+      return response(
+          HttpResponseStatus.METHOD_NOT_ALLOWED, TEXT, isAction ? "use POST\n" : "use GET\n");
     }
-    String path = new QueryStringDecoder(request.uri()).rawPath();
     if (path.equals("/health") || path.equals("/ready")) {
       return path.equals("/health") || ready.getAsBoolean()
           ? response(HttpResponseStatus.OK, TEXT, "ok\n")
@@ -110,10 +143,30 @@ public final class HttpPort implements AutoCloseable {
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"tailblame\"");
       return refusal;
     }
+    if (isAction) {
+      return AsciiString.contentEqualsIgnoreCase(JSON, HttpUtil.getMimeType(request))
+          ? null
+          : response(HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, TEXT, "send " + JSON + "\n");
+    }
     Page page = pages.get(path);
     return page == null
         ? response(HttpResponseStatus.NOT_FOUND, TEXT, "try one of " + pages.keySet() + "\n")
         : response(HttpResponseStatus.OK, page.contentType(), page.body().get());
+  }
+
+  private static String pathOf(HttpRequest request) {
+    return new QueryStringDecoder(request.uri()).rawPath();
+  }
+
+  private CompletionStage<FullHttpResponse> act(FullHttpRequest request) {
+    try {
+      return requireNonNull(actions.get(pathOf(request)))
+          .apply(request.content().toString(UTF_8))
+          .thenApply(json -> response(HttpResponseStatus.OK, JSON, json));
+    } catch (IllegalArgumentException e) {
+      return CompletableFuture.completedStage(
+          response(HttpResponseStatus.BAD_REQUEST, TEXT, e.getMessage() + "\n"));
+    }
   }
 
   private static FullHttpResponse response(HttpResponseStatus status, String type, String body) {
@@ -131,14 +184,51 @@ public final class HttpPort implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
+  private final class Action extends SimpleChannelInboundHandler<FullHttpRequest> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+      act(request)
+          .whenComplete(
+              (response, failure) -> {
+                if (failure == null) {
+                  context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+                } else {
+                  exceptionCaught(context, failure);
+                }
+              });
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      if (!(failure instanceof IOException
+          || failure instanceof PrematureChannelClosureException)) {
+        LOG.error("An HTTP request failed", failure);
+      }
+      context.close();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
   private final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     private boolean answered;
+    private boolean readsBody;
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
       if (!answered && message instanceof HttpRequest request) {
         answered = true;
-        context.writeAndFlush(answer(request)).addListener(ChannelFutureListener.CLOSE);
+        FullHttpResponse response = answer(request);
+        if (response != null) {
+          context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+          return;
+        }
+        // Only a client that has the secret may fill memory with a body.
+        context.pipeline().addLast(new HttpObjectAggregator(MAX_REQUEST_BYTES), new Action());
+        readsBody = true;
+      }
+      if (readsBody) {
+        readsBody = !(message instanceof LastHttpContent);
+        context.fireChannelRead(ReferenceCountUtil.retain(message));
       }
     }
 

@@ -24,6 +24,10 @@ public final class Json {
   }
 
   public static Status read(String json) throws JsonProcessingException {
-    return MAPPER.readValue(json, Status.class);
+    return read(json, Status.class);
+  }
+
+  public static <T> T read(String json, Class<T> type) throws JsonProcessingException {
+    return MAPPER.readValue(json, type);
   }
 }

@@ -7,6 +7,7 @@ import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.server.config.Units;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,22 +15,29 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Builds a status for people to read. */
-final class Text {
-  static final String NO_DATA = "-";
+public final class Text {
+  public static final String NO_DATA = "-";
 
   private final StringBuilder out = new StringBuilder();
   private final List<String[]> rows = new ArrayList<>();
+  private final Map<Integer, String> endings = new HashMap<>();
 
-  Text line(String line) {
+  public Text line(String line) {
     endTable();
     out.append(line).append('\n');
     return this;
   }
 
   /** Adds a row to a table, whose first column is set to the left and the rest to the right. */
-  Text row(String... cells) {
+  public Text row(String... cells) {
     rows.add(cells);
     return this;
+  }
+
+  /** Adds such a row, which ends in a cell of any length that is not lined up. */
+  public Text rowEndingIn(String last, String... cells) {
+    endings.put(rows.size(), last);
+    return row(cells);
   }
 
   @Override
@@ -38,15 +46,15 @@ final class Text {
     return out.toString();
   }
 
-  static String percent(double part) {
+  public static String percent(double part) {
     return String.format(Locale.ROOT, "%.1f%%", 100 * part);
   }
 
-  static String count(Number number) {
+  public static String count(Number number) {
     return String.format(Locale.ROOT, "%,.0f", number.doubleValue());
   }
 
-  static String duration(double seconds) {
+  public static String duration(double seconds) {
     return Units.formatDuration((long) (seconds * 1e9));
   }
 
@@ -109,15 +117,17 @@ final class Text {
   }
 
   private void endTable() {
-    for (String[] row : rows) {
+    for (int number = 0; number < rows.size(); number++) {
+      String[] row = rows.get(number);
       for (int column = 0; column < row.length; column++) {
         int at = column;
         int width = rows.stream().mapToInt(each -> each[at].length()).max().orElse(0);
         String padding = " ".repeat(width - row[column].length());
         out.append(column == 0 ? row[column] + padding : "  " + padding + row[column]);
       }
-      out.append('\n');
+      out.append(endings.containsKey(number) ? "  " + endings.get(number) : "").append('\n');
     }
     rows.clear();
+    endings.clear();
   }
 }

@@ -94,6 +94,7 @@ function pick(name) {
   }
   drawBackends(data, view.colours, name);
   drawDetails(data, name);
+  if (data.live) showKeysOf(name);
   drawCauses(data, name);
   drawLogs(data, name);
   point(view.seconds);
@@ -211,6 +212,7 @@ function keepUpdating() {
 draw();
 listen();
 if (data.live) {
+  byId("ask-again").onclick = askAboutKeys;
   keepUpdating();
   setInterval(warnIfStale, 500);
 }

@@ -1,0 +1,139 @@
+package io.tailblame.cluster.ask;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.ask.Answers.Silence;
+import io.tailblame.cluster.link.Link;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Puts a question to servers, all at once, and gathers what they answer in time. A controller has a
+ * link to every server already, so this needs no port, address or secret of its own. Any thread may
+ * call it.
+ */
+public final class Asker {
+  /** Long enough for a drop to be heard and saved. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
+
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<Long, Gathering<?>> open = new ConcurrentHashMap<>();
+  private final AtomicLong numbers = new AtomicLong();
+
+  public void opened(Link link) {
+    links.put(link.remoteName(), link);
+  }
+
+  public void closed(Link link) {
+    links.remove(link.remoteName(), link);
+    open.values().forEach(gathering -> gathering.giveUpOn(link, Silence.NO_LINK));
+  }
+
+  /** Takes a frame for which {@link QuestionFrames#isOne} holds. */
+  public void received(Link link, ByteBuf frame) {
+    Gathering<?> gathering = open.get(QuestionFrames.readNumber(frame));
+    if (gathering != null) {
+      gathering.take(link, frame);
+    }
+  }
+
+  /** Returns the servers that have a link. */
+  public Set<String> linked() {
+    return Set.copyOf(links.keySet());
+  }
+
+  public boolean canAsk(String server) {
+    Link link = links.get(server);
+    return link != null && link.format() >= QuestionFrames.FORMAT;
+  }
+
+  /** Asks each server once. The result comes within 3 s, and on no event loop. */
+  public <A> CompletableFuture<Answers<A>> ask(Question<A> question, Collection<String> servers) {
+    long number = numbers.incrementAndGet();
+    ByteBuf frame = QuestionFrames.write(number, question);
+    Gathering<A> gathering = new Gathering<>(question, servers);
+    List<Link> asked = gathering.awaited();
+    open.put(number, gathering);
+    for (Link link : asked) {
+      if (!link.send(frame.readableBytes(), out -> out.writeBytes(frame.duplicate()))) {
+        gathering.giveUpOn(link, Silence.NO_LINK);
+      }
+    }
+    return gathering
+        .ended
+        .completeOnTimeout(false, asked.isEmpty() ? 0 : PATIENCE_NANOS, NANOSECONDS)
+        .thenApplyAsync(
+            whole -> {
+              open.remove(number);
+              return gathering.answers();
+            });
+  }
+
+  private final class Gathering<A> {
+    final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final Question<A> question;
+    private final Set<Link> awaited = new HashSet<>();
+    private final Map<String, A> given = new TreeMap<>();
+    private final Map<String, Silence> missing = new TreeMap<>();
+
+    Gathering(Question<A> question, Collection<String> servers) {
+      this.question = question;
+      for (String server : servers) {
+        Link link = links.get(server);
+        if (link == null || link.format() < QuestionFrames.FORMAT) {
+          missing.put(server, link == null ? Silence.NO_LINK : Silence.OLDER_RELEASE);
+        } else {
+          awaited.add(link);
+          missing.put(server, Silence.TIMED_OUT);
+        }
+      }
+    }
+
+    synchronized List<Link> awaited() {
+      return List.copyOf(awaited);
+    }
+
+    void take(Link link, ByteBuf in) {
+      if (in.readBoolean()) {
+        keep(link, question.readAnswer(in));
+      } else {
+        giveUpOn(link, Silence.OLDER_RELEASE);
+      }
+    }
+
+    private synchronized void keep(Link link, A answer) {
+      if (awaited.remove(link)) {
+        given.put(link.remoteName(), answer);
+        missing.remove(link.remoteName());
+        endIfWhole();
+      }
+    }
+
+    synchronized void giveUpOn(Link link, Silence why) {
+      if (awaited.remove(link)) {
+        missing.put(link.remoteName(), why);
+        endIfWhole();
+      }
+    }
+
+    private void endIfWhole() {
+      if (awaited.isEmpty()) {
+        ended.complete(true);
+      }
+    }
+
+    synchronized Answers<A> answers() {
+      awaited.clear();
+      return new Answers<>(given, missing);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.tailblame.internal.watch;
+
+import java.util.List;
+
+/**
+ * What came of a drop on one server.
+ *
+ * @param durable false if the fleet has disks, and none took the drop in time
+ * @param heardBy the peers that have shown that they have heard it
+ */
+public record Dropped(boolean durable, List<String> heardBy) {}

@@ -1,0 +1,46 @@
+package io.tailblame.internal.watch;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key, as one server sees it.
+ *
+ * @param entry its entry in memory, if it has one
+ * @param onDisk whether the disk's index has it, and the feed is current enough to serve from there
+ * @param missCause why a lookup would miss in memory, or an empty text if it would hit
+ * @param fetching whether a fetch of the key is under way
+ */
+public record KeyState(
+    Place place,
+    @Nullable Entry entry,
+    boolean onDisk,
+    String missCause,
+    boolean fetching,
+    FetchLog.@Nullable Fetch lastFetch) {
+
+  /** What a server is to a key's misses. */
+  public enum Place {
+    /** It asks no peer, and no peer asks it. */
+    ALONE,
+    /** It asks the key's home. */
+    AWAY,
+    /** Its cell asks it, and it asks the key's home in another cell. */
+    CELL_HOME,
+    /** Misses go no further. */
+    HOME
+  }
+
+  /**
+   * An entry in memory.
+   *
+   * @param found false if it says that the backend has no such key
+   * @param evidenceAgeNanos how long ago it was last known to be current, or -1 if nothing shows
+   *     that
+   * @param renewed whether the feed's next answer would renew it
+   */
+  public record Entry(boolean found, int sizeBytes, long evidenceAgeNanos, boolean renewed) {}
+
+  public boolean wouldHit() {
+    return missCause.isEmpty();
+  }
+}

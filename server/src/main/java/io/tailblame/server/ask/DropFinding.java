@@ -1,0 +1,75 @@
+package io.tailblame.server.ask;
+
+import io.tailblame.cluster.ask.Answers;
+import io.tailblame.internal.watch.Dropped;
+import io.tailblame.server.status.Text;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Who heard a drop, for each backend that it named. */
+public record DropFinding(Map<String, Outcome> backends) implements Finding {
+  /**
+   * One backend's drop.
+   *
+   * @param dropped false if no server that answered has the backend
+   * @param durable false if the fleet has disks, and none took the drop in time
+   * @param servers those that heard it, from the controller or from a peer
+   */
+  public record Outcome(int keys, boolean dropped, boolean durable, Turnout servers) {}
+
+  /** Combines the answers of the servers that were told to drop, out of all those known. */
+  static Outcome outcome(int keys, Set<String> known, List<Answers<Optional<Dropped>>> rounds) {
+    Set<String> heard = new HashSet<>();
+    Map<String, Answers.Silence> missing = new TreeMap<>();
+    List<Dropped> drops = new ArrayList<>();
+    for (Answers<Optional<Dropped>> round : rounds) {
+      heard.addAll(round.given().keySet());
+      missing.putAll(round.missing());
+      round.given().values().forEach(answer -> answer.ifPresent(drops::add));
+    }
+    drops.forEach(drop -> heard.addAll(drop.heardBy()));
+    missing.keySet().removeAll(heard);
+    heard.retainAll(known);
+    return new Outcome(
+        keys,
+        !drops.isEmpty(),
+        !drops.isEmpty() && drops.stream().allMatch(Dropped::durable),
+        new Turnout(heard.size(), missing));
+  }
+
+  @Override
+  public boolean succeeded() {
+    return backends.values().stream()
+        .allMatch(it -> it.durable() && it.servers().missing().isEmpty());
+  }
+
+  @Override
+  public String describe() {
+    Text text = new Text();
+    backends.forEach((backend, outcome) -> describe(text, KeyName.harmless(backend), outcome));
+    return text.toString();
+  }
+
+  private static void describe(Text text, String backend, Outcome outcome) {
+    Turnout servers = outcome.servers();
+    if (!outcome.dropped()) {
+      servers.addTo(text, "answered");
+      text.line(
+          "No drop is confirmed: no server that answered has a backend named " + backend + ".");
+      return;
+    }
+    servers.addTo(text, "heard the drop in " + backend);
+    if (!servers.missing().isEmpty()) {
+      text.line(
+          "The others may serve old values until they reach a peer that heard. Send it again to check.");
+    }
+    if (!outcome.durable()) {
+      text.line("No disk has taken the drop, so a power cut may undo it. Send it again.");
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.tailblame.server.ask;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tailblame.cluster.ask.Answers;
+import io.tailblame.server.status.Text;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Which servers a finding rests on.
+ *
+ * @param missing the other servers, each with the reason
+ */
+public record Turnout(int answered, Map<String, Answers.Silence> missing) {
+  private static final int NAMES_SHOWN = 8;
+
+  static Turnout of(Answers<?> answers) {
+    return new Turnout(answers.given().size(), answers.missing());
+  }
+
+  /** Adds a line such as "2 of 3 servers answered.", and lines that name the others. */
+  Text addTo(Text text, String didWhat) {
+    text.line("%d of %d servers %s.".formatted(answered, answered + missing.size(), didWhat));
+    for (Answers.Silence why : Answers.Silence.values()) {
+      List<String> servers =
+          missing.keySet().stream().filter(it -> missing.get(it) == why).toList();
+      if (!servers.isEmpty()) {
+        text.line("No word from " + some(servers) + ": " + reason(why) + ".");
+      }
+    }
+    return text;
+  }
+
+  private static String reason(Answers.Silence why) {
+    return switch (why) {
+      case OLDER_RELEASE -> "an older release cannot answer";
+      case NO_LINK -> "no link to this controller";
+      case TIMED_OUT -> "no answer in 3 s";
+    };
+  }
+
+  /** Lists the first few names, and counts the rest. */
+  static String some(List<String> names) {
+    String first = names.stream().limit(NAMES_SHOWN).map(KeyName::harmless).collect(joining(", "));
+    return names.size() > NAMES_SHOWN
+        ? first + " and " + (names.size() - NAMES_SHOWN) + " more"
+        : first;
+  }
+}

@@ -1,0 +1,448 @@
+package io.tailblame.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Page;
+import io.tailblame.Tailblame;
+import io.tailblame.cluster.control.ControlCodec;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Protocol;
+import io.tailblame.data.Key;
+import io.tailblame.server.Daemon.Running;
+import io.tailblame.server.config.Fleet;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** {@code drop}, {@code explain}, {@code slow} and {@code hot}, on real servers and sockets. */
+@Timeout(300)
+class QuestionsTest {
+  private static final String SECRET = "0123456789abcdef";
+  private static final String MARKUP = "<img src=x id=planted></td>";
+
+  @TempDir Path directory;
+  private final Resources running = new Resources();
+  private Shelf a;
+  private Shelf b;
+  private Running controller;
+
+  private record Run(int code, String text) {
+    JsonNode json() throws IOException {
+      return new ObjectMapper().readTree(text);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    running.close();
+  }
+
+  @Test
+  void aDropEndsAValueThatNoFeedNamedOnSidecarsAndEmbeddedServersPooledOrNot() throws Exception {
+    startFleet("");
+    RawClient one = sidecar("one", "");
+    RawClient two = sidecar("two", "");
+    BackendCache<String> app = embedded().cache().existingBackend("a", Codec.utf8());
+    write("pool: false\n", "alone.yaml");
+    RawClient alone = client(start(new ServerCommand(), "alone.yaml", "alone", ""));
+    awaitServers(4);
+    a.put("1", "old");
+    a.put("2", "old");
+    Supplier<List<Object>> ones =
+        () -> List.of(get(one, "a:1"), get(two, "a:1"), get(alone, "a:1"), app.get("1").orElse(""));
+    eventually(
+        () ->
+            !ones.get().contains("")
+                && run("explain", "a:1").text().split("yes").length == 5
+                && "old".equals(get(one, "a:2")));
+    a.putUnannounced(Key.of("1"), "new".getBytes(UTF_8));
+
+    assertThat(run("drop", "a:1")).isEqualTo(new Run(0, "4 of 4 servers heard the drop in a.\n"));
+
+    Thread.sleep(2000);
+    assertThat(ones.get()).containsOnly("new");
+
+    a.putUnannounced(Key.of("1"), "newer".getBytes(UTF_8));
+    a.putUnannounced(Key.of("2"), "newer".getBytes(UTF_8));
+    assertThat(
+            run("drop", "--backend", "a", "--json")
+                .json()
+                .at("/backends/a/servers/answered")
+                .asInt())
+        .isEqualTo(4);
+    Thread.sleep(2000);
+    assertThat(ones.get()).containsOnly("newer");
+    assertThat(get(one, "a:2")).isEqualTo("newer");
+  }
+
+  @Test
+  void serversThatCannotAnswerAreNamedAndFailADrop() throws Exception {
+    startFleet("");
+    sidecar("one", "");
+    awaitServers(1);
+    Network network =
+        running.own(new Network(Fleet.read(directory.resolve("fleet.yaml")).security(), 1));
+    List<Address> to = List.of(controller.address());
+    network.identifyServer(to, List.of());
+    running.own(
+        network.dial(
+            to, new Protocol("control", 5, 4 << 20), "old", (link, frame) -> link.close()));
+    running.own(network.dial(to, ControlCodec.PROTOCOL, "hung", (link, frame) -> {}));
+    eventually(() -> run("slow").text().contains("1 of 3 servers answered"));
+
+    Run drop = run("drop", "a:1");
+
+    assertThat(drop.code()).isOne();
+    assertThat(drop.text())
+        .contains(
+            "1 of 3 servers heard",
+            "No word from old: an older release",
+            "No word from hung: no answer in 3 s");
+  }
+
+  @Test
+  void explainFollowsAKeyFromUnseenToHeldToChangedAndCausesNoFetch() throws Exception {
+    startFleet("");
+    RawClient one = sidecar("one", "");
+    sidecar("two", "");
+    awaitServers(2);
+    eventually(
+        () -> run("explain", "a:7", "--json").json().findValuesAsText("place").contains("AWAY"));
+    a.put("7", "seven");
+
+    assertThat(run("explain", "a:7").text())
+        .contains("would now need a fetch on 2 servers", "No server remembers fetching it");
+    assertThat(a.fetches).hasValue(0);
+
+    eventually(
+        () ->
+            "seven".equals(get(one, "a:7"))
+                && run("explain", "a:7", "--json")
+                    .json()
+                    .at("/views/one/renewed_by_feed")
+                    .asBoolean());
+    JsonNode held = run("explain", "a:7", "--json").json();
+    assertThat(held.at("/views/one/would_come_from").asText()).isEqualTo("MEMORY");
+    assertThat(held.at("/views/two/would_come_from").asText()).isIn("MEMORY", "PEER");
+    assertThat(held.at("/views/one/memory_bytes").asInt()).isEqualTo(5);
+    assertThat(held.at("/views/one/evidence_age_seconds").asDouble(-1)).isBetween(0.0, 2.0);
+    assertThat(held.at("/last_fetch/server").asText()).isIn("one", "two");
+
+    a.put("7", "eight");
+    eventually(() -> "eight".equals(get(one, "a:7")));
+    assertThat(run("explain", "a:7").text()).containsPattern("The cause was (change|refresh)");
+  }
+
+  @Test
+  void explainCountsAsNoReadAndShowsAKeyOnDisk() throws Exception {
+    startFleet("disk: 1GB\ndisk_writes: 100MB\n");
+    RawClient one = sidecar("one", "--disk " + directory.resolve("disk"));
+    awaitServers(1);
+    a.put("7", "seven");
+    eventually(
+        () ->
+            "seven".equals(get(one, "a:7"))
+                && run("explain", "a:7", "--json").json().at("/views/one/on_disk").asBoolean());
+    String before = lookups(one);
+
+    assertThat(run("explain", "a:7").text()).containsPattern("one .* 5B .* yes +yes +hit");
+    assertThat(lookups(one)).isEqualTo(before);
+
+    assertThat(run("drop", "a:7", "--json").json().at("/backends/a/durable").asBoolean()).isTrue();
+    assertThat(run("explain", "a:7").text()).contains("would now need a fetch");
+  }
+
+  private static String lookups(RawClient client) throws IOException {
+    return String.valueOf(client.call("INFO"))
+        .replaceFirst("(?s).*backend_a:[^\n]*?(lookups=\\d+).*", "$1");
+  }
+
+  @Test
+  void slowNamesTheKindAndTheLookupThatHeldEachPageUpOrFailedIt() throws Exception {
+    startFleet("pages: [{name: product, goal: 10s}, {name: checkout, goal: 50ms}]\n");
+    RawClient one = sidecar("one", "");
+    awaitServers(1);
+    one.call("MGET", "@product", "a:1", "b:1");
+    assertThat(run("slow").text()).startsWith("No such page");
+
+    holdUp(() -> one.call("MGET", "@checkout", "a:1", "b:late"));
+    a.failWith("it is \033[2Jbroken");
+    one.call("MGET", "@product", "a:bad", "b:1");
+    eventually(() -> run("slow", "--json").json().get("pages").size() == 2);
+
+    JsonNode late = run("slow", "--backend", "b", "--json").json().get("pages");
+    assertThat(late).hasSize(1);
+    assertThat(late.at("/0/kind").asText()).isEqualTo("checkout");
+    assertThat(late.at("/0/key").asText()).isEqualTo("b:late");
+    assertThat(late.at("/0/seconds_by/b").asDouble()).isGreaterThanOrEqualTo(0.2);
+    assertThat(run("slow", "--kind", "product").text())
+        .containsPattern("FAILED +a:bad;.*it is \\\\x1b\\[2Jbroken")
+        .doesNotContain("b:late", "\033");
+  }
+
+  @Test
+  void anEmbeddedServerKeepsThePagesThatMissTheControllersGoal() throws Exception {
+    startFleet("goal: 1ms\n");
+    Tailblame cache = embedded().cache();
+    BackendCache<String> app = cache.existingBackend("a", Codec.utf8());
+    awaitServers(1);
+
+    eventually(
+        () -> {
+          try (Page page = cache.openPage()) {
+            page.get(app, "1").join();
+            Thread.sleep(20);
+          }
+          return run("slow").text().matches("(?s).*app +page .* 1ms +OVER +\\(app\\); .*");
+        });
+    eventually(() -> run("hot").text().contains("a:1"));
+  }
+
+  @Test
+  void hotRanksKeysByEachMeasureAndKeysReachNoMetricOrStatus() throws Exception {
+    startFleet("");
+    RawClient one = sidecar("one", "--http 0");
+    RawClient two = sidecar("two", "");
+    awaitServers(2);
+    a.put("popular", "x");
+    a.put(Key.of("large"), new byte[100_000]);
+    b.put("\033]0;owned\007", "x");
+    for (int page = 0; page < 30; page++) {
+      one.call("MGET", "a:popular", "a:tail" + page, page % 3 == 0 ? "a:large" : "a:other");
+      two.call("GET", "a:popular");
+      two.call("TB.FRESH", "b:\033]0;owned\007");
+    }
+
+    JsonNode hot = run("hot", "--json").json();
+
+    assertThat(hot.at("/by_reads/0/key").asText()).isEqualTo("a:popular");
+    assertThat(hot.at("/by_reads/0/samples").asInt()).isGreaterThanOrEqualTo(60);
+    assertThat(hot.at("/by_bytes/0/key").asText()).isEqualTo("a:large");
+    String hostile = hot.at("/by_fetches/0/key").asText();
+    assertThat(hostile).isEqualTo("\"b:\\x1b]0;owned\\x07\"");
+    assertThat(run("explain", hostile).text())
+        .contains("The cause was fresh read")
+        .doesNotContain("\033");
+    assertThat(run("hot", "--backend", "b").text()).contains(hostile).doesNotContain("a:popular");
+    for (String path : List.of("/metrics", "/status", "/", "/history")) {
+      assertThat(send(request(path).header("Authorization", "Bearer " + SECRET)).body())
+          .contains("a")
+          .doesNotContain("popular");
+    }
+  }
+
+  @Test
+  void aMistakeIsNamedAndDropsNothing() throws Exception {
+    startFleet("");
+    sidecar("one", "");
+    awaitServers(1);
+
+    assertRefused(2, "give either keys", "drop");
+    assertRefused(2, "give either keys", "drop", "a:1", "--backend", "b");
+    assertRefused(2, "a star is no pattern", "drop", "a:1", "a:*");
+    assertRefused(2, "and a colon", "explain", "17");
+    assertRefused(2, "over the limit of 1024", "explain", "a:" + "k".repeat(1025));
+    assertRefused(2, "1 to 100", "slow", "--limit", "0");
+    assertRefused(1, "has a backend named c", "drop", "c:1");
+    assertRefused(1, "has the backend of c:1", "explain", "c:1");
+    eventually(
+        () -> run("hot", "--backend", "c").text().contains("no server reports a backend named c"));
+  }
+
+  private void assertRefused(int code, String reason, String... arguments) {
+    Run run = run(arguments);
+    assertThat(run.text()).contains(reason).doesNotContain("Exception");
+    assertThat(run.code()).isEqualTo(code);
+  }
+
+  @Test
+  void aQuestionNeedsTheSecretAndCannotComeFromAnotherSitesForm() throws Exception {
+    startFleet("");
+    String drop = "{\"keys\": [\"a:1\"]}";
+
+    assertThat(post(drop, "application/json", "wrong").statusCode()).isEqualTo(401);
+    assertThat(post(drop, "text/plain", SECRET).statusCode()).isEqualTo(415);
+    assertThat(send(request("/drop")).statusCode()).isEqualTo(405);
+    for (String bad : List.of("", "null", "[]", "{}", "{\"keys\": [null]}", "{\"keys\": 1}")) {
+      assertThat(post(bad, "application/json", SECRET).statusCode()).as(bad).isEqualTo(400);
+    }
+    assertThat(post(drop, "application/json; charset=utf-8", SECRET).body())
+        .contains("\"dropped\":false");
+  }
+
+  @Test
+  void theDashboardShowsABackendsKeysAsTextBehindASecretAndTls() throws Exception {
+    Programs.certify(directory);
+    startFleet("tls: {certificate: cert.pem, key: key.pem, trust: cert.pem}\n");
+    RawClient one =
+        running.own(new RawClient(trusting(start(new ServerCommand(), "fleet.yaml", "one", ""))));
+    one.call("AUTH", SECRET);
+    awaitServers(1);
+    var traffic = Executors.newSingleThreadScheduledExecutor();
+    running.own((AutoCloseable) traffic::shutdownNow);
+    holdUp(() -> one.call("GET", "b:" + MARKUP));
+    var unused = traffic.scheduleWithFixedDelay(() -> readBoth(one), 0, 500, MILLISECONDS);
+    eventually(() -> run("slow").text().contains(MARKUP));
+
+    Programs.run(
+        "node", "src/test/node/dashboard.mjs", "keys", "https://" + controller.http(), SECRET);
+  }
+
+  private static void readBoth(RawClient client) {
+    try {
+      client.call("TB.FRESH", "a:1", "b:" + MARKUP);
+    } catch (IOException stopping) {
+      // The test has ended.
+    }
+  }
+
+  private Socket trusting(Running server) throws Exception {
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("cert.pem").toFile())
+                .build();
+    return context.context().getSocketFactory().createSocket("127.0.0.1", server.address().port());
+  }
+
+  /** Runs a page while backend b keeps its fetch waiting for 200 ms. */
+  private void holdUp(Callable<?> page) throws Exception {
+    int before = b.fetches.get();
+    b.hold();
+    FutureTask<?> task = new FutureTask<>(page);
+    new Thread(task).start();
+    eventually(() -> b.fetches.get() > before);
+    Thread.sleep(200);
+    b.release();
+    task.get();
+  }
+
+  private void startFleet(String more) throws IOException {
+    a = ShelfType.shelf(directory + "a");
+    b = ShelfType.shelf(directory + "b");
+    write(more, "controller.yaml");
+    controller = start(new ControllerCommand(), "controller.yaml", "controller", "--http 0");
+    write(more, "fleet.yaml");
+  }
+
+  private void write(String more, String file) throws IOException {
+    String controllers =
+        controller == null ? "" : "controllers: ['" + controller.address() + "']\n";
+    Files.writeString(
+        directory.resolve(file),
+        """
+        cache: 16MB
+        deadline: 1s
+        secret: '%s'
+        backends:
+        - {name: a, type: shelf, source: {label: '%2$sa'}}
+        - {name: b, type: shelf, source: {label: '%2$sb'}}
+        """
+                .formatted(SECRET, directory)
+            + controllers
+            + more);
+  }
+
+  private Running start(Daemon command, String file, String id, String flags) {
+    String all = directory.resolve(file) + " --id " + id + " --listen 0 --threads 1 " + flags;
+    Main.configure(new CommandLine(command)).parseArgs(all.strip().split(" "));
+    return running.own(command.open());
+  }
+
+  private RawClient sidecar(String id, String flags) throws IOException {
+    return client(start(new ServerCommand(), "fleet.yaml", id, flags));
+  }
+
+  private RawClient client(Running server) throws IOException {
+    RawClient client = running.own(new RawClient(server.address().port()));
+    client.call("AUTH", SECRET);
+    return client;
+  }
+
+  private EmbeddedServer embedded() {
+    return running.own(EmbeddedServer.builder(directory.resolve("fleet.yaml"), "app").open());
+  }
+
+  private static Object get(RawClient client, String key) {
+    try {
+      return requireNonNullElse(client.call("GET", key), "");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void awaitServers(int count) {
+    String all = count + " of " + count + " servers ";
+    eventually(
+        () ->
+            run("status").text().contains(all + "heard")
+                && run("slow").text().contains(all + "answered"));
+  }
+
+  private Run run(String... arguments) {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.addAll(
+        1, List.of(directory.resolve("fleet.yaml").toString(), "--http=" + controller.http()));
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text);
+    int code =
+        Main.withCommands(new CommandLine(new Main()))
+            .setOut(out)
+            .setErr(out)
+            .execute(all.toArray(String[]::new));
+    return new Run(code, text.toString());
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(URI.create("http://" + controller.http() + path));
+  }
+
+  private HttpResponse<String> post(String body, String type, String secret) throws Exception {
+    return send(
+        request("/drop")
+            .header("Content-Type", type)
+            .header("Authorization", "Bearer " + secret)
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    return HttpClient.newHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static void eventually(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(20)).until(condition);
+  }
+}
