@@ -13,7 +13,9 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,8 @@ final class FetchConnection {
       "SELECT set_config('statement_timeout', ?, true), set_config('tcp_user_timeout', ?, true)";
 
   private static final String DIRECT = BEGIN + LIMITS + "; EXECUTE tailblame_server;";
+  private static final String KEPT =
+      BEGIN + LIMITS + ", " + KeptPlan.ARGUMENTS + "; EXECUTE tailblame_server;";
 
   /**
    * Takes the settings, the sum or nothing, the caller's statements, the last statements, the test
@@ -84,6 +88,10 @@ final class FetchConnection {
     }
   }
 
+  /** All that the text of a kept transaction depends on. */
+  private record Form(String query, boolean sumsFirst, boolean listsOverlays) {}
+
+  private final Map<Form, KeptPlan> plans = new HashMap<>();
   private final Connection connection;
   private final boolean pooled;
   private final String defaults;
@@ -167,6 +175,70 @@ final class FetchConnection {
   Transaction run(
       String statements, List<Object> parameters, int timeoutMillis, boolean listsOverlays)
       throws SQLException, Refusal, Outdated {
+    List<Object> all = limits(timeoutMillis);
+    all.addAll(parameters);
+    long nowNanos = Clock.SYSTEM.nanos();
+    CatalogSum.Taken before = recentSum(nowNanos);
+    String sql = around(DIRECT, statements, before == null, listsOverlays);
+    try {
+      return ended(Results.of(connection, sql, all), before, nowNanos, listsOverlays);
+    } catch (SQLException e) {
+      throw rolledBack(e);
+    }
+  }
+
+  /** Returns whether its session is its own, so that it can keep a plan. */
+  boolean isDirect() {
+    return !pooled;
+  }
+
+  /** Runs a query under a {@link KeptPlan}, which it makes if none meets the need. */
+  Transaction runKept(
+      String query,
+      List<Object> arguments,
+      KeptPlan.Need need,
+      int timeoutMillis,
+      boolean listsOverlays)
+      throws SQLException, Refusal, Outdated {
+    if (pooled) { // Its address led to the server itself until it connected again.
+      return run(
+              "SELECT " + KeptPlan.ARGUMENTS + ";" + query, arguments, timeoutMillis, listsOverlays)
+          .afterFirstResult();
+    }
+    List<Object> all = limits(timeoutMillis);
+    all.addAll(arguments);
+    long nowNanos = Clock.SYSTEM.nanos();
+    CatalogSum.Taken before = recentSum(nowNanos);
+    Form form = new Form(query, before == null, listsOverlays);
+    KeptPlan plan = plans.get(form);
+    if (plan == null || !plan.meets(need, nowNanos)) {
+      forgetPlan(form);
+      plan = new KeptPlan(connection, around(KEPT, query, before == null, listsOverlays), need);
+      plans.put(form, plan);
+    }
+    Transaction ended;
+    try {
+      ended = ended(plan.run(all), before, nowNanos, listsOverlays);
+    } catch (SQLException e) {
+      plan.spoil();
+      throw rolledBack(e);
+    }
+    boolean steady = ended.server().steady() && plan.wasPlannedIn(ended.server().view());
+    if (!steady) {
+      plan.spoil();
+    }
+    return new Transaction(ended.server().plannedAt(plan.madeNanos, steady), ended.results());
+  }
+
+  private void forgetPlan(Form form) throws SQLException {
+    KeptPlan old = plans.remove(form);
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  /** Sets the socket's limit, and returns the parameters up to those of the server's limits. */
+  private List<Object> limits(int timeoutMillis) throws SQLException {
     connection.setNetworkTimeout(Runnable::run, timeoutMillis + GRACE_MILLIS);
     int serverMillis = timeoutMillis - timeoutMillis / 10;
     // No statement times out while it waits to send, as to a paused process, so TCP must.
@@ -174,23 +246,28 @@ final class FetchConnection {
     List<Object> all = new ArrayList<>(pooled ? settings.parameters() : List.of());
     all.add(Integer.toString(serverMillis));
     all.add(Integer.toString(tcpMillis));
-    all.addAll(parameters);
-    long nowNanos = Clock.SYSTEM.nanos();
-    CatalogSum.Taken before =
-        sumStatement.isEmpty()
-            ? CatalogSum.Taken.NONE
-            : nowNanos - summedNanos < SUM_LASTS_NANOS ? lastSum : null;
-    Results results;
-    try {
-      String last = listsOverlays ? overlaysStatement + sumStatement : sumStatement;
-      results =
-          Results.of(connection, around(statements, before == null ? sumStatement : "", last), all);
-    } catch (SQLException e) {
-      if (!connection.isClosed()) {
-        rollBack();
-      }
-      throw e;
+    return all;
+  }
+
+  /** Returns null if the next transaction must begin with a sum. */
+  private CatalogSum.@Nullable Taken recentSum(long nowNanos) {
+    if (sumStatement.isEmpty()) {
+      return CatalogSum.Taken.NONE;
     }
+    return nowNanos - summedNanos < SUM_LASTS_NANOS ? lastSum : null;
+  }
+
+  private SQLException rolledBack(SQLException error) throws SQLException, Outdated {
+    if (!connection.isClosed()) {
+      rollBack();
+    }
+    return error;
+  }
+
+  /** Reads and checks what our own statements returned. */
+  private Transaction ended(
+      Results results, CatalogSum.@Nullable Taken recent, long nowNanos, boolean listsOverlays)
+      throws SQLException, Refusal, Outdated {
     if (pooled && results.nextRow().getBoolean(1)) {
       endSession();
       throw new Outdated();
@@ -201,7 +278,7 @@ final class FetchConnection {
     results.next();
     ResultSet serverRow = results.nextRow();
     List<Slot> slots = activeSlots(serverRow);
-    before = before == null ? CatalogSum.Taken.from(results.nextRow()) : before;
+    CatalogSum.Taken before = recent == null ? CatalogSum.Taken.from(results.nextRow()) : recent;
     if (pooled) {
       results.next();
     }
@@ -216,7 +293,10 @@ final class FetchConnection {
     return new Transaction(server, results);
   }
 
-  private String around(String statements, String sumBefore, String last) {
+  private String around(
+      String directOpening, String statements, boolean sumsFirst, boolean listsOverlays) {
+    String sumBefore = sumsFirst ? sumStatement : "";
+    String last = listsOverlays ? overlaysStatement + sumStatement : sumStatement;
     return pooled
         ? POOLED.formatted(
             settings.statement(true) + ";" + LIMITS,
@@ -225,7 +305,7 @@ final class FetchConnection {
             last,
             keptAppSetting(),
             serverQuery)
-        : DIRECT + sumBefore + statements + "\n;" + last + "COMMIT";
+        : directOpening + sumBefore + statements + "\n;" + last + "COMMIT";
   }
 
   private List<Slot> activeSlots(ResultSet row) throws SQLException, Refusal, Outdated {

@@ -46,7 +46,7 @@ final class FetchStatement {
   /** One plan for all the keys. */
   private static final String TOGETHER =
       """
-      SELECT * FROM unnest(?::%s[]) tailblame_keys(tailblame_key), LATERAL (SELECT * FROM (%s
+      SELECT * FROM unnest(%s::%s[]) tailblame_keys(tailblame_key), LATERAL (SELECT * FROM (%s
       ) q %s) each_key
       """;
 
@@ -102,10 +102,14 @@ final class FetchStatement {
   private final String query;
   private final QueryShape shape;
   private final String fenced;
+  private final String kept;
   private final String joined;
   private final String apart;
   private final long madeNanos = Clock.SYSTEM.nanos();
   private long nextCheckNanos = madeNanos;
+
+  /** When the last batch came that could have used a kept plan. */
+  private long keepableNanos = madeNanos - KeptPlan.LASTS_NANOS;
 
   // The first batch that needs each of these settles it.
   private QueryShape.@Nullable Plan plan;
@@ -121,8 +125,13 @@ final class FetchStatement {
     shape = QueryShape.of(transactions, query, limit);
     String type = shape.keyType().sqlName();
     String forEach = QueryShape.replaceParameter(query, "(ARRAY[" + KEY + "])");
-    fenced = TOGETHER.formatted(type, forEach, FENCE);
-    joined = TOGETHER.formatted(type, QueryShape.forOneKey(query, KEY), "");
+    fenced = TOGETHER.formatted("?", type, forEach, FENCE);
+    kept =
+        checked(
+            TOGETHER.formatted(KeptPlan.KEYS, type, forEach, FENCE),
+            KeptPlan.MOST_BYTES,
+            KeptPlan.MOST_ROWS);
+    joined = TOGETHER.formatted("?", type, QueryShape.forOneKey(query, KEY), "");
     apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
   }
 
@@ -143,21 +152,21 @@ final class FetchStatement {
    * A session that had to fill its caches of the catalog gives values that cannot be renewed. If
    * the query was quick, running it again is cheaper than fetching them again later.
    */
-  Result run(Set<String> keys, int maxValueBytes, TimeLimit limit)
+  Result run(Set<String> keys, int maxValueBytes, KeptPlan.Need need, TimeLimit limit)
       throws SQLException, Refusal, Unanswered {
     long quickNanos =
         Clock.SYSTEM.nanos() + MILLISECONDS.toNanos(limit.remainingMillis()) / QUICK_PART;
-    Result result = runOnce(keys, maxValueBytes, limit);
+    Result result = runOnce(keys, maxValueBytes, need, limit);
     for (int runs = 1;
         runs < MAX_RUNS && !result.server().steady() && Clock.SYSTEM.nanos() < quickNanos;
         runs++) {
       result.rows().clear(); // There is room for one result only.
-      result = runOnce(keys, maxValueBytes, limit);
+      result = runOnce(keys, maxValueBytes, need, limit);
     }
     return result;
   }
 
-  private Result runOnce(Set<String> keys, int maxValueBytes, TimeLimit limit)
+  private Result runOnce(Set<String> keys, int maxValueBytes, KeptPlan.Need need, TimeLimit limit)
       throws SQLException, Refusal, Unanswered {
     List<Object> parameters = new ArrayList<>(List.of(maxValueBytes));
     String rows;
@@ -167,6 +176,10 @@ final class FetchStatement {
     if (keys.size() > plan.mostKeysApart()) {
       String[] all = keys.toArray(String[]::new);
       rows = plan.gathersRows() && all.length > 1 ? cheaper(all[0], limit) : fenced;
+      Result result = rows.equals(fenced) ? tryKept(keys, all, maxValueBytes, need, limit) : null;
+      if (result != null) {
+        return result;
+      }
       parameters.add(all);
     } else {
       rows = String.join(" UNION ALL ", Collections.nCopies(keys.size(), apart));
@@ -182,6 +195,34 @@ final class FetchStatement {
         throw failure;
       }
       return sift(keys, rows.equals(fenced), maxValueBytes, limit);
+    }
+  }
+
+  /**
+   * Returns null unless batches come often enough to share a plan. It also does after an error,
+   * which may be the plan's own.
+   */
+  private @Nullable Result tryKept(
+      Set<String> keys, String[] all, int maxValueBytes, KeptPlan.Need need, TimeLimit limit)
+      throws SQLException, Refusal, Unanswered {
+    long nowNanos = Clock.SYSTEM.nanos();
+    if (need.oldestNanos() > nowNanos - KeptPlan.LASTS_NANOS || !transactions.canKeepPlans()) {
+      return null;
+    }
+    boolean busy = nowNanos - keepableNanos < KeptPlan.LASTS_NANOS / 2;
+    keepableNanos = nowNanos;
+    if (!busy || nowNanos - nextCheckNanos >= 0) {
+      return null;
+    }
+    List<Object> arguments =
+        List.of(all, Integer.toString(maxValueBytes), Integer.toString(all.length + 1));
+    try (Transaction fetch = transactions.runKept(kept, arguments, need, limit)) {
+      return read(fetch.results().next(), keys, fetch.server());
+    } catch (SQLException e) {
+      if (!transactions.blamesStatement(e)) {
+        throw e;
+      }
+      return null;
     }
   }
 

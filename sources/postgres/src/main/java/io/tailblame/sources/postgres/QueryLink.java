@@ -190,7 +190,8 @@ final class QueryLink implements FetchThreads.Link {
     Set<String> distinct = new HashSet<>(keys.values());
     List<Wanted> left;
     try {
-      left = answer(keys, current.run(distinct, maxValueBytes, job::remainingMillis));
+      var need = new KeptPlan.Need(job.oldestNanos(), part.get(0).item().batch().notBefore());
+      left = answer(keys, current.run(distinct, maxValueBytes, need, job::remainingMillis));
     } catch (Unanswered e) {
       if (e.badKeys.isEmpty()) {
         throw e;

@@ -6,32 +6,41 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What several statements returned, which were sent in one round trip. For one thread. */
 final class Results implements AutoCloseable {
-  private final PreparedStatement statement;
-  private final Deque<ResultSet> queries = new ArrayDeque<>();
+  private final @Nullable PreparedStatement owned;
+  private final List<ResultSet> all = new ArrayList<>();
+  private final Deque<ResultSet> queries;
 
-  private Results(PreparedStatement statement) throws SQLException {
-    this.statement = statement;
+  private Results(PreparedStatement statement, List<Object> parameters, boolean owns)
+      throws SQLException {
+    owned = owns ? statement : null;
+    for (int i = 0; i < parameters.size(); i++) {
+      statement.setObject(i + 1, parameters.get(i));
+    }
     boolean isQuery = statement.execute();
     while (isQuery || statement.getUpdateCount() != -1) {
       if (isQuery) {
-        queries.add(statement.getResultSet());
+        all.add(statement.getResultSet());
       }
       isQuery = statement.getMoreResults(Statement.KEEP_CURRENT_RESULT);
     }
+    queries = new ArrayDeque<>(all);
   }
 
   static Results of(Connection connection, String statements, List<Object> parameters)
       throws SQLException {
-    PreparedStatement statement = connection.prepareStatement(statements);
-    for (int i = 0; i < parameters.size(); i++) {
-      statement.setObject(i + 1, parameters.get(i));
-    }
-    return new Results(statement);
+    return new Results(connection.prepareStatement(statements), parameters, /* owns= */ true);
+  }
+
+  /** Runs statements that stay prepared once the results are closed. */
+  static Results again(PreparedStatement statement, List<Object> parameters) throws SQLException {
+    return new Results(statement, parameters, /* owns= */ false);
   }
 
   /** Returns the rows of the next statement that is a query. */
@@ -58,6 +67,11 @@ final class Results implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    statement.close();
+    for (ResultSet rows : all) {
+      rows.close();
+    }
+    if (owned != null) {
+      owned.close();
+    }
   }
 }

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * is outdated. Each takes one round trip, so no lock is held while this process is paused. For one
  * thread at a time.
  *
- * <p>None of the user's SQL is kept prepared. A plan would keep what its names meant, the time that
- * {@code 'now'} was, and the results of functions that only claim to be immutable.
+ * <p>The user's SQL is planned afresh each time, unless it is run under a {@link KeptPlan}.
  */
 final class Transactions implements AutoCloseable {
   /** Every session of a pooler may be outdated, and each try replaces one. */
@@ -50,6 +49,11 @@ final class Transactions implements AutoCloseable {
       return view.substring(view.lastIndexOf(' ') + 1);
     }
 
+    /** Returns the same for a query whose plan was made earlier. */
+    Server plannedAt(long nanos, boolean inThisView) {
+      return new Server(view, inThisView, overlays, activeSlots, Math.min(nanos, asOfNanos));
+    }
+
     boolean isFollowedAt(Position feed) {
       return steady && activeSlots.stream().anyMatch(slot -> slot.vouchesFor(feed, view));
     }
@@ -57,10 +61,19 @@ final class Transactions implements AutoCloseable {
 
   /** One that has ended, with the results of the caller's statements. */
   record Transaction(Server server, Results results) implements AutoCloseable {
+    Transaction afterFirstResult() throws SQLException {
+      var unused = results.next();
+      return this;
+    }
+
     @Override
     public void close() throws SQLException {
       results.close();
     }
+  }
+
+  private interface Attempt {
+    Transaction run() throws SQLException, Refusal, Outdated;
   }
 
   private final AppSettings appSettings;
@@ -110,13 +123,28 @@ final class Transactions implements AutoCloseable {
 
   Transaction run(String statements, List<Object> parameters, TimeLimit limit)
       throws SQLException, Refusal {
+    return run(
+        () -> connection.run(statements, parameters, limit.remainingMillis(), listsOverlays));
+  }
+
+  /** Runs a query that reads the {@link KeptPlan#ARGUMENTS}. */
+  Transaction runKept(String query, List<Object> arguments, KeptPlan.Need need, TimeLimit limit)
+      throws SQLException, Refusal {
+    return run(
+        () -> connection.runKept(query, arguments, need, limit.remainingMillis(), listsOverlays));
+  }
+
+  boolean canKeepPlans() {
+    return connection.isDirect();
+  }
+
+  private Transaction run(Attempt attempt) throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       try {
         if (hasMoved(false)) {
           throw new Outdated();
         }
-        Transaction ended =
-            connection.run(statements, parameters, limit.remainingMillis(), listsOverlays);
+        Transaction ended = attempt.run();
         if (connection.sawReload() && hasMoved(true)) {
           throw new Outdated();
         }

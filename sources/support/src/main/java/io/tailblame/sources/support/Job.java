@@ -85,6 +85,7 @@ public final class Job {
   private long halfSpentNanos = Long.MAX_VALUE;
   private long endsNanos = Long.MAX_VALUE;
   private long freshNanos = NO_FRESH_READ;
+  private long oldestNanos = Long.MIN_VALUE;
 
   Job() {}
 
@@ -99,6 +100,7 @@ public final class Job {
     job.halfSpentNanos = nowNanos + batch.lifetimeNanos() / 2;
     job.endsNanos = nowNanos + batch.lifetimeNanos();
     job.freshNanos = batch.hasFreshRead() ? nowNanos : NO_FRESH_READ;
+    job.oldestNanos = batch.isRetry() ? nowNanos : nowNanos - batch.maxAgeNanos();
     return job;
   }
 
@@ -108,6 +110,7 @@ public final class Job {
     halfSpentNanos = Math.min(halfSpentNanos, other.halfSpentNanos);
     endsNanos = Math.min(endsNanos, other.endsNanos);
     freshNanos = Math.max(freshNanos, other.freshNanos);
+    oldestNanos = Math.max(oldestNanos, other.oldestNanos);
   }
 
   boolean isHalfSpent(long nowNanos) {
@@ -117,6 +120,11 @@ public final class Job {
   /** Returns when the last of its {@linkplain Batch#hasFreshRead fresh reads} came. */
   public long freshNanos() {
     return freshNanos;
+  }
+
+  /** Returns the earliest instant as of which every batch may be answered. */
+  public long oldestNanos() {
+    return oldestNanos;
   }
 
   public List<Item> items() {
