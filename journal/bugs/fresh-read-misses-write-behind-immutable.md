@@ -10,6 +10,8 @@ what its names meant, which the manual excused.
 **Fix.** No fetch is prepared any more. That deleted the timer for plans, the second statement and the special case for `'now'`. Only our
 own check of the session stays prepared, on direct connections.
 
+A busy connection [now keeps a plan again](../miss-cost.md#keeping-postgresqls-plan), but dates its values by that plan, so a fresh read never uses one.
+
 **Tried and failed.** Nothing was built and dropped. A prepared statement with custom plans was considered: it calls the function again, but
 does not look names up again.
 

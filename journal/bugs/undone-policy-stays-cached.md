@@ -15,6 +15,8 @@ A separate feed also renews nothing that was fetched once its evidence was 2 s o
 - An object that was there before that look, and is there now, was there for the look. It is then in the epoch, and dropping it ends the epoch. Only then is the value renewed.
 - The feed does not see a table that hides a watched table, so what is read from one is never renewed. Putting every namesake in the epoch was the other choice, but each new tenant's schema would then drop the entries.
 
+This fix too first passed its tests and missed the real case, since a paired source is given no position. `Batch.feedPosition` now gives it, and the tests pair their source.
+
 With no policy and nothing hidden, the list is empty and nothing waits. Otherwise the first fetches of each epoch, for about one round, are fetched once more. A table that only a function reads is not listed.
 
 **Open, for an HTTP service or a loader.** A separate feed with a table owner's rights cannot know the rest. Take two histories between the same two looks. In one, a policy or a hiding table is made and dropped, and the source reads under it. In the other, nothing happens.

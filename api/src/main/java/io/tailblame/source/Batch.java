@@ -28,6 +28,15 @@ public interface Batch {
   @Nullable Position notBefore();
 
   /**
+   * Returns that position even if the feed is {@linkplain Source#pairedWith not the source's own}.
+   * It may then follow anything, so a source can use it only as a reason not to have a value
+   * renewed. A batch that wraps another must pass this call on.
+   */
+  default @Nullable Position feedPosition() {
+    return notBefore();
+  }
+
+  /**
    * Returns whether a feed may renew these values. If none may, a source need not find out when
    * they {@linkplain #answerExpiring expire}.
    */

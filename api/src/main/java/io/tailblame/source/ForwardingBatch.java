@@ -35,6 +35,11 @@ public abstract class ForwardingBatch implements Batch {
   }
 
   @Override
+  public @Nullable Position feedPosition() {
+    return batch.feedPosition();
+  }
+
+  @Override
   public boolean mayBeRenewed() {
     return batch.mayBeRenewed();
   }

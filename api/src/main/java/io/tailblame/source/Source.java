@@ -130,10 +130,10 @@ public interface Source {
 
   /**
    * Returns this source, ready for a feed that is not its own: a database's feed, say, for a
-   * service in front of that database. The source is not told that feed's positions, so it cannot
-   * check its answers against them. The feed must name a change only once this source's reads see
-   * it, and spell each key as lookups do. It cannot tell when the source has a fault that hides
-   * keys, so each "not found" is {@linkplain Dating#doubted doubted}.
+   * service in front of that database. The source gets no {@link Batch#notBefore}, so it cannot
+   * check its answers against that feed's positions. The feed must name a change only once this
+   * source's reads see it, and spell each key as lookups do. It cannot tell when the source has a
+   * fault that hides keys, so each "not found" is {@linkplain Dating#doubted doubted}.
    *
    * @param feedDataset describes what the feed follows
    */

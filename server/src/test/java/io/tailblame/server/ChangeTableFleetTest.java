@@ -12,6 +12,7 @@ import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import io.tailblame.sources.postgres.PostgresBackend;
+import io.tailblame.sources.postgres.PostgresChangeTable;
 import io.tailblame.sources.support.sql.TableColumns;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.FeedReader;
@@ -96,6 +97,25 @@ class ChangeTableFleetTest {
     Position seen =
         FeedReader.caughtUp(running.own(table.changeTable("catalog_changes").openFeed()))
             .position();
+    eventually().until(() -> Outcomes.of("1").after(seen).from(source).get(0), "old"::equals);
+
+    db.sql("CREATE POLICY brief ON p USING (true)");
+
+    assertThat(Outcomes.of("1").after(seen).from(source)).containsExactly("expiring: old");
+  }
+
+  @Test
+  void whatASourceReadsUnderAPolicyThatItsSeparateFeedHasNotSeenIsNotRenewed() throws Exception {
+    ScratchPostgres db = running.own(new ScratchPostgres());
+    db.sql("CREATE TABLE p AS SELECT 1 AS id, 'old' AS v");
+    String name = "tailblame_catalog.changes";
+    String text = FLEET.formatted(Child.freePort(), db.url()).replace("catalog_changes", name);
+    db.sql(sqlFor(text));
+    Fleet fleet = Fleet.read(Files.writeString(directory.resolve("fleet.yaml"), text));
+    Wiring wiring = new Node("n", fleet, null, null, running).wiring("catalog", running);
+    Source source = fleet.backends().get("catalog").connector().openSource(wiring);
+    var changes = PostgresChangeTable.at(db.url(), name).user("postgres").watch("p", "id");
+    Position seen = FeedReader.caughtUp(running.own(changes.openFeed())).position();
     eventually().until(() -> Outcomes.of("1").after(seen).from(source).get(0), "old"::equals);
 
     db.sql("CREATE POLICY brief ON p USING (true)");

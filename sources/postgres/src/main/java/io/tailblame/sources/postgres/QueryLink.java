@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.Batch;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchStatement.Row;
@@ -135,9 +136,10 @@ final class QueryLink implements FetchThreads.Link {
     transactions.requirePrimaryAsOf(job.freshNanos());
     for (Item item : job.items()) {
       Position feed = item.batch().notBefore();
-      if (feed != null) {
+      if (feed != null && Slot.issued(feed)) {
         transactions.follow(feed);
       }
+      transactions.listOverlaysFor(item.batch().feedPosition());
     }
     KeyType keyType =
         statementSince(beganNanos - SHAPE_LASTS_NANOS, job::remainingMillis).shape().keyType();
@@ -190,7 +192,7 @@ final class QueryLink implements FetchThreads.Link {
     Set<String> distinct = new HashSet<>(keys.values());
     List<Wanted> left;
     try {
-      var need = new KeptPlan.Need(job.oldestNanos(), part.get(0).item().batch().notBefore());
+      var need = new KeptPlan.Need(job.oldestNanos(), part.get(0).item().batch().feedPosition());
       left = answer(keys, current.run(distinct, maxValueBytes, need, job::remainingMillis));
     } catch (Unanswered e) {
       if (e.badKeys.isEmpty()) {
@@ -234,7 +236,7 @@ final class QueryLink implements FetchThreads.Link {
     List<Wanted> withheld = new ArrayList<>();
     for (Wanted each : failBad(keys, result.errors())) {
       Row row = result.rows().get(keys.get(each));
-      boolean renewable = renewable(each.item().batch().notBefore(), result.server());
+      boolean renewable = renewable(each.item().batch(), result.server());
       if (row == null) {
         each.item().answer(Value.NOT_FOUND, renewable, result.server().asOfNanos());
       } else if (row.value() != null) {
@@ -248,12 +250,11 @@ final class QueryLink implements FetchThreads.Link {
     return withheld;
   }
 
-  private boolean renewable(@Nullable Position feed, Transactions.Server server) {
+  private boolean renewable(Batch batch, Transactions.Server server) {
+    Position feed = batch.feedPosition();
     if (feed == null
-        || (Slot.issued(feed)
-            ? server.isFollowedAt(feed)
-            : !ChangeTableReader.sawAnotherCatalog(feed, server)
-                && opener.overlays.wereSeenAt(feed, server.overlays()))) {
+        || (hasSameView(batch.notBefore(), server)
+            && opener.overlays.wereSeenAt(feed, server.overlays()))) {
       unvouchedAt = null;
       opener.warned = false;
       return true;
@@ -273,6 +274,13 @@ final class QueryLink implements FetchThreads.Link {
     }
     unvouchedAt = feed;
     return false;
+  }
+
+  private static boolean hasSameView(@Nullable Position ownFeed, Transactions.Server server) {
+    return ownFeed == null
+        || (Slot.issued(ownFeed)
+            ? server.isFollowedAt(ownFeed)
+            : !ChangeTableReader.sawAnotherCatalog(ownFeed, server));
   }
 
   /** A new connection would do better only if this is left behind, which the looks show. */

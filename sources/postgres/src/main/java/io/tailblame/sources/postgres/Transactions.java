@@ -176,18 +176,16 @@ final class Transactions implements AutoCloseable {
     freshNanos = nanos;
   }
 
-  /** Has the next transactions find out what a feed at this position needs for its renewals. */
-  void follow(Position feed) throws Refusal {
-    if (Slot.issued(feed)) {
-      seek(feed);
-    } else if (FeedKind.of(feed) == FeedKind.POLLS_CATALOG) {
+  /** Has the next transactions list their {@link Overlays}, if this feed could miss those. */
+  void listOverlaysFor(@Nullable Position feed) {
+    if (feed != null && FeedKind.of(feed) == FeedKind.POLLS_CATALOG) {
       // A feed in another cluster has no watched table here, and counts other transactions.
       listsOverlays |= reached == null || Slot.isOfRun(feed.epoch(), reached.run());
     }
   }
 
   /** Looks at once, for each epoch, if the feed has moved to another server than this. */
-  private void seek(Position feed) throws Refusal {
+  void follow(Position feed) throws Refusal {
     if (reached != null
         && feed.epoch() != soughtEpoch
         && !Slot.isOfRun(feed.epoch(), reached.run())) {

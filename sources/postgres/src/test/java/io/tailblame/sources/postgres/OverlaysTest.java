@@ -47,7 +47,7 @@ class OverlaysTest extends EachVersion {
   }
 
   private static String fetch(OpenSource source, SteppedReader feed) {
-    return Outcomes.of("1").after(feed.log.head()).from(source).get(0);
+    return Outcomes.of("1").after(feed.log.head()).from(source.pairedWith("changes")).get(0);
   }
 
   private static void awaitRenewable(OpenSource source, SteppedReader feed) {
