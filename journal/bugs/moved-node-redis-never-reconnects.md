@@ -4,7 +4,7 @@
 
 **Cause.** On `MOVING`, the library connects a temporary client, takes its socket, and destroys it. That socket still runs the destroyed client's handshake when it reconnects, which never ends. A server sent `MOVING` every 20 s. Our test had moved and restarted servers, but never lost a connection after a move.
 
-**Fix.** Only a library that has been shown to bear a move is moved: Lettuce and ioredis. Asking for notifications no longer counts as proof. `BalancedTierTest.nodeRedisReconnectsAfterALossThoughItsConnectionWasDueToMove` failed before, and its twin shows that Lettuce recovers.
+**Fix.** Only a library that has been shown to bear a move is moved: Lettuce and ioredis. Asking for notifications no longer counts as proof. `BalancedTierTest.aNodeClientReconnectsAfterALossThoughItsConnectionWasDueToMove` failed before, and its twin shows that Lettuce recovers.
 
 **Not chosen.** Closing an idle node-redis connection rejects a command that crosses the close. Leaving out only node-redis would miss one with `disableClientInfo`, and would trust libraries that nobody has tried.
 

@@ -1,5 +1,7 @@
 package io.tailblame.server.resp;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.cluster.link.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -7,15 +9,22 @@ import org.jspecify.annotations.Nullable;
  * Moves one Redis client to a new connection, if that can be done with no failed command.
  *
  * <p>Most clients fail a command that crosses a close, and some fail the next command whenever it
- * is sent. So only the libraries that have been shown to bear a move are moved. Lettuce is sent
- * {@code MOVING}, and ioredis, which sends unanswered commands again, is closed.
+ * is sent. So only the libraries that have been shown to bear a move are moved. Lettuce and ioredis
+ * are sent {@code MOVING}, if they have asked for that. Otherwise ioredis, which sends unanswered
+ * commands again, is closed.
  *
  * <p>Asking for notifications is not enough. node-redis asks, and once it has followed one it can
  * never again reconnect by itself.
+ *
+ * <p>A client that has dropped a key must not read that key's old value, and its next server may
+ * not have heard yet. So it stays here until the freshness bound has passed.
  */
 final class Departure {
   /** How long a client is told that it has for the move. */
   private static final int MOVING_SECONDS = 5;
+
+  /** By then no server serves a value from before a write. */
+  private static final long DROP_HEARD_NANOS = SECONDS.toNanos(2);
 
   private final @Nullable Address balancer;
   private boolean lettuce;
@@ -23,6 +32,7 @@ final class Departure {
   private boolean wantsNotifications;
   private boolean asked;
   private boolean notified;
+  private long staysUntilNanos = Long.MIN_VALUE;
 
   Departure(@Nullable Address balancer) {
     this.balancer = balancer;
@@ -42,6 +52,17 @@ final class Departure {
     ioredis = name.startsWith("ioredis");
   }
 
+  /** Notes a drop, and returns how long its reply must wait, for a client that is already leaving. */
+  long dropped(long nowNanos) {
+    staysUntilNanos = nowNanos + DROP_HEARD_NANOS;
+    asked &= notified;
+    return notified ? DROP_HEARD_NANOS : 0;
+  }
+
+  boolean hasJustDropped(long nowNanos) {
+    return nowNanos < staysUntilNanos;
+  }
+
   /** Returns false if the client cannot be moved. */
   boolean ask() {
     asked = balancer != null && (ioredis || (lettuce && wantsNotifications));
@@ -49,12 +70,12 @@ final class Departure {
   }
 
   boolean wantsClose() {
-    return asked && ioredis;
+    return asked && !wantsNotifications;
   }
 
   /** Writes the notification, if one is due. Call it only between replies. */
   void notifyIfDue(Encoder out) {
-    if (asked && !notified && lettuce && out.protocol() == 3) {
+    if (asked && !notified && wantsNotifications && out.protocol() == 3) {
       notified = true;
       out.push(4);
       out.simple("MOVING");

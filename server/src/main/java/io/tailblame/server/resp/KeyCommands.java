@@ -1,6 +1,7 @@
 package io.tailblame.server.resp;
 
 import io.tailblame.data.TraceParent;
+import io.tailblame.engine.Engine;
 import io.tailblame.server.resp.RespPage.Shape;
 import io.tailblame.server.sidecar.BackendTable;
 import io.tailblame.server.sidecar.Connection;
@@ -25,8 +26,10 @@ final class KeyCommands {
   private final Pages pages;
   private final RequestReader request;
   private final Encoder out;
+  private final Departure departure;
 
-  KeyCommands(Connection connection, RequestReader request, Encoder out) {
+  KeyCommands(Connection connection, RequestReader request, Encoder out, Departure departure) {
+    this.departure = departure;
     this.connection = connection;
     this.pages = connection.pages();
     this.request = request;
@@ -83,7 +86,14 @@ final class KeyCommands {
         .findFirst()
         .ifPresentOrElse(this::explainGlob, out::ok);
     reply.hold();
-    connection.sidecar().engine().confirmDrops(safe -> confirm(reply, safe));
+    Engine engine = connection.sidecar().engine();
+    Runnable answer = () -> engine.confirmDrops(safe -> confirm(reply, safe));
+    long waitNanos = departure.dropped(engine.scheduler().nanos());
+    if (waitNanos > 0) {
+      engine.scheduler().schedule(waitNanos, answer);
+    } else {
+      answer.run();
+    }
   }
 
   private void confirm(Reply reply, boolean safe) {

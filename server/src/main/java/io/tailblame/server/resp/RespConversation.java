@@ -25,7 +25,7 @@ public final class RespConversation implements Conversation {
     pages = connection.pages();
     out = new Encoder(connection.out());
     session = new Session(connection.sidecar(), request, out, mgetErrors, info);
-    commands = new Commands(request, out, new KeyCommands(connection, request, out), session);
+    commands = new Commands(request, out, new KeyCommands(connection, request, out, session.departure()), session);
   }
 
   /**
@@ -114,7 +114,9 @@ public final class RespConversation implements Conversation {
 
   @Override
   public boolean askToLeave(boolean stopping) {
-    if ((session.isCustomised() && !stopping) || !session.departure().ask()) {
+    long nowNanos = connection.sidecar().engine().scheduler().nanos();
+    boolean shouldStay = session.isCustomised() || session.departure().hasJustDropped(nowNanos);
+    if ((shouldStay && !stopping) || !session.departure().ask()) {
       return false;
     }
     connection.interject(this::notifyBetweenPages);

@@ -5,7 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.concurrent.Future;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.netty.channel.ChannelFutureListener;
 
 /**
  * The event loop that serves one connection, which changes as {@link LoopPlacement} says. Only
@@ -95,7 +96,9 @@ final class Seat {
   /** Runs a task later, unless the connection has closed by then. */
   void after(Duration delay, Runnable task) {
     Runnable due = () -> execute(() -> connection.guarded(task));
-    Future<?> timer = channel.eventLoop().schedule(due, delay.toNanos(), NANOSECONDS);
-    channel.closeFuture().addListener(done -> timer.cancel(false));
+    ScheduledFuture<?> timer = channel.eventLoop().schedule(due, delay.toNanos(), NANOSECONDS);
+    ChannelFutureListener cancel = closed -> timer.cancel(false);
+    channel.closeFuture().addListener(cancel);
+    timer.addListener(done -> channel.closeFuture().removeListener(cancel));
   }
 }

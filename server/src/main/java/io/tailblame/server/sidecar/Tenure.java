@@ -39,7 +39,7 @@ final class Tenure {
       if (!connection.conversation().authenticated()) {
         seat.after(sidecar.limits().patience(), this::refuseIfUnauthenticated);
       }
-      seat.after(sidecar.balancing().drawAge(sidecar.clients().connections()), this::retire);
+      retireLater();
       if (sidecar.isDraining()) {
         connection.drain();
       }
@@ -65,9 +65,17 @@ final class Tenure {
     }
   }
 
+  private void retireLater() {
+    seat.after(sidecar.balancing().drawAge(sidecar.clients().connections()), this::retire);
+  }
+
+  /** A client that cannot leave now is asked again. */
   private void retire() {
-    if (!connection.isEnding() && connection.conversation().askToLeave(false)) {
-      connection.pump();
+    if (!connection.isEnding()) {
+      retireLater();
+      if (connection.conversation().askToLeave(false)) {
+        connection.pump();
+      }
     }
   }
 

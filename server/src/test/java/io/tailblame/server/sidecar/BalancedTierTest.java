@@ -26,11 +26,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers behind a real HAProxy, and stock clients that keep their connections. */
 class BalancedTierTest {
   private static final List<String> SORTS = List.of("http1", "http2", "ioredis", "lettuce");
   private static final int CLIENTS_A_SORT = 25;
+  private static final Duration BOUND = Duration.ofSeconds(2);
   private static final Duration AGE = Duration.ofSeconds(2);
 
   private final Child haproxy = new Child();
@@ -78,10 +81,11 @@ class BalancedTierTest {
     }
   }
 
-  @Test
-  void nodeRedisReconnectsAfterALossThoughItsConnectionWasDueToMove() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"node-redis", "ioredis"})
+  void aNodeClientReconnectsAfterALossThoughItsConnectionWasDueToMove(String library) throws Exception {
     Process node =
-        new ProcessBuilder("node", "src/test/node/lost.mjs", "" + startOwnBalancer())
+        new ProcessBuilder("node", "src/test/node/lost.mjs", "" + startOwnBalancer(), library)
             .redirectErrorStream(true)
             .start();
     try {
@@ -100,6 +104,24 @@ class BalancedTierTest {
       commands.quit();
       await().ignoreExceptions().until(() -> "7".equals(commands.get("reviews:7")));
     }
+  }
+
+  @Test
+  void aClientReachesNoOtherServerWithinTwoSecondsOfItsDrop() throws Exception {
+    startOwnBalancer();
+    RawClient client = servers.get(0).connect();
+    client.call("HELLO", "3");
+    client.call("CLIENT", "MAINT_NOTIFICATIONS", "ON");
+    long droppedNanos = System.nanoTime();
+    client.call("TB.DROP", "reviews:7");
+    client.call("CLIENT", "SETINFO", "LIB-NAME", "Lettuce");
+
+    assertThat(client.read()).asString().contains("MOVING");
+    assertThat(Duration.ofNanos(System.nanoTime() - droppedNanos)).isGreaterThan(BOUND);
+
+    long crossedNanos = System.nanoTime();
+    assertThat(client.call("TB.DROP", "reviews:7")).isEqualTo("+OK");
+    assertThat(Duration.ofNanos(System.nanoTime() - crossedNanos)).isGreaterThan(BOUND);
   }
 
   /** Starts a server that soon moves its clients to itself, and returns its port. */
