@@ -4,6 +4,7 @@ open module tailblame.server {
   requires transitive tailblame.cluster;
   requires com.fasterxml.jackson.databind;
   requires com.fasterxml.jackson.dataformat.yaml;
+  requires com.sun.jna;
   requires io.netty.buffer;
   requires io.netty.codec;
   requires io.netty.codec.http;
