@@ -80,6 +80,9 @@ final class Rehearsal {
   /** On a starved machine it is cut short, since a start must end. */
   private static final long USUAL_LIMIT_NANOS = SECONDS.toNanos(45);
 
+  /** Nobody planned for this server's absence, and perhaps no other is serving. */
+  private static final long CRASH_LIMIT_NANOS = SECONDS.toNanos(2);
+
   private static final long OVERTIME_NANOS = SECONDS.toNanos(10);
 
   private static final int KEYS = 4000;
@@ -127,11 +130,13 @@ final class Rehearsal {
   }
 
   /** Does nothing if this JVM has rehearsed. A failure of its sockets costs only speed. */
-  static void runOnce(Fleet fleet, Scheduler scheduler, Function<Rehearsal, Front> front) {
+  static void runOnce(
+      Fleet fleet, ArenaStore store, Scheduler scheduler, Function<Rehearsal, Front> front) {
     if (DONE.getAndSet(true)) {
       return;
     }
-    long endNanos = scheduler.nanos() + limitNanos(System.getenv(VARIABLE));
+    long usualNanos = store.inheritance().crashed() ? CRASH_LIMIT_NANOS : USUAL_LIMIT_NANOS;
+    long endNanos = scheduler.nanos() + limitNanos(System.getenv(VARIABLE), usualNanos);
     try (Resources resources = new Resources()) {
       new Rehearsal(fleet, scheduler, resources).run(front, endNanos);
     } catch (IOException | UncheckedIOException e) {
@@ -144,11 +149,9 @@ final class Rehearsal {
     stopping = true;
   }
 
-  private static long limitNanos(@Nullable String given) {
+  private static long limitNanos(@Nullable String given, long usualNanos) {
     try {
-      return given == null || given.isBlank()
-          ? USUAL_LIMIT_NANOS
-          : Units.durationNanos(given.strip());
+      return given == null || given.isBlank() ? usualNanos : Units.durationNanos(given.strip());
     } catch (IllegalArgumentException e) {
       throw new ConfigException(VARIABLE + ": " + e.getMessage());
     }

@@ -55,7 +55,7 @@ final class ServerRole implements Role {
   }
 
   private Engine newEngine(ArenaStore store, DiskOpener disk, Address listen) {
-    Rehearsal.runOnce(node.fleet(), node.scheduler(), RehearsedSidecar::new);
+    Rehearsal.runOnce(node.fleet(), store, node.scheduler(), RehearsedSidecar::new);
     // A second start by mistake must not join the fleet under the running server's name.
     node.network().checkFree(listen);
     // The first three collections under load would each copy all that the start has left alive.

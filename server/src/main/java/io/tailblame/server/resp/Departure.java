@@ -52,7 +52,9 @@ final class Departure {
     ioredis = name.startsWith("ioredis");
   }
 
-  /** Notes a drop, and returns how long its reply must wait, for a client that is already leaving. */
+  /**
+   * Notes a drop, and returns how long its reply must wait, for a client that is already leaving.
+   */
   long dropped(long nowNanos) {
     staysUntilNanos = nowNanos + DROP_HEARD_NANOS;
     asked &= notified;

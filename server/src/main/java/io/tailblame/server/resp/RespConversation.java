@@ -25,7 +25,9 @@ public final class RespConversation implements Conversation {
     pages = connection.pages();
     out = new Encoder(connection.out());
     session = new Session(connection.sidecar(), request, out, mgetErrors, info);
-    commands = new Commands(request, out, new KeyCommands(connection, request, out, session.departure()), session);
+    commands =
+        new Commands(
+            request, out, new KeyCommands(connection, request, out, session.departure()), session);
   }
 
   /**

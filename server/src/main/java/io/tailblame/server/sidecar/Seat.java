@@ -3,10 +3,10 @@ package io.tailblame.server.sidecar;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
-import java.time.Duration;
-import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.time.Duration;
 
 /**
  * The event loop that serves one connection, which changes as {@link LoopPlacement} says. Only

@@ -83,7 +83,8 @@ class BalancedTierTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"node-redis", "ioredis"})
-  void aNodeClientReconnectsAfterALossThoughItsConnectionWasDueToMove(String library) throws Exception {
+  void aNodeClientReconnectsAfterALossThoughItsConnectionWasDueToMove(String library)
+      throws Exception {
     Process node =
         new ProcessBuilder("node", "src/test/node/lost.mjs", "" + startOwnBalancer(), library)
             .redirectErrorStream(true)
