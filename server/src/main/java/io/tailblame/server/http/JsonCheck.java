@@ -1,10 +1,13 @@
 package io.tailblame.server.http;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Decides whether a value is one JSON text, which can therefore stand inside a reply without ending
- * it or adding to it. It reads the value where it lies, and builds nothing.
+ * it or adding to it. It reads a copy on the heap, which is quicker, and builds nothing.
  *
  * <p>It is stricter than RFC 8259 where common parsers are, since what a client cannot parse would
  * cost it the page's other values too: no half of a surrogate pair, and limits on depth and on the
@@ -29,19 +32,21 @@ final class JsonCheck {
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  private final ByteBuffer in;
-  private final int end;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final byte[] in;
   private boolean severalLines;
 
-  private JsonCheck(ByteBuffer in, int end) {
+  private JsonCheck(byte[] in) {
     this.in = in;
-    this.end = end;
   }
 
-  /** Takes a buffer in big-endian order, as a new buffer is. */
-  static Verdict of(ByteBuffer in, int from, int to) {
-    JsonCheck check = new JsonCheck(in, to);
-    if (check.skipSpace(check.value(from, 0)) != to) {
+  static Verdict of(ByteBuffer buffer, int from, int to) {
+    byte[] value = new byte[to - from];
+    buffer.get(from, value);
+    JsonCheck check = new JsonCheck(value);
+    if (check.skipSpace(check.value(0, 0)) != value.length) {
       return Verdict.NOT_JSON;
     }
     return check.severalLines ? Verdict.SEVERAL_LINES : Verdict.ONE_LINE;
@@ -49,10 +54,15 @@ final class JsonCheck {
 
   /** Returns 0, which no token has, past the end. */
   private int peek(int at) {
-    return at < end ? in.get(at) & 0xFF : 0;
+    return at < in.length ? in[at] & 0xFF : 0;
   }
 
-  private int skipSpace(int from) {
+  /** Most texts have no space between tokens, so this much is kept short enough to be inlined. */
+  private int skipSpace(int at) {
+    return peek(at) > ' ' ? at : skipAnySpace(at);
+  }
+
+  private int skipAnySpace(int from) {
     for (int at = from; ; at++) {
       int next = peek(at);
       if (next == '\n' || next == '\r') {
@@ -153,8 +163,8 @@ final class JsonCheck {
   /** Passes over ASCII that needs no escape, eight bytes at a time, while eight are left. */
   private int skipPlain(int from) {
     int at = from;
-    for (; at <= end - Long.BYTES; at += Long.BYTES) {
-      long word = Long.reverseBytes(in.getLong(at));
+    for (; at <= in.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORD.get(in, at);
       // A byte's high bit is set if it is below a space, a quote, a backslash or not ASCII. A
       // borrow can set it falsely, but only in bytes after one that is truly so.
       long special =
