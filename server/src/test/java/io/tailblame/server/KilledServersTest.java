@@ -75,7 +75,7 @@ class KilledServersTest {
     Process process;
 
     Server(String id) {
-      this.id = id;
+      this.id = id + "-" + port; // A namesake in a test beside this one would end its cache.
     }
 
     void start() throws IOException {

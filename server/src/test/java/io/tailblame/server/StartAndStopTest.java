@@ -49,15 +49,16 @@ class StartAndStopTest {
 
   @Test
   void aStopInTheMiddleOfAStartKeepsTheCache() throws Exception {
-    Process first = launch("exec \"$@\" 2>&1", "--id=s");
+    String id = "--id=" + place.getFileName();
+    Process first = launch("exec \"$@\" 2>&1", id);
     assertThat(connect().call("GET", "a:1")).isNull();
     terminate(first);
 
-    Process second = launch("exec \"$@\" 2>&1", "--id=s");
+    Process second = launch("exec \"$@\" 2>&1", id);
     await().atMost(LONG).until(() -> output().contains("Reattached"));
     terminate(second);
 
-    launch("exec \"$@\" 2>&1", "--id=s");
+    launch("exec \"$@\" 2>&1", id);
     assertThat(connect().call("INFO")).asString().containsPattern("backend_a:.*entries=1,");
   }
 

@@ -35,7 +35,8 @@ class ServerMemoryTest {
   private void deploy(Path place, String version, String loaded, String expected) {
     new ApplicationContextRunner()
         .withConfiguration(AutoConfigurations.of(TailblameAutoConfiguration.class))
-        .withPropertyValues("tailblame.name=shop", "tailblame.shared-memory=" + place)
+        .withPropertyValues(
+            "tailblame.name=" + place.getFileName(), "tailblame.shared-memory=" + place)
         .run(
             context -> {
               Tailblame cache = context.getBean(Tailblame.class);

@@ -110,19 +110,27 @@ class BalancedTierTest {
   @Test
   void aClientReachesNoOtherServerWithinTwoSecondsOfItsDrop() throws Exception {
     startOwnBalancer();
-    RawClient client = servers.get(0).connect();
+    Rig rig = servers.get(0);
+    RawClient client = rig.connect();
     client.call("HELLO", "3");
     client.call("CLIENT", "MAINT_NOTIFICATIONS", "ON");
-    long droppedNanos = System.nanoTime();
     client.call("TB.DROP", "reviews:7");
     client.call("CLIENT", "SETINFO", "LIB-NAME", "Lettuce");
 
+    rig.time.advance(BOUND.minusMillis(1));
+    rig.afterTimersOf(Duration.ofMillis(700), () -> 0);
+    assertThat(client.call("PING")).isEqualTo("+PONG");
+    rig.time.advance(Duration.ofMillis(1));
     assertThat(client.read()).asString().contains("MOVING");
-    assertThat(Duration.ofNanos(System.nanoTime() - droppedNanos)).isGreaterThan(BOUND);
 
-    long crossedNanos = System.nanoTime();
-    assertThat(client.call("TB.DROP", "reviews:7")).isEqualTo("+OK");
-    assertThat(Duration.ofNanos(System.nanoTime() - crossedNanos)).isGreaterThan(BOUND);
+    client.send("TB.DROP reviews:7\r\n");
+    rig.afterTimersOf(Duration.ofMillis(200), () -> 0);
+    rig.time.advance(BOUND.minusMillis(1));
+    assertThat(rig.afterTimersOf(Duration.ofMillis(100), client.socket.getInputStream()::available))
+        .as("the reply to a drop that crossed the notification")
+        .isZero();
+    rig.time.advance(BOUND);
+    assertThat(client.read()).isEqualTo("+OK");
   }
 
   /** Starts a server that soon moves its clients to itself, and returns its port. */
