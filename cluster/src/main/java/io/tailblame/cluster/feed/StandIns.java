@@ -162,9 +162,13 @@ public final class StandIns {
     }
   }
 
+  /** Returns whether a feed's stand-ins read it in advance, which a lone candidate does not. */
   boolean readsAlways(String backend) {
     StandIn feed = feeds.get(backend);
-    return feed != null && feed.readsAlways();
+    return feed != null
+        && feed.readsAlways()
+        && joined != null
+        && joined.chosenFor(feed).size() > 1;
   }
 
   /** Returns the lanes to a feed's stand-ins, with the stand-in of this server's zone first. */

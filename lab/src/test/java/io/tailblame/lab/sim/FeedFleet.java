@@ -49,6 +49,7 @@ final class FeedFleet {
     final Set<Host> standIns = new HashSet<>();
     int mostStandIns;
     int resets;
+    volatile boolean stalled;
 
     /** The oldest evidence that a running server has had. */
     long oldestNanos;
@@ -209,6 +210,9 @@ final class FeedFleet {
     long startedNanos = process.nanos() + START_NANOS;
     long oldest = feed.keepsHistory ? 0 : startedNanos / WRITE_EVERY_NANOS;
     return since -> {
+      if (feed.stalled) {
+        return CompletableFuture.failedFuture(new IOException("the backend does not answer"));
+      }
       if (!node.hasPassword || process.nanos() < startedNanos) {
         return CompletableFuture.failedFuture(
             new IOException(node.hasPassword ? "the feed is starting" : "wrong password"));

@@ -149,6 +149,17 @@ class StandInsTest {
   }
 
   @Test
+  void aBackendsStallDoesNotMakeALoneServerStandInForRelaysThatAnswer() {
+    FeedFleet fleet = new FeedFleet(1, 2, 1, 1);
+    fleet.at(10, () -> fleet.feeds.forEach(feed -> feed.stalled = true));
+    fleet.at(13, () -> fleet.feeds.forEach(feed -> feed.stalled = false));
+
+    fleet.run(20);
+
+    assertThat(fleet.feeds).allMatch(feed -> feed.mostStandIns == 0 && feed.resets == 0);
+  }
+
+  @Test
   void serversOfAnEarlierReleaseAreNotChosen() {
     FeedFleet fleet = new FeedFleet(1, 2, 9, 3);
     fleet.servers.subList(2, 9).forEach(server -> server.ofEarlierRelease = true);
