@@ -1,6 +1,7 @@
 package io.tailblame.cluster.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -8,10 +9,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.tailblame.time.Clock;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,8 +27,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Names are looked up again every two seconds. A machine that a name no longer stands for keeps
  * its link, but is not dialled again. A failure is logged when its reason changes, not on each try.
+ * Dialers may share a {@link DialPace} for the tries after the first.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Timers check for closing, and are never cancelled.
+@SuppressWarnings("FutureReturnValueIgnored") // A listener needs no further handling.
 public final class Dialer implements Transport.Endpoint {
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
   private static final long FIRST_BACKOFF_MILLIS = 50;
@@ -40,6 +45,7 @@ public final class Dialer implements Transport.Endpoint {
   private final Map<InetSocketAddress, Target> targets = new HashMap<>();
   private Set<InetSocketAddress> wanted = Set.of();
   private volatile boolean closed;
+  private volatile @Nullable DialPace pace;
 
   Dialer(
       Network network,
@@ -71,6 +77,19 @@ public final class Dialer implements Transport.Endpoint {
     }
   }
 
+  /** Makes it wait its turn before it dials a machine again. */
+  public Dialer pacedBy(DialPace shared) {
+    pace = shared;
+    return this;
+  }
+
+  /** Dials at once each machine that it is waiting to dial again. */
+  public void hurry() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(() -> List.copyOf(targets.values()).forEach(Target::hurry));
+    }
+  }
+
   /** Closes the links soon, and dials no more. */
   @Override
   public void close() {
@@ -85,12 +104,14 @@ public final class Dialer implements Transport.Endpoint {
     private @Nullable Connection connection;
     private long backoffMillis = FIRST_BACKOFF_MILLIS;
     private String lastFailure = "";
+    private @Nullable Future<?> waiting;
 
     Target(InetSocketAddress machine) {
       this.machine = machine;
     }
 
     void connect() {
+      waiting = null;
       if (closed || !wanted.contains(machine)) {
         targets.remove(machine);
       } else if (network.security().allows(machine)) {
@@ -153,7 +174,19 @@ public final class Dialer implements Transport.Endpoint {
       backoffMillis =
           wasOpened ? FIRST_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
       long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
-      loop.schedule(this::connect, delayMillis, MILLISECONDS);
+      waiting = loop.schedule(this::awaitTurn, delayMillis, MILLISECONDS);
+    }
+
+    private void awaitTurn() {
+      DialPace shared = pace;
+      long nanos = shared == null ? 0 : shared.nanosToTurn(Clock.SYSTEM.nanos());
+      waiting = loop.schedule(this::connect, nanos, NANOSECONDS);
+    }
+
+    void hurry() {
+      if (waiting != null && waiting.cancel(false)) {
+        connect();
+      }
     }
 
     void hangUp() {

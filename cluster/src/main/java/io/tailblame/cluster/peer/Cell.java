@@ -405,7 +405,7 @@ public final class Cell implements AutoCloseable {
     private void welcome(PeerLink link, ByteBuf hello) {
       Address address = Wire.readAddress(hello);
       String itsCell = link.link.format() < Records.FORMAT ? seat.cell() : Wire.readText(hello);
-      membership.discover(link.peer.name, itsCell, address);
+      membership.hearFrom(link.peer.name, itsCell, address);
       router.identify(link, itsCell);
       for (PeerLink other : open.values()) {
         Address theirs = other.advertised;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.DialPace;
 import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * <p>Nobody says that a peer has left. It is dialled until it has been neither linked nor named for
  * ten minutes, so a fleet holds together, and takes a restarted server back, with no controller.
  * The operator's address for a peer wins over the one that the peer advertises.
+ *
+ * <p>Lost peers take turns to be dialled again. A peer that dials in, or that a peer has a link
+ * with, is dialled at once, and its answer names the rest of its cell.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -44,6 +48,7 @@ final class Membership {
   private final Map<String, Discovered> discovered = new HashMap<>();
   private final Set<String> seeded = new HashSet<>();
   private final List<Dialer> seeds = new ArrayList<>();
+  private final DialPace pace = new DialPace();
   private boolean closed;
   private boolean warned;
 
@@ -60,7 +65,10 @@ final class Membership {
     this.links = links;
     seedsByCell.forEach(
         (listing, addresses) ->
-            seeds.add(dialling.dial(addresses, Records.protocolOfSeeds(listing), new Seed())));
+            seeds.add(
+                dialling
+                    .dial(addresses, Records.protocolOfSeeds(listing), new Seed())
+                    .pacedBy(pace)));
   }
 
   synchronized void discover(String name, String cell, Address address) {
@@ -70,6 +78,7 @@ final class Membership {
     }
     if (known != null && known.address.equals(address) && known.cell.equals(cell)) {
       known.seenNanos = clock.nanos();
+
       return;
     }
     forget(name);
@@ -84,11 +93,20 @@ final class Membership {
     }
   }
 
+  /** Takes the word of a server that has just dialled in. */
+  synchronized void hearFrom(String name, String cell, Address address) {
+    discover(name, cell, address);
+    Discovered known = discovered.get(name);
+    if (known != null && known.open == 0) {
+      known.dialer.hurry();
+    }
+  }
+
   /** Takes a third server's word, which counts only where there is no better. */
   synchronized void hearOf(String name, String cell, Address address) {
     Discovered known = discovered.get(name);
     if (known == null || known.open == 0) {
-      discover(name, cell, address);
+      hearFrom(name, cell, address);
     }
   }
 
@@ -152,7 +170,7 @@ final class Membership {
     Discovered(String cell, Address address) {
       this.cell = cell;
       this.address = address;
-      this.dialer = dialling.dial(List.of(address), Records.protocol(cell), this);
+      this.dialer = dialling.dial(List.of(address), Records.protocol(cell), this).pacedBy(pace);
     }
 
     @Override

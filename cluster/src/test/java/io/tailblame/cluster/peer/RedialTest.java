@@ -1,0 +1,84 @@
+package io.tailblame.cluster.peer;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.Await;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.LinkHandler;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.time.Clock;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** How a server dials the peers that it has lost. Each of those hangs up at once. */
+class RedialTest {
+  @AutoClose private final Network network = new Network(Security.NONE, 1);
+  private final Membership membership =
+      new Membership(
+          "self",
+          Map.of(),
+          Clock.SYSTEM,
+          (addresses, protocol, handler) -> network.dial(addresses, protocol, "self", handler),
+          new LinkHandler() {
+            @Override
+            public void opened(Link link) {}
+
+            @Override
+            public void received(Link link, ByteBuf frame) {}
+
+            @Override
+            public void closed(Link link) {}
+          });
+  private final AtomicInteger dials = new AtomicInteger();
+
+  @Test
+  void manyLostPeersAreDialledAgainAtTenASecondInAll() {
+    long beganNanos = System.nanoTime();
+
+    lose(50);
+    Await.until("some have been dialled again", () -> dials.get() >= 50 + 24);
+
+    assertThat(NANOSECONDS.toMillis(System.nanoTime() - beganNanos)).isGreaterThan(1900);
+  }
+
+  @Test
+  void aLostPeerThatDialsInIsDialledAheadOfTheRest() {
+    lose(900);
+    Await.until("the rest are waiting their turns", () -> dials.get() >= 900 + 8);
+    AtomicInteger itsDials = new AtomicInteger();
+    Address address = hangingUp(itsDials);
+    membership.discover("back", "east", address);
+    Await.until("it has been dialled", () -> itsDials.get() == 1);
+
+    Await.until(
+        "it has been dialled again",
+        () -> {
+          membership.hearFrom("back", "east", address);
+          return itsDials.get() > 1;
+        });
+  }
+
+  private void lose(int peers) {
+    Address address = hangingUp(dials);
+    for (int peer = 0; peer < peers; peer++) {
+      membership.discover("s" + peer, "east", address);
+    }
+  }
+
+  private Address hangingUp(AtomicInteger count) {
+    return network
+        .bind(
+            Address.loopback(0),
+            channel -> {
+              count.incrementAndGet();
+              var unused = channel.close();
+            })
+        .address();
+  }
+}
