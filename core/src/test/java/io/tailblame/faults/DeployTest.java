@@ -66,6 +66,36 @@ class DeployTest {
   }
 
   @Test
+  void aLateNewcomerThatTakesNoEntriesHoldsUpNoEarlierOne() {
+    origin.paddingBytes = key -> 20_000;
+    start(64 << 20);
+    read("a", keys("k", 6000));
+    Server first = joinHalfKnowing("d");
+    time.pass(3 * SECOND);
+    long held = entriesOf(first);
+
+    joinHalfKnowing("e");
+    time.pass(SECOND);
+    first.pool.setMembers(cell.servers.keySet());
+    time.pass(2 * SECOND);
+
+    assertThat(held).isLessThan(700);
+    assertThat(entriesOf(first)).isGreaterThan(1100);
+  }
+
+  /** Starts an empty server that answers its peers' pings, but pulls from only one of them. */
+  private Server joinHalfKnowing(String name) {
+    Server newcomer = cell.start(name, 1, new ArenaStore(64 << 20).successor(), it -> it);
+    newcomer.pool.setMembers(List.of("c"));
+    NAMES.forEach(peer -> cell.servers.get(peer).pool.setMembers(cell.servers.keySet()));
+    return newcomer;
+  }
+
+  private long entriesOf(Server server) {
+    return server.engine.store().usage().get(origin.name).entries();
+  }
+
+  @Test
   void largeHotKeysOutlastARollingDeploy() {
     start(1 << 19);
     List<String> small = keys("k", 30_000);

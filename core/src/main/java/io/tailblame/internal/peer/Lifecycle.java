@@ -89,7 +89,7 @@ final class Lifecycle {
     Phase phase = members.self.phase;
     if (phase == Phase.SERVING) {
       enter(Phase.LEAVING, backends, nowNanos, dispatch);
-      rebalancer.beginHandover();
+      rebalancer.beginHandover(nowNanos);
     } else if (phase != Phase.LEAVING) {
       dispatch.later(() -> handedOver.complete(null));
     }

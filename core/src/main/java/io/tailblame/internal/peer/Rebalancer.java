@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.store.Scan;
 import io.tailblame.internal.store.Store;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * server is its cell's first holder, it hints to the {@linkplain Placement#keepers keepers} that
  * the key did not have at the last pass. Copies count, since one stands in for its key's home entry
  * after that home has crashed.
+ *
+ * <p>A pass goes at the pace of its slowest receiver, and starts from the top. So a newcomer that
+ * comes well after others gets a pass of its own, and does not set them back.
  */
 final class Rebalancer {
   /** A lost server is given this long to come back before its spares are made again elsewhere. */
@@ -29,6 +33,13 @@ final class Rebalancer {
   private static final int WINDOW_BYTES = 2 << 20;
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** A pass that is younger than this starts again for a newcomer. */
+  private static final long YOUNG_NANOS = SECONDS.toNanos(2);
+
+  /** Each pass walks the whole store, so with this many the youngest starts again too. */
+  private static final int MOST_PASSES = 3;
+
   private static final int SCANS_A_STEP = 8;
   private static final int ENTRIES_A_SCAN = 128;
 
@@ -53,9 +64,24 @@ final class Rebalancer {
    *
    * @param fillOnly whether it serves only newcomers. In a rolling deploy others are away
    *     meanwhile, and making their spares again would push out entries that have no other home.
+   * @param filling the run of each newcomer that it fills
    */
   private record Pass(
-      Layout goal, boolean fillOnly, Placement donors, Scan scan, Map<Peer, Transfer> transfers) {}
+      Layout goal,
+      boolean fillOnly,
+      Map<Peer, Long> filling,
+      Placement donors,
+      Scan scan,
+      Map<Peer, Transfer> transfers,
+      long beganNanos) {
+    boolean fills(Peer peer) {
+      return Long.valueOf(peer.run).equals(filling.get(peer));
+    }
+
+    boolean serves(Peer peer) {
+      return !fillOnly || fills(peer);
+    }
+  }
 
   private final Members members;
   private final Store store;
@@ -63,7 +89,7 @@ final class Rebalancer {
   private final Frame frame;
   private final Map<String, PooledBackend> backends = new HashMap<>();
   private @Nullable Layout reached;
-  private @Nullable Pass pass;
+  private final List<Pass> passes = new ArrayList<>();
   private Map<Peer, Long> lastRuns = Map.of();
   private long settledNanos;
 
@@ -82,7 +108,7 @@ final class Rebalancer {
   }
 
   boolean busy() {
-    return pass != null;
+    return !passes.isEmpty();
   }
 
   /**
@@ -106,37 +132,41 @@ final class Rebalancer {
     Layout wanted = layout();
     boolean newcomer = wanted.runs().keySet().stream().anyMatch(this::isLeftOut);
     // In a rolling deploy someone is always away, but nobody is lost.
-    if (pass != null || reached.covers(wanted) || !wanted.runs().equals(lastRuns)) {
+    if (busy() || reached.covers(wanted) || !wanted.runs().equals(lastRuns)) {
       settledNanos = nowNanos;
     }
     lastRuns = wanted.runs();
-    if (newcomer || nowNanos - settledNanos > REPAIR_DELAY_NANOS) {
-      beginPass(newcomer);
+    if (newcomer) {
+      passes.removeIf(pass -> !pass.fillOnly() || nowNanos - pass.beganNanos() < YOUNG_NANOS);
+      if (passes.size() == MOST_PASSES) {
+        passes.remove(MOST_PASSES - 1);
+      }
+      beginPass(true, nowNanos);
+    } else if (nowNanos - settledNanos > REPAIR_DELAY_NANOS) {
+      beginPass(false, nowNanos);
     }
   }
 
   private boolean isLeftOut(Peer peer) {
-    return !isFilled(peer)
-        && (pass == null || !Long.valueOf(peer.run).equals(pass.goal().runs().get(peer)));
+    return !isFilled(peer) && passes.stream().noneMatch(pass -> pass.fills(peer));
   }
 
   private boolean isFilled(Peer peer) {
     return peer == members.self || peer.filledRun == peer.run;
   }
 
-  void beginHandover() {
-    beginPass(false);
+  void beginHandover(long nowNanos) {
+    passes.clear();
+    beginPass(false, nowNanos);
   }
 
-  private void beginPass(boolean fillOnly) {
+  private void beginPass(boolean fillOnly, long nowNanos) {
+    Layout goal = layout();
+    Map<Peer, Long> filling = new LinkedHashMap<>(goal.runs());
+    filling.keySet().removeIf(peer -> !isLeftOut(peer));
     Placement donors = members.homes().cell.holders.only(this::isFilled);
-    pass =
-        new Pass(
-            layout(),
-            fillOnly,
-            donors,
-            fillOnly ? store.scan() : scanFor(layout()),
-            new LinkedHashMap<>());
+    Scan scan = fillOnly ? store.scan() : scanFor(goal);
+    passes.add(new Pass(goal, fillOnly, filling, donors, scan, new LinkedHashMap<>(), nowNanos));
   }
 
   /** Among the same servers, only a backend that now has more homes has anything to move. */
@@ -158,23 +188,25 @@ final class Rebalancer {
   }
 
   void pulled(Peer by, long nowNanos) {
-    Transfer transfer = pass == null ? null : pass.transfers().get(by);
-    if (transfer != null) {
-      transfer.pulled(nowNanos);
+    for (Pass pass : passes) {
+      Transfer transfer = pass.transfers().get(by);
+      if (transfer != null) {
+        transfer.pulled(nowNanos);
+      }
     }
   }
 
-  /** Does a fraction of a millisecond's work on the pass. */
+  /** Does a fraction of a millisecond's work on each pass. */
   void step(long nowNanos) {
-    Pass current = pass;
     Layout before = reached;
-    if (current == null || before == null) {
-      pass = null;
-      return;
-    }
+    passes.removeIf(pass -> before == null || step(pass, before, nowNanos));
+  }
+
+  /** Returns whether the pass has ended. */
+  private boolean step(Pass current, Layout before, long nowNanos) {
     Map<Peer, Transfer> transfers = current.transfers();
     Scan scan = current.scan();
-    transfers.keySet().removeIf(peer -> members.isGone(peer, nowNanos));
+    transfers.keySet().removeIf(peer -> members.isGone(peer, nowNanos) || !current.serves(peer));
     if (members.self.phase == Phase.LEAVING) {
       passOverStalled(transfers.values());
     }
@@ -185,9 +217,11 @@ final class Rebalancer {
       scan.next(ENTRIES_A_SCAN).forEach(entry -> offer(entry, current, before));
     }
     transfers.values().forEach(transfer -> transfer.send(scan.done(), network, frame, nowNanos));
-    if (scan.done() && transfers.values().stream().allMatch(Transfer::done)) {
+    boolean ended = scan.done() && transfers.values().stream().allMatch(Transfer::done);
+    if (ended) {
       finish(current, before);
     }
+    return ended;
   }
 
   /** A server that leaves has little time, which one peer must not spend for the others. */
@@ -239,7 +273,7 @@ final class Rebalancer {
   }
 
   private void hint(Peer to, Scan.Entry entry, PooledBackend backend, int uses, Pass current) {
-    if (to != members.self) {
+    if (to != members.self && current.serves(to)) {
       current
           .transfers()
           .computeIfAbsent(to, this::newTransfer)
@@ -259,14 +293,13 @@ final class Rebalancer {
 
   private void finish(Pass done, Layout before) {
     Layout goal = done.goal();
-    pass = null;
     if (!done.fillOnly()) {
       // Spares stay when a count falls, so one that rises again needs no pass.
       Map<String, Integer> counts = new HashMap<>(goal.counts());
       counts.replaceAll((backend, count) -> Math.max(count, before.count(backend)));
       reached = new Layout(goal.homes(), goal.runs(), counts);
     }
-    goal.runs()
+    done.filling()
         .forEach(
             (peer, run) -> {
               if (!isFilled(peer)) {
