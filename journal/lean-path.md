@@ -1,7 +1,5 @@
 # Where does a lookup's processor time go?
 
-This is open. It has the profile that the next design must answer.
-
 ## The measurement
 
 Six sidecars in three zones took 250 pages a second each, with a tenth of `peak.yaml`'s keys and 6% misses. They shared six cores of a busy machine. A sampling profiler ran for 15 s: on four servers for time, and on two for allocation.
@@ -33,9 +31,33 @@ A page took about 630 µs and allocated 60 KB.
 ## What it shows
 
 **The profile is flat.** No method of ours takes over 1.5%, and the heaviest are loads that wait for memory. So no handful of local changes can halve the time: at this rate the processor's caches are cold, and each object on the way is one more wait.
-The changes that can are those that shorten the whole way.
 
-1. A value from a peer is copied four times: from the socket to the heap, to the store, to the reply, and to the socket. It could go from the read buffer to the store and the reply.
-2. A miss is a `Search` with an `Ask`, a `Need`, an `Outcome`, several `Evidenced` and a lambda in a `Dispatch`. [Its fields are few and fixed](kinds-of-page.md#the-whole-path-of-a-miss), so they can be rows of a table that the loop owns.
-3. A hit makes three objects, which a cursor over the request's bytes would not need.
-4. Reports can be built in place.
+## What was tried
+
+Each row ran within one fleet of twelve sidecars in three zones, at 300 pages a second each, on six busy cores. Groups of three or six servers had different builds. Twins agreed to about 3%.
+
+| change | the loop's time, against the unchanged servers |
+| --- | --- |
+| No consolidation of flushes on peers' links | 1.03 |
+| That, and buffers that each loop keeps for its reads and frames | 0.98, 0.99 |
+| That, and writing straight to the socket, past Netty's pipeline | 1.01 |
+| Netty's pooled allocator, with no checks of access or bounds | 1.02 |
+| The serial collector with 8 MB young, so that allocation touches less memory | 1.01 |
+| The JVM's usual inlining and trap limits | 0.93, for four times the compiling |
+
+The profile gave Netty 13%, and we expected to win half of that. **None of it came back.** The likely reason is that a waking pays for each line of code that it is the first to touch. The sidecar and the backends' links still used the same Netty code, so sparing the peers' links only moved the wait.
+By the same reasoning we did not move asks and searches into tables, or stop copying peers' values to the heap. The copy is 0.5% of the time, and the two trials of allocation found nothing to gain.
+
+What does count is how often a server wakes, and how many messages it handles. A send costs 12 µs in the kernel, a receive 4, and a waking about 40, before any of our code runs cold.
+
+| `peak.yaml --zones 3`, JSON values, 40 servers on 32 idle cores | µs a lookup | p50, p99 ms | bytes a lookup between peers; zones |
+| --- | --- | --- | --- |
+| 0.8.0, three runs between the others | 30.3, 30.1, 30.5 | 12.4 to 12.7, 23.1 to 23.9 | 550; 102 |
+| [Straight to the fleet home](straight-to-the-fleet-home.md), and [every small copy](reach.md#small-copies-whenever-a-server-is-busy) | 30.2 | 10.0, 22.4 | 431; 131 |
+| **Those, and ticks that grow from 1,800 requests a second** | 22.9 | 11.1, 23.4 | 436; 134 |
+| Those, from 1,200 | 23.3 | 14.1, 27.6 | 432; 131 |
+
+Each of our rows is one run. The backends' own time, which should not move, was 11% and 8% lower in the last two, so part of that gain is the machine's.
+The saved hops bought latency and no processor time, and the longer ticks spend half of that latency on time. A server with a hub keeps the shorter ticks, since the hub's own tick already adds to its pages.
+
+`INFO` took 5 ms of the loop, or 2% for a caller that asks each second, since it measured every miss curve. It no longer does.

@@ -21,6 +21,9 @@ final class TickChoice {
   /** With more requests than this in a review, four a millisecond, ticks grow in proportion. */
   private static final long MANY_REQUESTS = 1000;
 
+  /** The same with no hub, when each request is a write, and no hub's ticks add to a page. */
+  private static final long MANY_DIRECT_REQUESTS = 450;
+
   private static final double HUB_WORKS = 0.85;
 
   private static final long LONG_PAGE_NANOS = 4 * TICK_NANOS;
@@ -50,7 +53,7 @@ final class TickChoice {
    *
    * @param worked the part of that time for which the loop worked, if it was ticking
    */
-  long review(long requests, long forwards, double worked) {
+  long review(long requests, long forwards, double worked, boolean hasHub) {
     long balance = longPagesLessShort.applyAsLong(LONG_PAGE_NANOS);
     boolean mostlyLong = balance > lastBalance;
     lastBalance = balance;
@@ -64,7 +67,7 @@ final class TickChoice {
     if (requests < HubChoice.MIN_REQUESTS || !mostlyLong || largeAnswers) {
       return 0;
     }
-    long fittingNanos = TICK_NANOS * requests / MANY_REQUESTS;
+    long fittingNanos = TICK_NANOS * requests / (hasHub ? MANY_REQUESTS : MANY_DIRECT_REQUESTS);
     return Math.max(TICK_NANOS, Math.min(LONGEST_TICK_NANOS, fittingNanos));
   }
 }

@@ -13,56 +13,63 @@ class TickChoiceTest {
   @Test
   void aBusyServerTicksOnlyWhileMostOfItsLatestPagesAreLong() {
     finishPages(10_000, 6);
-    assertThat(ticks.review(1000, 0, 0.3)).isEqualTo(TickChoice.TICK_NANOS);
+    assertThat(ticks.review(1000, 0, 0.3, true)).isEqualTo(TickChoice.TICK_NANOS);
 
     finishPages(40, 6);
     finishPages(60, 3);
-    assertThat(ticks.review(1000, 0, 0.3)).isZero();
+    assertThat(ticks.review(1000, 0, 0.3, true)).isZero();
   }
 
   @Test
   void aVeryBusyServerLengthensItsTicksToALimitAndShortensThemAtOnce() {
     finishPages(100, 6);
-    assertThat(ticks.review(2000, 0, 0.5)).isEqualTo(MILLISECONDS.toNanos(2));
+    assertThat(ticks.review(2000, 0, 0.5, true)).isEqualTo(MILLISECONDS.toNanos(2));
 
     finishPages(100, 6);
-    assertThat(ticks.review(50_000, 0, 0.5)).isEqualTo(MILLISECONDS.toNanos(3));
+    assertThat(ticks.review(50_000, 0, 0.5, true)).isEqualTo(MILLISECONDS.toNanos(3));
 
     finishPages(100, 6);
-    assertThat(ticks.review(500, 0, 0.5)).isEqualTo(TickChoice.TICK_NANOS);
+    assertThat(ticks.review(500, 0, 0.5, true)).isEqualTo(TickChoice.TICK_NANOS);
+  }
+
+  @Test
+  void aServerWithNoHubLengthensItsTicksSooner() {
+    finishPages(100, 6);
+
+    assertThat(ticks.review(900, 0, 0.3, false)).isEqualTo(MILLISECONDS.toNanos(2));
   }
 
   @Test
   void aServerWhosePeersSendLargeValuesDoesNotTick() {
     finishPages(100, 6);
     ticks.answered(1000 * 9000);
-    assertThat(ticks.review(1000, 0, 0.3)).isZero();
+    assertThat(ticks.review(1000, 0, 0.3, true)).isZero();
 
     finishPages(100, 6);
     ticks.answered(1000 * 4000);
-    assertThat(ticks.review(1000, 0, 0.3)).isEqualTo(TickChoice.TICK_NANOS);
+    assertThat(ticks.review(1000, 0, 0.3, true)).isEqualTo(TickChoice.TICK_NANOS);
   }
 
   @Test
   void aQuietServerAnswersEachEventAsItComes() {
     finishPages(10, 50);
 
-    assertThat(ticks.review(100, 100, 0.3)).isZero();
+    assertThat(ticks.review(100, 100, 0.3, true)).isZero();
   }
 
   @Test
   void aBusyHubTicksThoughItHasNoPages() {
-    assertThat(ticks.review(0, 10_000, 0.3)).isEqualTo(TickChoice.HUB_TICK_NANOS);
+    assertThat(ticks.review(0, 10_000, 0.3, true)).isEqualTo(TickChoice.HUB_TICK_NANOS);
   }
 
   @Test
   void aHubThatGetsNoRestLengthensItsTicksToALimit() {
     for (int i = 0; i < 10; i++) {
-      var unused = ticks.review(0, 10_000, 1);
+      var unused = ticks.review(0, 10_000, 1, true);
     }
 
-    assertThat(ticks.review(0, 10_000, 1)).isEqualTo(MILLISECONDS.toNanos(3));
-    assertThat(ticks.review(0, 10_000, 0.3)).isEqualTo(TickChoice.HUB_TICK_NANOS);
+    assertThat(ticks.review(0, 10_000, 1, true)).isEqualTo(MILLISECONDS.toNanos(3));
+    assertThat(ticks.review(0, 10_000, 0.3, true)).isEqualTo(TickChoice.HUB_TICK_NANOS);
   }
 
   private void finishPages(int count, long millis) {
