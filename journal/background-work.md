@@ -22,3 +22,15 @@ on values that no dictionary could help. At a steady 4,800 pages a second, a win
 - **Nice 19.** The trainer maps and unmaps megabytes, under a lock that the loops' page faults may need.
 
 The timers run on the thread that gave the last sample, if that is an event loop, and otherwise on the timer thread. The kernel favours a thread that mostly sleeps, so the timer thread may see less lateness than the pages do.
+
+## Packing for space
+
+With JSON values, eight servers at 1,000 pages a second each spent a sixth of their time in zstd once space was short. That comes on at once in the whole fleet, and three runs of four then had 2.6 to 3.4% slow pages, on a busy machine.
+
+| tried within one fleet, four servers each | the loop's µs a page, without and with |
+| --- | --- |
+| A busy server leaves plain the values of a backend that has under one reuse for three fetches | 441, 437; 501, 496. No backend of that workload was so poor, so the rule never applied. |
+| The hand spares entries that are in use and have had 20 uses, and a home entry is left plain after 8 hits, not 32 | 492, 482, with as much unpacking as before |
+
+Neither was kept. Packing `ads` costs about 15 µs a fetch, and a fetch that it saves costs 60 to 100 µs here besides the backend's work. So it roughly pays, unless pages need that time now.
+Packing for space therefore pauses while the loop is later than the gate's target, and the hand packs those entries afterwards. Its gain by itself has not been timed.

@@ -126,7 +126,7 @@ public final class Engine implements AutoCloseable {
     this.confirmer = new DropConfirmer(disks, this::askToKeepDrops, scheduler);
     this.store = store;
     this.deadlines = deadlines;
-    this.repacker = new Repacker(compressor, scheduler);
+    this.repacker = new Repacker(compressor, scheduler, () -> gate.isLate(scheduler.nanos()));
     this.scheduler = scheduler;
     this.sendTimers = scheduler;
     this.seed = seed;

@@ -151,6 +151,11 @@ public final class ProcessorGate {
     return lateNanos.get();
   }
 
+  /** Returns whether pages are arriving at a loop that is later than its target. */
+  boolean isLate(long nowNanos) {
+    return lateNanos.get() > TARGET_NANOS && nowNanos - sampledNanos < MEMORY_NANOS;
+  }
+
   /** Counts a round that has sent its misses, and returns the count to lower when they end. */
   AtomicInteger enter() {
     AtomicInteger cohort = newerCohort;

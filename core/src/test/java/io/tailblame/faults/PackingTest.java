@@ -118,6 +118,29 @@ class PackingTest {
   }
 
   @Test
+  void packingForSpacePausesWhilePagesMeetALateLoop() {
+    origin.paddingBytes = key -> SMALL_BYTES;
+    Server server = cell.start("a", each -> each.withPooled(false));
+    int keys = 2 * CAPACITY_BYTES / SMALL_BYTES;
+    IntStream.range(0, 3).forEach(pass -> readKeys(server, 0, keys));
+    for (int stall = 0; stall < 20; stall++) {
+      var unused = server.engine.gate().isOpen(server.host.nanos());
+      server.host.pause();
+      time.pass(40 * MS);
+      server.host.resume(cell.random);
+      time.pass(MS);
+    }
+    long packedBytes = count(server, Counter.BYTES_BEFORE_PACKING);
+
+    readKeys(server, keys, keys + 5);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isEqualTo(packedBytes);
+
+    time.pass(SECOND);
+    readKeys(server, keys + 5, keys + 10);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isGreaterThan(packedBytes);
+  }
+
+  @Test
   void valuesThatAreQuickerToFetchThanToPackAreEvictedInstead() {
     Source free = batch -> batch.answer(0, origin.value(batch.keys().get(0).toString()));
     Server server =

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *       packed in the background when a peer asks for it.
  *   <li>To save space, during a {@link Shortage}, unless it is {@linkplain FetchCost quicker to
  *       fetch again}. The store's {@linkplain Partition#nextPlain hand} then finds the plain home
- *       entries, for as long as the store stays tight.
+ *       entries, for as long as the store stays tight. Both pause while pages wait for processor
+ *       time, and the hand makes up for that afterwards.
  * </ul>
  *
  * <p>Now and then, a hit that had to unpack its entry leaves it plain. So an entry is mostly plain
@@ -107,7 +108,7 @@ public final class Packer {
   }
 
   private boolean needsSpace() {
-    return repacker.isShortOfSpace() && gainsFromSpace();
+    return repacker.isShortOfSpace() && gainsFromSpace() && !repacker.shortOfTime.getAsBoolean();
   }
 
   private boolean gainsFromSpace() {

@@ -7,6 +7,7 @@ import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Does one server's packing in the background. The backends take turns, in slices of about half a
@@ -30,6 +31,7 @@ public final class Repacker {
   final Compressor compressor;
   final Scheduler scheduler;
   final TrainingTurns trainings;
+  final BooleanSupplier shortOfTime;
 
   /** Guarded by this. */
   final Shortage shortage = new Shortage();
@@ -41,7 +43,9 @@ public final class Repacker {
   private volatile boolean behind;
   private volatile boolean shortOfSpace;
 
-  public Repacker(Compressor compressor, Scheduler scheduler) {
+  /** Takes what tells whether the server's pages are waiting for processor time. */
+  public Repacker(Compressor compressor, Scheduler scheduler, BooleanSupplier shortOfTime) {
+    this.shortOfTime = shortOfTime;
     this.compressor = compressor;
     this.scheduler = scheduler;
     this.trainings = new TrainingTurns(scheduler);

@@ -98,7 +98,8 @@ class FreshnessInterleavingTest {
   }
 
   private static final Packer PACKER =
-      new Packer(new Repacker(ZstdCompressor.INSTANCE, null), new OneEntry(), RECORDER);
+      new Packer(
+          new Repacker(ZstdCompressor.INSTANCE, null, () -> false), new OneEntry(), RECORDER);
 
   private static final class Cache {
     private long nowNanos;

@@ -38,7 +38,7 @@ class FreshnessTest {
           /* hasFeed= */ true,
           interruptedAtTheLastChange(),
           /* onDisk= */ null,
-          new Packer(new Repacker(ZstdCompressor.INSTANCE, null), partition, recorder),
+          new Packer(new Repacker(ZstdCompressor.INSTANCE, null, () -> false), partition, recorder),
           keys -> {},
           recorder,
           new EntryListener() {},
