@@ -1,6 +1,6 @@
 # What does a miss cost, beside the backend's usual client?
 
-The aim is under twice that client's processor time. It is met in most shapes at HTTP and gRPC services, and missed at databases. PostgreSQL is furthest from it. [The last section](#the-figures-of-070) has the current figures.
+The aim is under twice that client's processor time. It is met in most shapes at HTTP and gRPC services, and missed at databases. PostgreSQL is furthest from it. [The last section](#keeping-postgresqls-plan) has the current figures for databases, and [the one before](#the-figures-of-070) has the rest.
 
 The earlier timing called bare sources. `scripts/time-sources` times whole misses as users make them, storing included, so its ratios are higher: a small MySQL miss is up to 7 times JDBC in the sidecar, not 4.5.
 
@@ -163,3 +163,70 @@ Three cores gave PostgreSQL ratios of 10.5 to 30 at `d49c0a1a` too, so the set-u
 | redis-cluster | 100,000 B | 10 | 8 | 83.6 | 107.6 (1.3) | 204.8 (2.4) | 183.4 (2.2) | 86.4 | 0 |
 | redis-cluster | 100,000 B | 1 | 8 | 90.1 | 126.4 (1.4) | 175.1 (1.9) | 210.6 (2.3) | 94.4 | 0 |
 | redis-cluster | 100,000 B | 1 | 1 | 88.0 | 175.0 (2.0) | 180.7 (2.1) | 302.2 (3.4) | 112.7 | 0 |
+
+## Keeping PostgreSQL's plan
+
+The aim for a small miss at a database was three times JDBC's time. **It is missed**, at 4.1 to 8.2 times for PostgreSQL and 3.2 to 6.7 for MariaDB. PostgreSQL's own time for a miss fell to between a third and three fifths.
+
+**Method.** One JVM ran JDBC, JDBC behind a thread pool, and each version of the embedded cache in a class loader of its own. They took turns in laps of 0.4 s, on 400,000 values of 100 B, and every answer's key and length were checked. The database shared the two cores, and the machine's load was 50 to 105. Figures are µs of processor time a key: the median of five laps, with the range. The cache of 16 MB was full, so each miss also evicts. The sidecar was not timed again.
+
+**The bottleneck was in the database.** The earlier ratios leave it out, but it worked 339 µs for a lone miss where JDBC's query took 17. These are the parts of one fetch, sent by a bare JDBC client, in two runs:
+
+| the transaction | client | PostgreSQL |
+| --- | --- | --- |
+| As it was, with nothing of the user's prepared | 34, 28 | 286, 251 |
+| All prepared | 16, 17 | 54, 61 |
+| The same, with the limits and the session's check in one statement | 18, 18 | 62, 63 |
+| The same, with no check of the session | 14, 14 | 36, 42 |
+| A plain prepared query | 14, 12 | 16, 14 |
+
+So planning was the cost, and the proofs were cheap. But a kept plan [had given wrong answers](bugs/fresh-read-misses-write-behind-immutable.md).
+
+| option | result |
+| --- | --- |
+| Keep a plan only where nothing can be folded into it | Not built. It needs a rule for each way in which a plan goes stale, and would cover only `table:` sources. |
+| Keep it for a time, as before | That is the old bug: a fresh read misses a write. |
+| **Keep it for 100 ms, and date its values by when it was made** | **Chosen.** A plan is a lagging copy, and the engine already knows those from replicas. A fresh read, a refresh and a retry allow no age, and are planned afresh. A fetch whose catalog sum differs from its plan's is not renewed. |
+| Renew it with `DISCARD PLANS` | Not built. That also discards the catalog sum's plan, which is dearer than the query's. |
+| `PREPARE` and `EXECUTE` in SQL | Not built. The rows would go through a store that can spill to disk, and after an error the name may or may not exist. |
+
+The session forces custom plans, for the sake of the user's functions. So the kept query has no parameters, and reads its keys from a setting of its transaction. A connection keeps a plan only while batches come under 50 ms apart, and never behind a pooler. An entry that no feed renews ends up to 100 ms sooner.
+
+**This change alone**, against the commit before it:
+
+| PostgreSQL's feed | keys, callers | cache, before | cache, after | database, before | database, after |
+| --- | --- | --- | --- | --- | --- |
+| None | 10, 8 | 18.9 (17.6-19.7) | 13.4 (11.7-17.4) | 21 | 12 |
+| None | 1, 8 | 74 (64-79) | 45 (34-69) | 132 | 47 |
+| None | 1, 1 | 124 (118-134) | 84 (58-102) | 351 | 130 |
+| Its own change table, three laps | 10, 8 | 17.0 (15.3-17.3) | **20.5** (13.8-21.1) | 32 | 30 |
+| The same | 1, 8 | 111 (110-133) | 74 (73-75) | 406 | 201 |
+| The same | 1, 1 | 258 (229-266) | 177 (146-198) | 926 | 535 |
+
+With a source's own feed, what is left in the database is probably the catalog sum, which was not timed alone.
+A separate change table now has [a check in each fetch](bugs/undone-policy-stays-cached.md) too. There the database's time in the three shapes went from 19, 165 and 592 to 12, 63 and 206 with the kept plan alone. In a later run it went from 26, 184 and 549 to 25, 165 and 384 with both, so that check takes back most of the gain. Behind a pooler the check is planned each time, which was not timed.
+
+**Against 0.8.0**, with no feed. The ratio to JDBC is in the last brackets:
+
+| database | keys, callers | JDBC | on another thread | 0.8.0 | now | database: JDBC, 0.8.0, now |
+| --- | --- | --- | --- | --- | --- | --- |
+| PostgreSQL | 10, 8 | 1.7 | 3.7 (2.1) | 16.9 (15.5-18.8) (9.8) | 14.2 (10.0-16.1) (8.2) | 3.5, 21, 12 |
+| PostgreSQL | 1, 8 | 12.5 | 31 (2.5) | 77 (60-89) (6.2) | 52 (43-55) (4.1) | 20, 169, 61 |
+| PostgreSQL | 1, 1 | 14.1 | 25 (1.8) | 122 (106-135) (8.7) | 72 (51-95) (5.1) | 17, 339, 115 |
+| MariaDB | 10, 8 | 1.9 | 2.8 (1.5) | 13.2 (9.0-14.9) (6.9) | 12.8 (9.5-13.4) (6.7) | 5.1, 12, 11 |
+| MariaDB | 1, 8 | 15.2 | 25 (1.6) | 43 (39-51) (2.8) | 49 (37-54) (3.2) | 29, 53, 56 |
+| MariaDB | 1, 1 | 13.0 | 24 (1.8) | 53 (45-58) (4.1) | 53 (45-70) (4.1) | 17, 60, 68 |
+
+Nothing was changed for MariaDB, so its rows show the noise.
+
+**What is left**, from async-profiler, as shares of the cache's process:
+
+| % | PostgreSQL, one key | PostgreSQL, ten keys | MariaDB, one key | MariaDB, ten keys |
+| --- | --- | --- | --- | --- |
+| The driver's call, with its socket | 28 | 14 | 29 | 14 |
+| The source's own code around that call | 7 | 10 | 10 | 12 |
+| The engine's taking of the answers: storing, evicting, waking the caller | 16 | 39 | 12 | 39 |
+| The caller's thread: the page, the lookups, parking | 28 | 29 | 28 | 26 |
+| The fetch thread's rest, timers and looks for a failover | 21 | 8 | 21 | 9 |
+
+A source whose own code cost nothing would save a tenth. The hand-off alone is 1.5 to 2.7 times JDBC, and with ten keys two thirds of the time is the engine's. Three times JDBC therefore needs a leaner engine, and for one key no hand-off, which means clients of our own that do not block.

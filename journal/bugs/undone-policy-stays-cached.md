@@ -17,7 +17,7 @@ A separate feed also renews nothing that was fetched once its evidence was 2 s o
 
 This fix too first passed its tests and missed the real case, since a paired source is given no position. `Batch.feedPosition` now gives it, and the tests pair their source.
 
-With no policy and nothing hidden, the list is empty and nothing waits. Otherwise the first fetches of each epoch, for about one round, are fetched once more. A table that only a function reads is not listed.
+With no policy and nothing hidden, the list is empty and nothing waits. Otherwise the first fetches of each epoch, for about one round, are fetched once more. A table that only a function reads is not listed. The list costs PostgreSQL [about 0.1 to 0.2 ms a fetch](../miss-cost.md#keeping-postgresqls-plan).
 
 **Open, for an HTTP service or a loader.** A separate feed with a table owner's rights cannot know the rest. Take two histories between the same two looks. In one, a policy or a hiding table is made and dropped, and the source reads under it. In the other, nothing happens.
 The catalog, the change table and the source's later answers are the same in both, and a separate feed sees nothing else.
