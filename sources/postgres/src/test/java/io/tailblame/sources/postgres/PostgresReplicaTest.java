@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.Forwarder;
-import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
-import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -41,28 +42,51 @@ class PostgresReplicaTest implements ReplicaContract {
     replica.sql("SELECT pg_promote()");
     replica.sql("UPDATE p SET v = 'of another history'; SELECT pg_switch_wal()");
 
-    assertThat(Outcomes.of("1").allowing(Duration.ofHours(1)).from(source)).containsExactly("old");
+    assertThat(ReplicaContract.afterALull("1").allowing(Duration.ofHours(1)).from(source))
+        .containsExactly("old");
   }
 
   @Test
-  @ExpectedToFail("asking the primary too would give the key two fetches at once")
-  void aLookupWhoseReplicaFreezesIsServedByThePrimary() throws IOException {
+  @ExpectedToFail(
+      value = "asking the primary too would give the key two fetches at once",
+      withExceptions = AssertionError.class)
+  void aLookupWhoseReplicaFreezesIsServedByThePrimary() throws Exception {
     try (Forwarder route = new Forwarder(replica);
+        Connection atReplica = replica.connect();
         OpenSource routed =
             PostgresBackend.at(db.url())
                 .user("cache")
-                .query(Shop.QUERY)
+                .query("SELECT id, v FROM p, pg_advisory_xact_lock_shared(7) WHERE id = ANY(?)")
                 .replica(replica.url().replace(":" + replica.port(), ":" + route.port()))
                 .openSource();
         TestCache cache = new TestCache(routed, since -> new CompletableFuture<>())) {
-      eventually()
-          .until(
-              () -> Outcomes.of("1").allowing(Duration.ofSeconds(1)).from(routed),
-              List.of("behind: old")::equals);
+      Jdbc.execute(atReplica, "SELECT pg_advisory_lock(7)");
+      CompletableFuture<String> lookup = lookupThatWaitsAt(atReplica, cache);
       route.silenceOpenConnections();
 
-      assertThat(cache.tryGet("2")).isEqualTo("old");
+      assertThat(lookup.get()).isEqualTo("old");
     }
+  }
+
+  /** Looks a key up until a lookup's query is seen to wait for the replica's lock. */
+  private static CompletableFuture<String> lookupThatWaitsAt(
+      Connection atReplica, TestCache cache) {
+    var lookup = new AtomicReference<>(CompletableFuture.completedFuture("old"));
+    eventually()
+        .until(
+            () -> {
+              if (lookup.get().isDone() && !isWaitedAt(atReplica)) {
+                lookup.set(
+                    CompletableFuture.supplyAsync(
+                        () -> cache.tryGet("2"), task -> new Thread(task).start()));
+              }
+              return isWaitedAt(atReplica);
+            });
+    return lookup.get();
+  }
+
+  private static boolean isWaitedAt(Connection atReplica) throws SQLException {
+    return !Jdbc.rows(atReplica, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Position;
@@ -49,7 +50,16 @@ public interface ReplicaContract {
   }
 
   private static Outcomes lenient(String key) {
-    return Outcomes.of(key).allowing(Duration.ofMillis(1490));
+    return afterALull(key).allowing(Duration.ofMillis(1490));
+  }
+
+  /**
+   * Returns a batch that only a replica can answer from behind. A primary may do so from a plan
+   * that it has kept, but only while its batches come close together.
+   */
+  static Outcomes afterALull(String key) {
+    await().pollDelay(Duration.ofMillis(60)).until(() -> true);
+    return Outcomes.of(key);
   }
 
   @Test
