@@ -1,0 +1,90 @@
+# The second tier's storage
+
+This entry is about how values are kept on an SSD. [Another](disk-tier.md) is about what the engine does with them.
+
+## The problem
+
+The engine needs four things that an ordinary store does not give together:
+
+- A change from a feed must remove a key with no I/O. There can be 50,000 a second, mostly of keys that the disk does not have.
+- After a power cut, the feed's recorded position must never be ahead of the removals.
+- No caller may wait for a disk that hangs.
+- Writes must keep to a budget, and reads must cost little processor time.
+
+## A library, or a log
+
+I ran RocksDB 10.1 beside the log, with direct I/O, Bloom filters, no compression and no write-ahead log. Each store took 512 MB of values and then twice as many rewrites. RocksDB's reads block, so they went through a pool of eight threads.
+Only the log encrypts. Times are processor microseconds for the whole process, with the hand-off back to the caller. They are from three cores of a virtual machine whose load average was 40 to 80, in three alternating runs.
+
+| a read | 4 KB, 32 deep | 4 KB, 2,000 a second in fives | 20 KB, 32 deep | 20 KB, 2,000 a second in fives |
+| --- | --- | --- | --- | --- |
+| fio, libaio | 6.4 to 6.9 | 24 to 34 | 8.6 to 9.5 | 20 to 26 |
+| fio, io_uring | 6.1 to 6.8 | | 8.4 to 8.9 | |
+| **The log, with the kernel's asynchronous reads** | 15 to 16 | 45 to 53 | 24 to 27 | 62 to 75 |
+| The log, with a pool | 27 to 32 | 83 to 105 | 43 to 52 | 105 to 162 |
+| RocksDB | 33 | 105 to 128 | 43 to 53 | 115 to 208 |
+| RocksDB with blob files | 29 to 35 | 88 to 122 | 56 to 78 | 142 to 180 |
+| memcached's extstore, with its network | | 72 to 82 | | 89 to 94 |
+
+Extstore reads through the page cache, so its file was evicted before each run. At 2,000 a second, the log's median read took 0.17 to 0.20 ms for 4 KB and 0.24 to 0.30 ms for 20 KB. fio's took 0.12 to 0.17 ms.
+
+RocksDB wrote 1.9 to 2.2 bytes for each byte, or 1.10 to 1.15 with blob files. The log writes 1.01 for values of 20 KB, 1.06 for 2 KB and 1.38 for 400 B, before it carries any value forward.
+RocksDB would also need an index beside it to skip the removals of absent keys. Its Java binding has no encryption, and it cannot run on a seeded drive in virtual time. So I chose the log.
+
+## Reads
+
+The pool's cost is its wake-ups. With Linux's `io_submit`, the caller starts the read itself and one thread takes all the results. That alone halves the cost, as the table shows.
+
+I had expected to use io_uring. fio found it no cheaper than the older calls, and containers' default seccomp profiles forbid it, so it was not built.
+The pool remains for values over about 60 KB, for other systems, and for any read that the kernel could not start without waiting.
+
+One wait is left. The file system may have to read its own map of the file's blocks as a read starts, and `RWF_NOWAIT` does not cover that everywhere. The map is small, since the file is allocated in one call, and every read keeps it in memory.
+
+### In a whole server
+
+The aim was 1.25 times the processor time, with 5% of lookups read from disk. **It is missed.** One server took 300 pages a second, each of 50 values of 20 KB:
+
+| | µs a lookup, in the order run |
+| --- | --- |
+| 512 MB, so that all is in memory | 14.2, 12.7, 13.8, 14.0 |
+| 258 MB and a disk, which answers 5.0% | 21.5, 23.6, 27.5, 23.5 |
+| 258 MB and no disk, fetching 3.7% from a backend of 2 ms | 19.4 |
+
+That is 1.5 to 2.0 times a server with enough memory, and 1.2 times a server that fetches instead. My estimate from the first table had been 1.25, and it left out what any miss costs.
+Nine pages in ten now have a miss, so they cannot be answered in one pass, and each value that is read must displace another in memory.
+
+A profile put the disk's own part at about 80 µs a read, or 4 µs a lookup. Of the 80, about 20 start the read, 20 wake the thread, 15 copy and decrypt, and 12 store the value.
+Two things were not tried. A page's reads could start in one call, and the event loop could take the results itself through an eventfd. They might save 30 of the 80, which would still miss the aim.
+
+## The format
+
+| choice | why |
+| --- | --- |
+| Summaries grow from a region's start, and values from its end | Recovery reads one run of bytes for each region. With a summary before each batch, a thousand syncs a second would leave millions of summaries to chase. |
+| A summary's last block is written again with each frame | A sync then uses about 50 B of the log, and not 4 KB. |
+| A sync also writes an anchor, at the cost of a second flush | Otherwise damage to the last frames looks like a torn write, and a confirmed drop comes undone. A sync takes 0.7 to 1.0 ms, and 2 to 4.5 ms at p99. |
+| Any damage to a summary or the anchor empties the disk | I first meant to keep what was newer than the damage. But a value that was carried forward can be newer than a lost note that ends it. Summaries are 0.2% of a disk of 20 KB values. |
+| Each frame is sealed in the context of the tag before it | No frame of an earlier lap, or of the history that a rollback left, can join the log. Sequence numbers would repeat after a rollback. |
+| Random nonces, and a new key for each use of a region | A counter repeats after a crash or a copy. A record that an earlier process left in the same place also fails to open. |
+| The log keeps notes alive itself | The caller need not know when the log wraps, or when a failure has discarded it. |
+
+A removal is logged only if the index has the key. My first plan for freeing a region cleared its slots and then moved the tail. A change between those steps would have logged nothing, and a power cut would have brought the value back.
+So the slots stay until the anchor with the new tail is durable. For the same reason, a full index logs each value that it displaces.
+
+I wrongly feared that recovery could split other pages of a full index than the running process had, and so displace values. I added a rule against that, and then could not make its test fail. Each displacement is in the log before its put, so recovery never needs a split that was not made. The rule is gone.
+
+## Recovery
+
+`./tailblame micro disk DIRECTORY --size SIZE --value SIZE` gave these, on the same machine:
+
+| disk | values | three recoveries | index |
+| --- | --- | --- | --- |
+| 32 GB of 20 KB | 1.5 million | 1.46, 1.20 and 1.18 s | 32 MB |
+| 16 GB of 2 KB | 7.0 million | 6.1, 6.2 and 6.5 s | 157 MB |
+
+That is about 0.85 µs a value, on one thread, mostly in building the index. It runs while the server warms up, which takes longer, so I left it there. The 32 GB were written at 431 MB a second.
+
+## How it was tested
+
+`DiskSimulationTest` makes random calls through kills, power cuts, damage and failing drives, and checks that each new process finds one point in the order of calls. It passed 400 seeds of 25 restarts each.
+`FormatTest` recovers a recorded image, and fuzzes the anchor, the summaries and the records.
