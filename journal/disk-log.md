@@ -29,7 +29,7 @@ Only the log encrypts. Times are processor microseconds for the whole process, w
 Extstore reads through the page cache, so its file was evicted before each run. At 2,000 a second, the log's median read took 0.17 to 0.20 ms for 4 KB and 0.24 to 0.30 ms for 20 KB. fio's took 0.12 to 0.17 ms.
 
 RocksDB wrote 1.9 to 2.2 bytes for each byte, or 1.10 to 1.15 with blob files. The log writes 1.01 for values of 20 KB, 1.06 for 2 KB and 1.38 for 400 B, before it carries any value forward.
-RocksDB would also need an index beside it to skip the removals of absent keys. Its Java binding has no encryption, and it cannot run on a seeded drive in virtual time. So I chose the log.
+RocksDB would also need an index beside it to skip the removals of absent keys. Its Java binding has no encryption, and it cannot run on a seeded drive in virtual time. So I chose the log. The programs for this table are on the branch `disk-rivals`.
 
 ## Reads
 
@@ -83,6 +83,12 @@ I wrongly feared that recovery could split other pages of a full index than the 
 | 16 GB of 2 KB | 7.0 million | 6.1, 6.2 and 6.5 s | 157 MB |
 
 That is about 0.85 µs a value, on one thread, mostly in building the index. It runs while the server warms up, which takes longer, so I left it there. The 32 GB were written at 431 MB a second.
+
+## On real processes
+
+`bench` ran `power-cuts` with all 12 servers on three cores. It checked 6.2 million reads, and found no wrong or stale value. Before the first event, 2.7% of lookups missed.
+Its scores say nothing of the tier: 56% of windows were over the goal, and 184 pages were past their deadline. Starting servers shared those cores, so the lost zone took two minutes to warm up, and the other servers took 70 s.
+A half-size run with no warm-up overloaded its backends before any event, and I stopped it. The scenario needs a machine with a core for each server.
 
 ## How it was tested
 

@@ -9,6 +9,7 @@ import io.tailblame.time.Tasks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -35,6 +36,27 @@ public final class FileDevice implements Device {
   private static final Logger LOG = LoggerFactory.getLogger(FileDevice.class);
   private static final int PIECE_BYTES = 256 << 10;
   private static final int READERS = 8;
+
+  /** A directory that has held a log can no longer be used, as when its disk is full or broken. */
+  public static final class FailedException extends IOException {
+    private final boolean mayHoldLog;
+
+    private FailedException(IOException cause, boolean mayHoldLog) {
+      super(cause.getMessage(), cause);
+      this.mayHoldLog = mayHoldLog;
+    }
+
+    /** Returns whether a later process might still recover values from it. */
+    public boolean mayHoldLog() {
+      return mayHoldLog;
+    }
+  }
+
+  private static final class InUseException extends IOException {
+    InUseException() {
+      super("another server is using it");
+    }
+  }
 
   private interface Call {
     void run() throws IOException;
@@ -65,10 +87,33 @@ public final class FileDevice implements Device {
   /**
    * Locks the directory and opens its file, making either if need be. This blocks.
    *
-   * @throws IOException if the directory cannot be used, or has no room
+   * @throws FailedException if the directory once worked
+   * @throws IOException if it is the wrong directory: forbidden, in use or too small
    */
   public static Device open(Path directory, long sizeBytes) throws IOException {
-    return open(directory, sizeBytes, true);
+    Path path = directory.resolve(FILE);
+    boolean onceWorked = Files.exists(path);
+    try {
+      return open(directory, sizeBytes, true);
+    } catch (InUseException | AccessDeniedException e) {
+      throw e;
+    } catch (IOException e) {
+      if (onceWorked) {
+        throw new FailedException(e, !isEmpty(path));
+      }
+      if (Files.exists(path)) {
+        Files.delete(path);
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isEmpty(Path path) {
+    try {
+      return Files.size(path) == 0;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   static FileDevice open(Path directory, long sizeBytes, boolean kernelReads) throws IOException {
@@ -76,7 +121,7 @@ public final class FileDevice implements Device {
     FileChannel lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
     try {
       if (lock.tryLock() == null) {
-        throw new IOException("another server is using it");
+        throw new InUseException();
       }
       Path path = directory.resolve(FILE);
       long wholeBlocks = sizeBytes & -BLOCK;

@@ -75,9 +75,19 @@ final class FileDeviceTest {
 
   @Test
   void aSizeThatTheFileSystemHasNoRoomForIsRefused() {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> FileDevice.open(directory, 1L << 60))
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("room for only");
+    }
+  }
+
+  @Test
+  void anErasedFileWhoseRoomHasGoneIsAFailureWithNoLog() throws IOException {
+    Files.createFile(directory.resolve(FileDevice.FILE));
     assertThatThrownBy(() -> FileDevice.open(directory, 1L << 60))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("room for only");
+        .isInstanceOfSatisfying(
+            FileDevice.FailedException.class, e -> assertThat(e.mayHoldLog()).isFalse());
   }
 
   private Disk open(boolean kernelReads) throws Exception {

@@ -85,7 +85,7 @@ final class DiskOpener implements AutoCloseable {
   /**
    * Returns the disk, or null if there is none.
    *
-   * @throws ConfigException if the directory cannot be used
+   * @throws ConfigException if the directory was given wrongly
    */
   @Nullable Disk await() {
     try {
@@ -95,6 +95,13 @@ final class DiskOpener implements AutoCloseable {
       }
       return disk;
     } catch (CompletionException e) {
+      if (e.getCause() instanceof FileDevice.FailedException failure) {
+        LOG.error(
+            "Cannot use the disk in {}, so this server runs without it: {}",
+            directory,
+            failure.getMessage());
+        return failure.mayHoldLog() ? new HungDisk() : null;
+      }
       if (!(e.getCause() instanceof TimeoutException)) {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
@@ -130,6 +137,8 @@ final class DiskOpener implements AutoCloseable {
   private static Device openFile(Path directory, long sizeBytes) {
     try {
       return FileDevice.open(directory, sizeBytes);
+    } catch (FileDevice.FailedException e) {
+      throw new CompletionException(e);
     } catch (IOException e) {
       throw new ConfigException(
           "--disk: cannot keep %s in %s: %s"

@@ -56,6 +56,9 @@ record ServerOptions(
   /** Refuses a file that a server with these options could not start from. */
   void checkStart(Fleet fleet) {
     capacityBytes(fleet);
+    if (disk != null && disk.toString().isBlank()) {
+      throw new ConfigException(prefix + "disk is empty; give a directory, or leave it out");
+    }
     CellSettings pooling = pooling(fleet);
     if (pooling != null) {
       fleet.security().checkAllowed(pooling.listen());

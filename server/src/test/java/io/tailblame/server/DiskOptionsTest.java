@@ -89,6 +89,22 @@ class DiskOptionsTest {
         .hasMessageMatching("--disk: cannot keep 8MB in .*fleet.yaml: that is not a directory");
   }
 
+  @Test
+  void anEmptyDirectoryNameIsRefused() {
+    assertThatThrownBy(() -> start(KEYED, "s", "")).hasMessageContaining("--disk is empty");
+  }
+
+  @Test
+  void aDiskThatOnceWorkedAndCannotBeOpenedStopsNoStart() throws Exception {
+    fill(KEYED);
+    Files.delete(place.resolve("ssd/lock"));
+    Files.createDirectory(place.resolve("ssd/lock"));
+    try (Running next = start(KEYED, "s", "ssd")) {
+      assertThat(call(next, "GET", "a:k")).isEqualTo("v");
+      assertThat(call(next, "INFO")).contains("disk:health=failing");
+    }
+  }
+
   private void fill(String fields) throws IOException {
     try (Running first = start(fields, "s", "ssd")) {
       assertThat(call(first, "GET", "a:k")).isEqualTo("v");
@@ -106,7 +122,7 @@ class DiskOptionsTest {
             "--id=" + id,
             "--listen=0",
             "--http=0",
-            "--disk=" + place.resolve(directory));
+            "--disk=" + (directory.isEmpty() ? "" : place.resolve(directory)));
     return command.open();
   }
 
