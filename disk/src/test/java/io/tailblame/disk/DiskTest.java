@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,26 @@ final class DiskTest {
     assertThat(rig.get("read")).isEqualTo("1");
     assertThat(rig.get("unread")).isNull();
     assertThat(text(rig.shelf.note(3))).isEqualTo("start++++++");
+  }
+
+  @Test
+  void aRemovalWhileItsRegionIsBeingFreedIsLogged() {
+    AtomicBoolean freeing = new AtomicBoolean();
+    rig.keeper =
+        (key, stamp, sizeBytes, reads) -> {
+          freeing.set(true);
+          return key.toString().startsWith("carried") ? 1 : 0;
+        };
+    rig.start().put("removed", "1");
+    IntStream.range(0, 300).forEach(i -> rig.put("carried" + i, "1"));
+    while (!freeing.get()) {
+      rig.churn(1);
+    }
+    rig.shelf.remove(Key.of("removed").hash());
+    rig.sync();
+    rig.reboot();
+    assertThat(rig.shelf.mayHold(Key.of("carried299").hash())).isTrue();
+    assertThat(rig.shelf.mayHold(Key.of("removed").hash())).isFalse();
   }
 
   @Test
