@@ -435,7 +435,7 @@ public final class Engine implements AutoCloseable {
 
   /**
    * Does the same, and with a disk also waits until the drops would survive a power cut. {@code
-   * done} is given false if no disk in the fleet has taken them within a few seconds.
+   * done} is given false if no disk in the fleet has taken them within half a second.
    */
   public void confirmDrops(Consumer<Boolean> done) {
     afterDropsLeave(disks.hasDisk() ? () -> confirmer.confirm(done) : () -> done.accept(true));

@@ -173,6 +173,18 @@ class FleetCrashTest {
   }
 
   @Test
+  void soDoesAServerThatHasRemovedTheBackendSince() {
+    dropAndCrashAll(KEY);
+    restart("a");
+    server("a").engine.removeBackend(origin.name);
+    time.pass(2 * SECOND);
+    crash(List.of("a"));
+    restart("a", "b", "c");
+
+    assertNobodyServesTheOldValueFor(5 * SECOND);
+  }
+
+  @Test
   void onePeerThatLivedOnIsEnough() {
     crash(List.of("a", "b"));
     origin.writeUnannounced(KEY);

@@ -217,6 +217,14 @@ class PowerCutTest {
 
     assertThat(drop(a, KEY, () -> {})).isFalse();
     assertTheNewValueAt(a, b, c);
+
+    long sentNanos = time.now();
+    Runnable atOnce = () -> assertThat(time.now() - sentNanos).isLessThan(MS);
+    assertThat(drop(a, KEY, atOnce)).as("pages may wait behind the reply").isFalse();
+
+    Stream.of(b, c).forEach(box -> box.drive.setFault(Fault.NONE));
+    time.pass(SECOND);
+    assertThat(List.of(drop(a, KEY, () -> {}), drop(a, KEY, () -> {}))).endsWith(true);
   }
 
   @Test
@@ -261,6 +269,63 @@ class PowerCutTest {
     rebootAll();
 
     assertTheNewValueAt(b, c, a);
+  }
+
+  /** Only one of the two is the key's home, and has it on its disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPeerThatRemovesABackendAndAddsItAgainStillHasItsDrops(int index) {
+    fleet = List.of(a, b);
+    Box away = fleet.get(index);
+    Box stays = fleet.get(1 - index);
+    fill();
+    away.cutPower();
+    assertThat(drop(stays, KEY, () -> {})).isTrue();
+    stays.server.engine.removeBackend(origin.name);
+    time.pass(SECOND);
+    stays.shutDown();
+    start(stays);
+    start(away);
+
+    assertTheNewValueAt(away, stays);
+    assertThat(fetchesToReadOthersAt(away)).isLessThan(OTHERS.length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aServerThatHasFoundDropsLostVouchesForNoPeersDisk(int index) {
+    fleet = List.of(a, b);
+    Box first = fleet.get(index);
+    Box second = fleet.get(1 - index);
+    fill();
+    fleet.forEach(Box::cutPower);
+    fleet.forEach(box -> join(box.startWithNoDisk()));
+    time.pass(2 * SECOND);
+    assertThat(drop(first, KEY, () -> fleet.forEach(Box::cutPower))).isTrue();
+    join(second.startWithNoDisk());
+    start(first);
+    time.pass(2 * SECOND);
+    second.cutPower();
+    start(second);
+
+    assertTheNewValueAt(second, first);
+  }
+
+  @Test
+  void aServerThatWasCutOffBeforeThePowerFailedStillWaitsForItsPeers() {
+    fill();
+    for (Box other : List.of(a, b)) {
+      cell.peerWire(other.name, c.name).lose(1);
+      cell.peerWire(c.name, other.name).lose(1);
+    }
+    time.pass(5 * SECOND);
+    c.server.sendFresh(origin, KEY);
+    time.pass(30 * SECOND);
+    dropAndCutPower(KEY);
+    start(c);
+    time.pass(10 * SECOND);
+
+    assertTheNewValueAt(c);
   }
 
   @Test

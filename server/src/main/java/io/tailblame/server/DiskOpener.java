@@ -14,8 +14,10 @@ import io.tailblame.server.config.DiskConfig;
 import io.tailblame.server.config.Units;
 import io.tailblame.time.Tasks;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +58,7 @@ final class DiskOpener implements AutoCloseable {
     if (config == null || directory == null) {
       if (directory != null) {
         LOG.info("--disk is not used, since the file gives no 'disk'");
+        deleteLog(directory);
       } else if (config != null && !options.prefix().isEmpty()) {
         LOG.warn("The file gives a 'disk', but this server has none: give it --disk DIRECTORY");
       }
@@ -132,6 +135,21 @@ final class DiskOpener implements AutoCloseable {
     }
     return String.join("\0", config.key(), node.fleet().security().fleetName(), node.id())
         .getBytes(UTF_8);
+  }
+
+  /** A log that a server has run without has missed its drops. */
+  private static void deleteLog(Path directory) {
+    try {
+      if (Files.deleteIfExists(directory.resolve(FileDevice.FILE))) {
+        try (FileChannel entries = FileChannel.open(directory)) {
+          entries.force(true);
+        }
+        LOG.warn("Deleted the old values in {}, which would miss this run's drops", directory);
+      }
+    } catch (IOException e) {
+      throw new ConfigException(
+          "--disk: cannot delete the old values in %s: %s".formatted(directory, reason(e)));
+    }
   }
 
   private static Device openFile(Path directory, long sizeBytes) {

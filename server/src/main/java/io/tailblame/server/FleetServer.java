@@ -54,7 +54,9 @@ final class FleetServer {
     var owner = CacheMemory.Owner.of(node.id(), fleet.security().fleetName(), fleet.controllers());
     DiskOpener disk = node.own(DiskOpener.start(node, options, capacityBytes));
     long storeBytes = capacityBytes - disk.indexBytes();
-    CacheMemory memory = node.own(CacheMemory.open(options.sharedMemory(), owner, storeBytes));
+    CacheMemory memory =
+        node.own(
+            CacheMemory.open(options.sharedMemory(), owner, storeBytes, disk.indexBytes() > 0));
     engine = newEngine.apply(memory.store(), disk);
     engine.setPageKinds(fleet.pages());
     membership.identify(node.network());

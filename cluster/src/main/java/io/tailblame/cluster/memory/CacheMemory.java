@@ -88,6 +88,12 @@ public final class CacheMemory implements AutoCloseable {
    *     #VARIABLE}, or else /dev/shm.
    */
   public static CacheMemory open(@Nullable String place, Owner owner, long capacityBytes) {
+    return open(place, owner, capacityBytes, /* hasDisk= */ false);
+  }
+
+  /** Does the same for a server that may have a disk. */
+  public static CacheMemory open(
+      @Nullable String place, Owner owner, long capacityBytes, boolean hasDisk) {
     String chosen =
         place != null ? place : Objects.toString(System.getenv(VARIABLE), DEFAULT_PLACE.toString());
     Path policyFile = null;
@@ -97,7 +103,7 @@ public final class CacheMemory implements AutoCloseable {
       try {
         var directory = new CacheDirectory(parent);
         policyFile = directory.claimPolicyFile(owner);
-        return attach(directory, owner, capacityBytes, policyFile);
+        return attach(directory, owner, capacityBytes, hasDisk, policyFile);
       } catch (IOException e) {
         LOG.warn(
             "The cache starts empty and will not outlive this process, since the shared memory in"
@@ -111,7 +117,8 @@ public final class CacheMemory implements AutoCloseable {
 
   /** The file holds the store's arena, then its annex, and then a page that ends with the seal. */
   private static CacheMemory attach(
-      CacheDirectory directory, Owner owner, long wantedBytes, Path policyFile) throws IOException {
+      CacheDirectory directory, Owner owner, long wantedBytes, boolean hasDisk, Path policyFile)
+      throws IOException {
     SharedFile file = directory.lock(owner.id());
     try {
       Signposts.put(owner, directory, file.path);
@@ -121,6 +128,7 @@ public final class CacheMemory implements AutoCloseable {
       long arenaBytes = SharedFile.inHugePages(capacityBytes);
       long fileBytes = arenaBytes + roomBytes - POLICY_ROOM_BYTES;
       makeRoom(directory, file, fileBytes);
+      boolean diskWasLeftOut = hasDisk && Seal.wasUsedWithoutDisk(file);
       boolean inherits = canInherit(file, owner, fileBytes);
       if (!(inherits ? file.map(arenaBytes) : file.reserveAndMap(fileBytes, arenaBytes))) {
         LOG.warn(
@@ -133,7 +141,11 @@ public final class CacheMemory implements AutoCloseable {
               file.chunks(arenaBytes, fileBytes - SharedFile.PAGE_BYTES),
               capacityBytes,
               inherits);
-      Seal seal = new Seal(file, file.chunks(fileBytes - Seal.BYTES, fileBytes).get(0), owner);
+      if (diskWasLeftOut) {
+        store.noteLastRanWithoutDisk();
+      }
+      Seal seal =
+          new Seal(file, file.chunks(fileBytes - Seal.BYTES, fileBytes).get(0), owner, hasDisk);
       if (inherits) {
         log(store.inheritance(), file);
       }

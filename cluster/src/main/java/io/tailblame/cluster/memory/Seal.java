@@ -31,6 +31,9 @@ final class Seal {
   /** Release 0.8.0 takes a file with any other end than its own for a crash, and starts empty. */
   private static final long MARK = 0x74626c2d6b657074L;
 
+  /** Takes its place, as "tbl-disk", if the process has a disk. */
+  private static final long DISK_MARK = 0x74626c2d6469736bL;
+
   private static final int BOOT = 0;
   private static final int OWNER = 8;
   private static final int SEEN_MILLIS = 16;
@@ -41,12 +44,13 @@ final class Seal {
   private final ByteBuffer mapped;
 
   /** Seals a file, given its last bytes as they are mapped. */
-  Seal(SharedFile file, ByteBuffer mapped, CacheMemory.Owner owner) throws IOException {
+  Seal(SharedFile file, ByteBuffer mapped, CacheMemory.Owner owner, boolean hasDisk)
+      throws IOException {
     this.file = file;
     this.mapped = mapped.order(ByteOrder.BIG_ENDIAN);
     mapped.putLong(BOOT, boot()).putLong(OWNER, hash(owner.id() + " " + owner.fleet()));
     renew();
-    mapped.putLong(END, MARK);
+    mapped.putLong(END, hasDisk ? DISK_MARK : MARK);
   }
 
   /** Notes that the file is in use. A page that comes back from swap counts as a change. */
@@ -60,6 +64,12 @@ final class Seal {
     long length = file.length();
     return length == 0
         || (length >= BYTES && ByteBuffer.wrap(file.read(length - BYTES, BYTES)).getLong(END) == 0);
+  }
+
+  /** Returns whether any process may have had a file with no disk, as release 0.8.0 always has. */
+  static boolean wasUsedWithoutDisk(SharedFile file) throws IOException {
+    ByteBuffer seal = read(file);
+    return file.length() > 0 && (seal == null || seal.getLong(END) != DISK_MARK);
   }
 
   /** Returns why a server cannot take up a file, or null if it can. */
@@ -94,7 +104,7 @@ final class Seal {
       return null;
     }
     ByteBuffer seal = ByteBuffer.wrap(file.read(file.length() - BYTES, BYTES));
-    return seal.getLong(END) == MARK ? seal : null;
+    return seal.getLong(END) == MARK || seal.getLong(END) == DISK_MARK ? seal : null;
   }
 
   private static long boot() throws IOException {

@@ -64,6 +64,23 @@ class CacheMemoryTest {
   @TempDir(factory = InSharedMemory.class)
   Path place;
 
+  /** The disk's index changes the capacity, so the store's own notes cannot show this. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aServerWithADiskLearnsWhetherItsLastProcessHadNone(boolean hadDisk) {
+    try (CacheMemory last =
+        CacheMemory.open(place.toString(), owner("a", place), CAPACITY_BYTES, hadDisk)) {
+      Partition partition = last.store().open("stock");
+      partition.note(Note.Topic.PROOF).replace(ByteBuffer.allocate(1));
+      partition.keep();
+    }
+
+    try (CacheMemory next =
+        CacheMemory.open(place.toString(), owner("a", place), 2 * CAPACITY_BYTES, true)) {
+      assertThat(next.store().note(Note.Topic.DROPS).length() == 0).isEqualTo(hadDisk);
+    }
+  }
+
   private CacheMemory open(String server) {
     return CacheMemory.open(place.toString(), owner(server, place), CAPACITY_BYTES);
   }

@@ -190,11 +190,15 @@ public final class DiskShare {
     return starts;
   }
 
-  /** Removes its values and notes, and closes it. It does nothing if it has been closed. */
+  /**
+   * Removes its values and closes it, unless it has been closed. Its drops stay, since a peer that
+   * is away may have yet to hear them.
+   */
   public void discard() {
     if (!closed) {
       clear();
-      notes.values().forEach(Note::clear);
+      note(Topic.PROOF).clear();
+      note(Topic.GROUPS).clear();
       close();
     }
   }

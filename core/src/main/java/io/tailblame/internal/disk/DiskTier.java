@@ -36,7 +36,7 @@ public final class DiskTier {
   private static final String SERVER = "";
 
   /** A sync that has taken this long shows that the disk hangs, so no more are started. */
-  static final long HUNG_NANOS = SECONDS.toNanos(2);
+  private static final long HUNG_NANOS = SECONDS.toNanos(2);
 
   /** Memory is walked at this pace for entries that the disk lacks, with a rest after each walk. */
   private static final int WALK_STEPS_A_TICK = 8;
@@ -126,10 +126,15 @@ public final class DiskTier {
     return drops;
   }
 
-  /** Ends the entries and values of the backends that have not been opened, in both tiers. */
-  public void giveUpUnopened() {
+  /**
+   * Takes the news that drops may have been lost. It starts a new line, and ends what both tiers
+   * hold of the backends that have not been opened.
+   */
+  public void dropsWereLost() {
     store.clearUnopenedNotes(Topic.PROOF);
     forEachUnopened((backend, shelf) -> new ShelfNote(shelf, Topic.PROOF).clear());
+    lineage.renew();
+    sync(() -> {});
   }
 
   /**

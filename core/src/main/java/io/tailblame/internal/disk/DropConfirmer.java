@@ -20,7 +20,7 @@ public final class DropConfirmer {
   /** After this long one disk is enough, and more peers are asked if there is none. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final int ATTEMPTS = 20;
+  private static final int ATTEMPTS = 5;
 
   /** The other servers' disks. */
   public interface Peers {
@@ -37,6 +37,9 @@ public final class DropConfirmer {
   private final Scheduler scheduler;
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
   private boolean busy;
+
+  /** Whether a round has failed, and no disk has taken a drop since. */
+  private volatile boolean failing;
 
   public DropConfirmer(DiskTier tier, Peers peers, Scheduler scheduler) {
     this.tier = tier;
@@ -77,11 +80,12 @@ public final class DropConfirmer {
 
     void begin() {
       boolean alone = !peers.askToKeepDrops(this::kept);
-      if (alone && tier.hasHungFor(DiskTier.HUNG_NANOS)) {
-        end(false); // Pages may be waiting behind the reply.
+      boolean hangs = tier.hasHungFor(PATIENCE_NANOS);
+      if (hangs && failing) {
+        end(false); // Pages may be waiting behind the reply. A late answer will end this state.
         return;
       }
-      if (alone || tier.hasHungFor(PATIENCE_NANOS)) {
+      if (alone || hangs) {
         settleForOne();
       }
       tier.sync(this::kept);
@@ -93,6 +97,7 @@ public final class DropConfirmer {
         return;
       }
       if (attempts == ATTEMPTS) {
+        failing = true;
         end(false);
       } else {
         boolean unused = peers.askToKeepDrops(this::kept);
@@ -110,6 +115,7 @@ public final class DropConfirmer {
     }
 
     private synchronized void kept() {
+      failing = false;
       if (++disks >= wantedDisks) {
         end(true);
       }

@@ -32,7 +32,9 @@ public final class Lineage {
 
   private static final int BYTES = Integer.BYTES + Long.BYTES;
 
-  private final int name;
+  private final int spareName;
+  private int name;
+  private boolean whole = true;
   private final Note inMemory;
   private final Note onDisk;
   private long syncs;
@@ -48,11 +50,13 @@ public final class Lineage {
     boolean withDisk = onDisk != Note.NONE;
     Mark remembered = Mark.read(inMemory);
     Mark stored = Mark.read(onDisk);
-    boolean rebooted = remembered.name == UNKNOWN;
+    boolean rebooted = inMemory.length() == 0;
     boolean agree = stored.name == remembered.name && stored.syncs >= remembered.syncs;
     diskIsInLine = stored.name != UNKNOWN && (rebooted || agree);
     Mark found = withDisk ? stored : remembered;
-    boolean unbroken = withDisk ? diskIsInLine : !rebooted && remembered.syncs == 0;
+    boolean unbroken =
+        withDisk ? diskIsInLine : remembered.name != UNKNOWN && remembered.syncs == 0;
+    spareName = ~Long.hashCode(seed) | 1;
     name = unbroken ? found.name : Long.hashCode(seed) | 1;
     syncs = withDisk ? Math.max(1, stored.syncs) : 0;
 
@@ -66,8 +70,25 @@ public final class Lineage {
 
   /** Writes its name down. A disk that is not in line must have been emptied first. */
   synchronized void record() {
-    new Mark(name, syncs).writeTo(inMemory);
+    new Mark(whole ? name : UNKNOWN, syncs).writeTo(inMemory);
     new Mark(name, syncs).writeTo(onDisk);
+  }
+
+  /** Starts a new line within this process, so that it vouches for no peer's older entries. */
+  synchronized void renew() {
+    name = spareName;
+    record();
+  }
+
+  /**
+   * Says whether shared memory still has the drops of every backend that the line has had. If not,
+   * the next process starts a new line. A disk keeps the drops of a backend that has gone.
+   */
+  public synchronized void noteDropsAreWhole(boolean whole) {
+    if (onDisk == Note.NONE) {
+      this.whole = whole;
+      record();
+    }
   }
 
   /** Numbers a sync that is about to begin. */
@@ -77,11 +98,11 @@ public final class Lineage {
   }
 
   /** Notes that the disk has all that came before that sync. */
-  void endSync(long number) {
+  synchronized void endSync(long number) {
     new Mark(name, number).writeTo(inMemory);
   }
 
-  public int name() {
+  public synchronized int name() {
     return name;
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.disk.DropConfirmer;
+import io.tailblame.internal.disk.Lineage;
 import io.tailblame.internal.peer.DropLog.Stream;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
@@ -55,7 +56,10 @@ final class DropNews {
   /** Has a run that was slow to arrive. There is no answer. */
   private static final byte OVERDUE = 3;
 
-  /** Has nothing. The answer has the server's lineage (4), and whether it has a disk (1). */
+  /**
+   * Has the sender's lineage (4), which only prompts a receiver that knows another to ask again.
+   * The answer has that, the receiver's own (4), and whether it has a disk (1).
+   */
   private static final byte LINEAGE = 4;
 
   /** See {@link DropKeepers}. */
@@ -116,7 +120,7 @@ final class DropNews {
     this.frame = frame;
     this.flushIn = flushIn;
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
-    this.kept = new KeptDrops(log);
+    this.kept = new KeptDrops(log, disks.lineage);
     this.intake = new DropIntake(log, kept);
     this.disks = disks;
     this.rollCall = new RollCall(disks, members, log, nowNanos);
@@ -282,7 +286,7 @@ final class DropNews {
     if (!closed && rollCall.tick(nowNanos)) {
       backends.all.forEach(this::heedRollCall);
       if (rollCall.state() == RollCall.State.GIVEN_UP) {
-        disks.giveUpUnopened();
+        disks.dropsWereLost();
       }
     }
     for (Peer peer : members.peers()) {
@@ -290,8 +294,8 @@ final class DropNews {
       if (members.hasTurn(peer) || (hearing.through == 0 && hearing.unanswered == 0)) {
         offer(peer.name, hearing, nowNanos);
       }
-      if (!closed && peer.health.isPrompt() && rollCall.lacksLineage(peer)) {
-        begin(MessageKind.DROP, LINEAGE, nowNanos);
+      if (!closed && peer.health.isPrompt() && rollCall.mustCompareLineages(peer)) {
+        begin(MessageKind.DROP, LINEAGE, nowNanos).putInt(disks.lineage.name());
         network.send(peer.name, frame);
       }
     }
@@ -337,7 +341,13 @@ final class DropNews {
       return;
     }
     if (form == LINEAGE) {
+      int told = in.getInt();
+      Peer peer = members.get(from);
+      if (peer != null && peer.hearing.lineage != told) {
+        peer.hearing.lineage = Lineage.UNKNOWN;
+      }
       begin(MessageKind.DROPS_HEARD, LINEAGE, sentNanos)
+          .putInt(told)
           .putInt(disks.lineage.name())
           .put((byte) (disks.hasDisk() ? 1 : 0));
       network.send(from, frame);
@@ -419,6 +429,7 @@ final class DropNews {
       if (form == OFFER) {
         onMissing(from, hearing, in, nowNanos);
       } else {
+        hearing.toldLineage = in.getInt();
         hearing.lineage = in.getInt();
         hearing.hasDisk = in.get() != 0;
       }

@@ -24,6 +24,9 @@ final class Hearing {
 
   boolean hasDisk;
 
+  /** The lineage of this server that it has been told of. */
+  int toldLineage = Lineage.UNKNOWN;
+
   private long run;
 
   /**
@@ -45,6 +48,7 @@ final class Hearing {
     through = 0;
     lineage = Lineage.UNKNOWN;
     hasDisk = false;
+    toldLineage = Lineage.UNKNOWN;
     sinceNanos = nowNanos;
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.internal.disk.Lineage;
 import io.tailblame.internal.peer.DropLog.Retired;
 import io.tailblame.internal.peer.DropLog.Section;
 import io.tailblame.internal.peer.DropLog.Stream;
@@ -9,8 +10,10 @@ import io.tailblame.internal.store.Note;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps each backend's part of the {@link DropLog} in a note, beside the entries that have heard
@@ -44,10 +47,16 @@ final class KeptDrops {
 
   private final DropLog log;
   private final Map<Long, Kept> byBackend = new HashMap<>();
+  private final Lineage lineage;
+
+  /** The backends that are not open, but whose drops this server once kept. */
+  private final Set<Long> orphans = new HashSet<>();
+
   private final Frame frame = new Frame();
   private long markedNanos;
 
-  KeptDrops(DropLog log) {
+  KeptDrops(DropLog log, Lineage lineage) {
+    this.lineage = lineage;
     this.log = log;
   }
 
@@ -82,7 +91,18 @@ final class KeptDrops {
 
   /** Stops keeping the drops of backends that have gone. */
   void retainOnly(BackendTable backends) {
-    byBackend.keySet().removeIf(backendId -> backends.forDrops(backendId) == null);
+    for (long backendId : List.copyOf(byBackend.keySet())) {
+      if (backends.forDrops(backendId) == null) {
+        byBackend.remove(backendId);
+        orphan(backendId);
+      }
+    }
+  }
+
+  private void orphan(long backendId) {
+    if (!log.section(backendId).streams.isEmpty() && orphans.add(backendId)) {
+      lineage.noteDropsAreWhole(false);
+    }
   }
 
   private void append(long backendId, Kept kept, List<DropRun> runs, long nowNanos) {
@@ -159,12 +179,16 @@ final class KeptDrops {
     Kept kept = new Kept(backend.kept.drops());
     byBackend.put(backend.nameId, kept);
     rewrite(backend.nameId, kept, nowNanos);
+    if (orphans.remove(backend.nameId)) {
+      lineage.noteDropsAreWhole(orphans.isEmpty());
+    }
   }
 
   /** Puts the drops of a backend that is not open yet in the log, since peers may wait for them. */
   void loadUnopened(String backend, ByteBuffer in, long nowNanos) {
     if (!PooledBackend.isUntoldDrops(in.remaining())) {
       addToLog(Contents.read(in, PooledBackend.nameIdOf(backend), nowNanos), nowNanos);
+      orphan(PooledBackend.nameIdOf(backend));
     }
   }
 

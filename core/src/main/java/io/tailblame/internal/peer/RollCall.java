@@ -54,7 +54,7 @@ final class RollCall {
   private record Listed(int lineage, int process, long promptNanos) {}
 
   private final Lineage own;
-  private final long patienceNanos;
+  private final boolean hasDisk;
   private final Members members;
   private final DropLog log;
   private final long startedNanos;
@@ -76,7 +76,7 @@ final class RollCall {
 
   RollCall(DiskTier disks, Members members, DropLog log, long nowNanos) {
     this.own = disks.lineage;
-    this.patienceNanos = disks.hasDisk() ? DISK_PATIENCE_NANOS : PATIENCE_NANOS;
+    this.hasDisk = disks.hasDisk();
     this.members = members;
     this.log = log;
     this.startedNanos = nowNanos;
@@ -115,6 +115,7 @@ final class RollCall {
       return false;
     }
     state = call(nowNanos);
+    long patienceNanos = hasDisk ? DISK_PATIENCE_NANOS : PATIENCE_NANOS;
     if (state == State.WAITING && nowNanos - startedNanos > patienceNanos) {
       state = State.GIVEN_UP;
     }
@@ -144,11 +145,18 @@ final class RollCall {
     return anyLivedOn || allInLine ? State.HEARD : State.GIVEN_UP;
   }
 
-  /** Returns whether a peer should be asked for its lineage. Release 0.8.0 has none. */
-  boolean lacksLineage(Peer peer) {
-    return own.keepsRoll()
-        && peer.hearing.lineage == Lineage.UNKNOWN
-        && peer.format >= PeerStatus.FLEET_WIDE_FORMAT;
+  /** Returns whether a peer should be asked for its lineage, or told of this server's. */
+  boolean mustCompareLineages(Peer peer) {
+    return lacksLineage(peer) || (hasLineage(peer) && peer.hearing.toldLineage != own.name());
+  }
+
+  private boolean lacksLineage(Peer peer) {
+    return hasLineage(peer) && peer.hearing.lineage == Lineage.UNKNOWN;
+  }
+
+  /** Release 0.8.0 has none, and a server that keeps no notes has no use for them. */
+  private boolean hasLineage(Peer peer) {
+    return own.keepsRoll() && peer.format >= PeerStatus.FLEET_WIDE_FORMAT;
   }
 
   private void keepRoll(long nowNanos) {
@@ -160,7 +168,10 @@ final class RollCall {
         list(peer, nowNanos);
       }
     }
-    rollIsKept &= !roll.values().removeIf(each -> nowNanos - each.promptNanos > LISTED_NANOS);
+    long prompt = roll.values().stream().filter(each -> each.promptNanos == nowNanos).count();
+    // A server that has lost most of its peers may be cut off, and its disk outlasts the reason.
+    long listedNanos = hasDisk && 2 * prompt < roll.size() ? DISK_PATIENCE_NANOS : LISTED_NANOS;
+    rollIsKept &= !roll.values().removeIf(each -> nowNanos - each.promptNanos > listedNanos);
     // A server that has only just started may not have met its peers yet.
     if (!rollIsKept && (!roll.isEmpty() || nowNanos - startedNanos > LISTED_NANOS)) {
       ByteBuffer out = ByteBuffer.allocate(roll.size() * 2 * Long.BYTES);

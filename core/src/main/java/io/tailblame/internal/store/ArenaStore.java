@@ -151,6 +151,14 @@ public final class ArenaStore implements Store {
     return ledger.capacityBytes();
   }
 
+  /**
+   * Says that this server's last process had no disk, which may then have missed drops. It leaves a
+   * note that names no line of processes.
+   */
+  public void noteLastRanWithoutDisk() {
+    boolean unused = note(Note.Topic.DROPS).replace(ByteBuffer.allocate(1));
+  }
+
   /** Returns what it found in its memory. */
   public Inheritance inheritance() {
     return inheritance;
