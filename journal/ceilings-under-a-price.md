@@ -21,4 +21,18 @@ We expected to need the last row, which is insurance against a lost zone. It too
 
 The chosen rule has a cost too, in three of those four runs. We did not trace that. Before the price, the allocator also learned ceilings from a cold start, and those workloads had 1.0, 13 and 0.032%.
 
+## A price counts too
+
+After [the price was mended](whole-pages.md#a-second-look), seed 2 lost its window again: the cold start's overload now refused too few pages to count. These are slow pages, in the 15 s around the loss for the zone.
+
+| | zone, seeds 1 to 4 | 1001 | 1021 |
+| --- | --- | --- | --- |
+| Fetches held back, in two rounds | 0, 2.1, 0, 0% | 0.85% | 4.6% |
+| In one round | 0, 0.04, 0, 0% | 0.55% | 5.6% |
+| **Held back or priced, in two rounds** | 0, 0, 0, 0 | 0.57% | 4.6% |
+| Held back, and at twice the usual latency | 1.8, 1.5, 4.1, 2.4% | 0.56% | 2.5% |
+| No such rule | The same | 0.56% | 2.5% |
+
+So the rule is what saves the zone's window, and also what puts workload 1021 at 1.26 times the 3.6% of `shared-lru`. We have not traced that cost.
+
 A fleet that has never been overloaded still knows no ceiling, and so still buys no space against a lost zone.

@@ -111,6 +111,9 @@ We then tried one constant at a time, on seeds 1 to 3. These are the means.
 Gains, the keys' half-life and the spread of purses moved little. We took a quarter of the aim, 0.2 a second and 1.5 aims, which lie between the old values and the best.
 We expected free hot keys to refill the cache sooner. They do harm, since their fetches go to pages that fail anyway. No constant brings the crash near its target of 13%.
 
+As it ships, seeds 1 to 3 give 14.0, 14.5 and 14.4% for the crash, and 4.73, 4.59 and 4.91% for the split. `repeated-splits` went from 3.4 to 2.6%, and `lean-dark` from 34.9 to 35.4%.
+`short-goal` lost no window, but had 0.12% slow pages against 0.046%. Small changes to unrelated constants moved that between 0.008 and 0.15%. All those runs were before [a price counted as a ceiling](ceilings-under-a-price.md#a-price-counts-too).
+
 ### Whole pages, exactly
 
 A server with no price used to fetch at once, while another refused the same page. Now the page's own server decides the terms, and they travel in two bits of its standing:
@@ -129,6 +132,14 @@ A budget's price was said to stop at 8, but reached 26 billion while the first b
 A cap would let hot keys pass any budget. So a major page now pays only while major pages have most of the fetches in flight.
 
 In a surge at a server, checkouts were lost in the sidecar's queue, and not to prices. A major page got one chance to go to the front, and was otherwise refused with the rest after 20 ms. It now waits in a line of its own.
+
+| checkouts lost in the audit, on four cores | a jam | a surge | over HTTP |
+| --- | --- | --- | --- |
+| Before | 7.4% | 15% | 25% |
+| With the prices mended, two runs | 6.6, 4.0% | 10, 20% | 1.2, 20% |
+| And the line, one run | 7.0% | 4.9% | 3.8% |
+
+In that last run's surges, 96 to 99% of product pages were refused. In the jam that we traced, all but one of the lost checkouts came in its first 2.5 s, before any control had acted.
 
 ### One control or two
 

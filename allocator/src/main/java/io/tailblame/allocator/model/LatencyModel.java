@@ -67,8 +67,10 @@ public final class LatencyModel implements Inheritable {
   private boolean queueing;
   private long queuedWindows;
 
-  /** The windows in a row in which servers held its fetches back. */
+  /** The windows in a row in which servers held its fetches back, or had a price for them. */
   private long heldWindows;
+
+  private boolean priced;
 
   private double lastStretch = 1;
   private long steadyWindows;
@@ -90,6 +92,7 @@ public final class LatencyModel implements Inheritable {
   /** Does the same, but reads no slowdown, queue or ceiling into latency that may be our own. */
   void learn(
       BackendObservation backend, double seconds, boolean wholeFleet, boolean paced, OwnDelay own) {
+    priced = backend.isPriced();
     windowHeldBack += paced ? backend.heldBackPerSecond() * seconds : 0;
     backend.fetchLatency().addTo(window, seconds);
     windowFailures += backend.shedFetchesPerSecond() * seconds;
@@ -194,7 +197,7 @@ public final class LatencyModel implements Inheritable {
     queueing = looksQueued && stretch > CALM * calm;
     windowsSinceQueue = queueing ? 0 : windowsSinceQueue + 1;
     queuedWindows = queueing ? queuedWindows + 1 : 0;
-    heldWindows = windowHeldBack > FAILING * count ? heldWindows + 1 : 0;
+    heldWindows = priced || windowHeldBack > FAILING * count ? heldWindows + 1 : 0;
     double perSecond = count / windowSeconds;
     well.provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
     if (wholeFleet) {

@@ -18,6 +18,7 @@ class LatencyModelTest {
   private LatencyModel speed = new LatencyModel();
   private final Random random = new Random(1);
   private double heldBackPerSecond;
+  private boolean priced;
 
   @Test
   void aSlowdownWithNoQueueProvesCapacity() {
@@ -36,6 +37,18 @@ class LatencyModelTest {
 
     assertThat(speed.isQueueing()).isTrue();
     assertThat(speed.provenPerSecond()).isCloseTo(1000, withinPercentage(5));
+    assertThat(speed.hasKnownCeiling()).isTrue();
+  }
+
+  @Test
+  void aPriceAtTheHighestRateMarksTheCeilingThoughItRefusesLittle() {
+    run(30, 800, 1, 0);
+    run(3, 1000, 1, 0);
+    assertThat(speed.hasKnownCeiling()).isFalse();
+
+    priced = true;
+    run(3, 1000, 1, 0);
+
     assertThat(speed.hasKnownCeiling()).isTrue();
   }
 
@@ -214,7 +227,8 @@ class LatencyModelTest {
         latencies[LatencyScale.bucket((long) (millis * 1e6))]++;
       }
       Map<Counter, Double> counts = Map.of(Counter.FAILED_LOOKUPS, heldBackPerSecond);
-      speed.learn(ToyFleet.seen(counts, latencies, 0), 1, true, heldBackPerSecond > 0);
+      var seen = ToyFleet.seen(counts, latencies, 0);
+      speed.learn(priced ? ToyFleet.priced(seen) : seen, 1, true, priced || heldBackPerSecond > 0);
     }
   }
 }

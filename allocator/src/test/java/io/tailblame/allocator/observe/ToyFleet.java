@@ -6,6 +6,7 @@ import io.tailblame.allocator.Allocators;
 import io.tailblame.allocator.plan.Allocator;
 import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.allocator.plan.Decision;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.HeatScale;
 import io.tailblame.internal.stats.LatencyScale;
@@ -208,6 +209,12 @@ public final class ToyFleet {
     seen.fetchesInFlight = inFlight;
     perSecond.forEach((counter, rate) -> seen.counters[counter.index()] = rate);
     new Latencies(latencies).addTo(seen.get(Series.FETCH_LATENCY), 1);
+    return seen;
+  }
+
+  /** Returns the same observation, with a server that has a price for the backend. */
+  public static BackendObservation priced(BackendObservation seen) {
+    seen.conditions.put(Condition.OVERLOADED, new BackendObservation.Reported(1, ""));
     return seen;
   }
 }
