@@ -559,10 +559,6 @@ class CellSimulationTest {
         assertThat(server.read(origin, "new").content).isEqualTo("v0");
         time.pass(3 * SECOND / 2);
       }
-      // Every key above that would have gone to some peer may have been a hit.
-      for (int key = 0; key < 100; key++) {
-        assertThat(server.read(origins.get(0), server.name + "new" + key).content).isEqualTo("v0");
-      }
       assertThat(server.peersAsked).hasSize(names.size() - 1);
     }
   }

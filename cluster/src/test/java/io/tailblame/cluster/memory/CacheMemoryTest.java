@@ -75,9 +75,11 @@ class CacheMemoryTest {
       partition.keep();
     }
 
-    try (CacheMemory next =
-        CacheMemory.open(place.toString(), owner("a", place), 2 * CAPACITY_BYTES, true)) {
-      assertThat(next.store().note(Note.Topic.DROPS).length() == 0).isEqualTo(hadDisk);
+    for (int failedStarts = 0; failedStarts < 2; failedStarts++) {
+      try (CacheMemory next =
+          CacheMemory.open(place.toString(), owner("a", place), 2 * CAPACITY_BYTES, true)) {
+        assertThat(next.store().note(Note.Topic.DROPS).length() == 0).isEqualTo(hadDisk);
+      }
     }
   }
 

@@ -43,6 +43,9 @@ public final class ArenaStore implements Store {
   /** Leaves room for the notes of about twenty backends, samples and all. */
   private static final int LEAST_ANNEX_BYTES = 27 << 17;
 
+  /** The length of the note that {@link #noteLastRanWithoutDisk} leaves. */
+  private static final int WITHOUT_DISK_BYTES = 1;
+
   private final Memory memory;
   private final @Nullable Annex annex;
   private final Ledger ledger;
@@ -156,7 +159,7 @@ public final class ArenaStore implements Store {
    * note that names no line of processes.
    */
   public void noteLastRanWithoutDisk() {
-    boolean unused = note(Note.Topic.DROPS).replace(ByteBuffer.allocate(1));
+    boolean unused = note(Note.Topic.DROPS).replace(ByteBuffer.allocate(WITHOUT_DISK_BYTES));
   }
 
   /** Returns what it found in its memory. */
@@ -286,7 +289,7 @@ public final class ArenaStore implements Store {
   /**
    * Ends the store cleanly, and discards the partitions that were not {@linkplain Partition#keep
    * kept}. Returns whether the next process could use any of the others: they have a proof, or
-   * drops.
+   * drops. The same goes if a start has failed before it could empty a disk that was left out.
    */
   public synchronized boolean close() {
     partitions().stream()
@@ -297,9 +300,10 @@ public final class ArenaStore implements Store {
       annex.setTrials(0);
       annex.setRunning(false);
     }
-    return partitions().stream()
-        .anyMatch(
-            it -> it.note(Note.Topic.PROOF).length() + it.note(Note.Topic.DROPS).length() > 0);
+    return note(Note.Topic.DROPS).length() == WITHOUT_DISK_BYTES
+        || partitions().stream()
+            .anyMatch(
+                it -> it.note(Note.Topic.PROOF).length() + it.note(Note.Topic.DROPS).length() > 0);
   }
 
   @Override
