@@ -171,3 +171,30 @@ What shipped is the first row, and a rehearsal that is better aimed:
 No page failed. One more pair ran side by side once the machine was quiet: 23.9 core-seconds before and 25.9 after, with a p99 of 6 and 8 ms, and 117 and 96 methods.
 So the start is not shown to be shorter, since the scrape and the store use what the turns saved. Nor can the first second be ranked.
 Overlapping the rehearsal with the recovery of a cache was not tried. A start of 6 s needs less code on a page's path, or a JVM that keeps compiled code.
+
+## Several optimisers
+
+The shorter rehearsal stays. On one core, beside 0.8.0, it was ready in 24.3 s against 19.5, and its first three seconds had a p99 of 4, 6 and 6 ms against 9, 31 and 7. The time has gone to HTTP and to more code, and not to those changes: [5,500 turns took as long](#can-a-start-take-6-s).
+
+The optimiser's 9 s are spread over 2,500 methods, none of which takes 0.2 s. These all came within the noise of 2 s, side by side on one core each: a class-data archive, no first touch of the heap, a heap of 256 MB, glibc's usual settings, and higher thresholds for the JDK's own classes.
+
+What did help is other cores. Waiting for each method had left them idle. One run each, on four cores of a busy machine, with the load above:
+
+| | seconds to be ready | core-seconds | first second's p99, ms | methods compiled in 3 s |
+| --- | --- | --- | --- | --- |
+| One optimiser, and every turn waits | 16.0 | 22.2 | 1 | 71 |
+| That, with 1,200 turns | 14.0 | 19.0 | 1 | 99 |
+| Four optimisers, and the last 400 turns wait | 11.0 | 27.9 | 2 | 90 |
+| That, with the JVM's back-off for long queues turned off | 9.3 | 24.6 | 3 | 61 |
+| **The JVM's own two optimisers, and the last 800 turns wait** | **8.1** | 19.9 | 1 | 66 |
+| Three optimisers, in four variants | 7.8 to 10.2 | 20 to 26 | 2 to 9 | 71 to 87 |
+| No wait, and 800 turns | 5.0 | 12.9 | 3 | 598 |
+
+Taking turns with 0.8.0 on four cores, what shipped was ready in 10.5, 9.6 and 10.5 s, against 16.2, 16.2 and 16.1. The first second's p99 was 2 to 3 ms, against 1 to 4. On one core it took 22.9 and 23.1 s, against 17.6 and 19.2.
+
+The last row meets 6 s, but only because spare cores then compile for 3 core-seconds. On one core, the same start had a p99 of 38 to 208 ms, and failed up to 370 pages. A start cannot know that its cores will stay free, so it was not chosen.
+The JVM now picks the number of compiler threads, since it knows a container's quota. `bench` still gives its servers one optimiser, since they share their cores.
+
+## After a crash
+
+When all 18 servers of a fleet crashed, none opened its port for 26 s, and 61% of pages were slow. With a limit of 2 s that was 33%, with no late page. One run each. So 2 s is the default after a crash. Asking the peers whether any is serving would be finer, but a server does not yet know them when it warms up. One crashed server among healthy peers was not measured.
