@@ -12,7 +12,7 @@ A close can always cross a request, so it is safe only if the client is told fir
 | --- | --- | --- |
 | HTTP/1.1 | `Connection: close` on a reply leaves nothing to cross. | Always asked. |
 | HTTP/2 | A `GOAWAY` that names no last stream lets crossing requests finish. Node's `http2` leaves reconnecting to the app, and refuses a request that it had not yet sent. | Asked only with `--balancer`, or a plain sidecar would break such apps every 20 s. |
-| node-redis 6.4 | A close rejects commands in flight. It asks for maintenance notifications by default, and moves cleanly on `MOVING`. A `MOVING` with no address fails an assertion, and one with an address replaces the client's own for good. | The operator must declare the address. |
+| node-redis 6.4 | A close rejects commands in flight. It asks for maintenance notifications by default, and moves cleanly on `MOVING`. A `MOVING` with no address fails an assertion, and one with an address replaces the client's own for good. | The operator must declare the address. It [is no longer moved](bugs/moved-node-redis-never-reconnects.md). |
 | Lettuce 7.9 | It follows `MOVING` by default too. | The same. |
 | ioredis 6.2 | It sends unanswered commands again, after 50 to 250 ms. | Closed when idle, only with `--balancer`, since that wait costs pages. |
 | Jedis 8.0 | It has no maintenance notifications. | Left alone. |

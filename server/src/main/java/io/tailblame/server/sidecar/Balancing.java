@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * so a server asks each client to connect again once its connection is old. It never just closes a
  * connection whose client could lose a request by that. See journal/balanced-tier.md.
  *
+ * <p>Without {@code --balancer}, only HTTP/1.1 clients are moved. That flag keeps a tier of HTTP/2
+ * and Redis clients even, so set it behind any TCP balancer. It is off by default, since a server
+ * cannot know the address, and a move would only disturb the clients of a plain sidecar.
+ *
  * @param age about how long a connection lasts
  * @param balancer where clients dial the tier, if the operator has said so
  */
