@@ -62,7 +62,9 @@ That was not enough. In `large-catalogue`, `ads` never repeats a key, and spent 
 | By rank in the budget alone | 0.019% | 7.34% |
 | A crowded log also refuses values far worse than those at its tail, and costs are smoothed over two minutes | 0.007% | 6.86% |
 
-I did not run those two changes apart. A trace showed the laps, and also costs that moved a hundredfold within a minute.
+A value that has not been read is carried on only if it beats the new ones. At first that was false when there were none, so a log that turned just after a reboot lost its oldest region whole.
+
+I did not run the table's two changes apart. A trace showed the laps, and also costs that moved a hundredfold within a minute.
 
 ## Results in simulation
 
@@ -78,8 +80,10 @@ The window in `power-cuts` has the reboot of every server in it. Its lost zone c
 
 The last row misses on two seeds. A trace shows what is left: where the tail is all good values, half of each region is still lost. Letting the log carry more might mend that, and was not tried.
 
-`worst-friday` was too slow to finish on five busy cores. Up to 320 s of its 450, which includes the lost relays, the cut between zones and the lost zone, no window was over the goal. The worst had 0.06% slow pages. The crash at 400 s was not reached.
-Neither scenario of the table has been scored on real processes.
+`worst-friday` has had one run, with seed 1. It had 1 window of 60 over the goal, and 0.102% slow pages, so it misses both its targets: 0.3% and 0.1%.
+That window has the crash of half the processes in it, and 5.8% slow pages. The lost relays, the cut between zones and the lost zone each left under 0.1% slow pages in every window.
+
+Neither scenario of the table has been scored on real processes. All these runs came before the last fixes to drops and sweeps.
 
 ### Larkspur after a day
 

@@ -311,21 +311,22 @@ class PowerCutTest {
     assertTheNewValueAt(second, first);
   }
 
-  @Test
-  void aServerThatWasCutOffBeforeThePowerFailedStillWaitsForItsPeers() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theLastServerToGoDownStillWaitsForItsPeer(int index) {
+    fleet = List.of(a, b);
+    Box first = fleet.get(index);
+    Box last = fleet.get(1 - index);
     fill();
-    for (Box other : List.of(a, b)) {
-      cell.peerWire(other.name, c.name).lose(1);
-      cell.peerWire(c.name, other.name).lose(1);
-    }
-    time.pass(5 * SECOND);
-    c.server.sendFresh(origin, KEY);
+    first.cutPower();
     time.pass(30 * SECOND);
-    dropAndCutPower(KEY);
-    start(c);
+    last.cutPower();
+    start(first);
+    assertThat(drop(first, KEY, first::cutPower)).isTrue();
+    start(last);
     time.pass(10 * SECOND);
 
-    assertTheNewValueAt(c);
+    assertTheNewValueAt(last);
   }
 
   @Test

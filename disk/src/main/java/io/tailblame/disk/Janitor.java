@@ -20,6 +20,10 @@ final class Janitor {
   /** The callers of one sweep, and the regions that it has yet to read. */
   private static final class Sweep {
     final List<CompletableFuture<Void>> callers = new ArrayList<>();
+
+    /** The last change from before it. */
+    long through;
+
     boolean started;
     long next;
     long last;
@@ -61,6 +65,10 @@ final class Janitor {
     if (sweep == null && !nextSweep.callers.isEmpty()) {
       startSweep();
     }
+    if (sweep != null && !sweep.started && writer.hasAppended(sweep.through)) {
+      sweep.started = true;
+      sweep.last = ring.head();
+    }
     if (ring.isFull()) {
       reclaim();
     } else if (sweep != null && sweep.started) {
@@ -68,21 +76,15 @@ final class Janitor {
     }
   }
 
-  /** No value is being carried now, so after a sync every earlier value is in a summary. */
+  /**
+   * No value is being carried now, so once the queue has been appended every earlier value is in a
+   * summary. A sync only hurries that: a failed device answers syncs with values still queued.
+   */
   private void startSweep() {
-    Sweep starting = nextSweep;
-    sweep = starting;
+    sweep = nextSweep;
     nextSweep = new Sweep();
-    var unused =
-        writer
-            .sync()
-            .thenRunAsync(
-                () -> {
-                  starting.started = true;
-                  starting.last = ring.head();
-                  step();
-                },
-                log.device());
+    sweep.through = contents.lastChange();
+    var unused = writer.sync();
   }
 
   private void sweepOn(Sweep current) {

@@ -122,6 +122,11 @@ final class Writer implements Contents.Listener {
     return generation == contents.restart().generation();
   }
 
+  /** Returns whether the changes up to this one are in frames. */
+  boolean hasAppended(long change) {
+    return appended >= change;
+  }
+
   /** Returns whether nothing more can be appended until the tail is free. */
   boolean needsRoom() {
     return ring.isFull() && (head == null || head.isFull());

@@ -215,6 +215,32 @@ final class DiskTest {
   }
 
   @Test
+  void aSweepAlsoMeetsTheValuesThatWaitForAFailedDeviceToWork() {
+    rig.keeper =
+        new Keeper() {
+          @Override
+          public double worth(Key key, byte[] stamp, int sizeBytes, int reads) {
+            return 0;
+          }
+
+          @Override
+          public boolean isCurrent(Key key, byte[] stamp) {
+            return false;
+          }
+        };
+    rig.start();
+    rig.drive.setFault(Fault.FULL);
+    rig.put("first", "1");
+    rig.sync();
+    rig.drive.setFault(Fault.NONE);
+    assertThat(rig.put("queued", "1")).isTrue();
+
+    rig.await(rig.disk.sweep());
+
+    assertThat(rig.get("queued")).isNull();
+  }
+
+  @Test
   void allWritesKeepToTheBudget() {
     rig.writeBytesPerSecond = 200_000;
     rig.keeper = (key, stamp, sizeBytes, reads) -> 1;

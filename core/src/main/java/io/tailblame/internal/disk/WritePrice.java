@@ -32,6 +32,9 @@ final class WritePrice {
   /** While nothing is displaced, a level more is let in every ten minutes, to look again. */
   private static final double LEVELS_A_TICK = 1 / 2400.0;
 
+  /** So much of no worth counts as written, since notes turn the log even when no value does. */
+  private static final double IDLE_BYTES = 4096;
+
   private final DoubleSupplier budgetLeft;
   private final double[] offeredBytes = new double[LEVELS];
 
@@ -79,7 +82,7 @@ final class WritePrice {
 
   /** Returns whether a value is worth more than the new ones that would take its place. */
   synchronized boolean beatsNewValues(double worth) {
-    return levelOf(worth) * writtenBytes < writtenLevels;
+    return levelOf(worth) * (writtenBytes + IDLE_BYTES) < writtenLevels + LEVELS * IDLE_BYTES;
   }
 
   /** Takes note of a value whose part of the log is about to be overwritten. */
