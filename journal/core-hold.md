@@ -27,9 +27,21 @@ Pinning gave 0.87 to 0.92. I had guessed that an app would spoil the cache anywa
 
 ## The design
 
-A fixed pin is not safe beside an app or another server, and an option would leave the gain unused. So a timer reads the loop's `schedstat` ten times a second. After five calm periods it holds the loop on the core where the kernel last put it. One period with a wait of over an eighth, or with no run at all, ends the hold.
+A fixed pin is not safe beside an app or another server, and an option would leave the gain unused. So a timer reads the loop's `schedstat` ten times a second. After five calm periods it holds the loop on the core where the kernel last put it. One period with a wait of over a quarter, or with no run at all, ends the hold.
 Servers that pick one core wait for each other, let go, and are placed again. A machine that is short of cores holds nothing, so this does not raise the highest rate.
 
 A thread inherits its starter's cores, and the loop starts fetch threads. The timer gives those their cores back at its next look.
 
 An embedded server is not held: its pages run on the app's threads.
+
+## What the hold itself gains
+
+Two fleets of four ran side by side on the five cores, which were over half busy. One fleet never held its loops. Each row is one run of 15 s.
+
+| most waiting allowed | held | the loop's µs a page, with and without | p50, ms |
+| --- | --- | --- | --- |
+| An eighth | 34% of the time | 691, 699 | 7.34, 7.32 |
+| An eighth | 43% | 649, 669 | 7.34, 7.23 |
+| **A quarter** | 97% | 672, 712 | 7.52, 7.44 |
+
+An eighth was too timid. A quarter gave 0.94, which is less than a fixed and even placement gave, and one run is weak evidence. A large fleet on a quiet machine has not been measured.

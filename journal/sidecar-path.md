@@ -14,7 +14,7 @@ Little. Four sidecars took 300 pages a second each, with JSON values, on five co
 | About 25 | Parsing, splitting keys, the queue, the outbox and the rest of the connection |
 | The rest | Peers, fetches, stores, compiling and upkeep |
 
-So the sidecar's own code is about 4% of a page. Parsing in the read buffer, or a table for gaps, could gain 1 or 2%, which these runs cannot resolve. They were not built. [Holding the loop on a core](core-hold.md) gave 12%.
+So the sidecar's own code is about 4% of a page. Parsing in the read buffer, or a table for gaps, could gain 1 or 2%, which these runs cannot resolve. They were not built. [Holding the loop on a core](core-hold.md) gave 6 to 12%.
 
 ## What was changed
 
@@ -27,6 +27,17 @@ A hit still makes a `Key` and a `Reading`, and a packed hit two arrays. The page
 ## Pages of hits
 
 At 200 B, a third of the time is the wait for the index and the entries, and a quarter is the kernel's. Those two alone are over half of memcached's time. Twice its rate would need fewer misses of the processor's cache for each key, and no change here would give it.
+
+One core, taking turns five times, on a machine with a load of 60 to 100. Figures are the median µs a page, and ranges were 20 to 50% wide. The client checked only each reply's length and end.
+
+| | now | 0.8.0 | memcached | Valkey |
+| --- | --- | --- | --- | --- |
+| 200 B | 40 | 41 | 46 | 38 |
+| 2 KB | 67 | 62 | 73 | 70 |
+| 20 KB | 305 | 275 | 252 | 235 |
+| 200 B, TLS | 54 | 67 | 63 | 49 |
+
+[20 KB with TLS](tls-cost.md) was measured apart. At 2 KB with TLS, the client hung while it filled memcached, so there is no figure.
 
 ## HTTP
 

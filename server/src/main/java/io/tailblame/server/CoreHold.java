@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Linux moves a waking thread whenever its last core is busy at that instant, and the thread
  * then finds none of its code or data in the new core's cache. A held loop waits instead, and takes
- * an eighth less time for a page. But the core may be wanted for long, by an app or another server.
- * So another thread watches the loop, and lets it go as soon as it waits much. The kernel then
- * finds it a better core, if there is one. See journal/core-hold.md.
+ * up to an eighth less time for a page. But the core may be wanted for long, by an app or another
+ * server. So another thread watches the loop, and lets it go as soon as it waits much. The kernel
+ * then finds it a better core, if there is one. See journal/core-hold.md.
  */
 final class CoreHold implements AutoCloseable {
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
@@ -24,7 +24,7 @@ final class CoreHold implements AutoCloseable {
   static final int CALM_PERIODS = 5;
 
   /** The share of the time that a loop may spend waiting for a core. */
-  private static final double MOST_WAITING = 0.125;
+  private static final double MOST_WAITING = 0.25;
 
   /** A busier loop seldom sleeps, so it is seldom moved, and has no time to wait. */
   private static final double MOST_RUNNING = 0.6;

@@ -62,7 +62,7 @@ class CoreHoldTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.25, 0.2", "0, 0", "0.8, 0"})
+  @CsvSource({"0.25, 0.26", "0, 0", "0.8, 0"})
   void aLoopThatWaitsOrGetsNoTimeOrIsBusyIsLetGoAtOnceAndHeldAgainOnlyAfterACalm(
       double running, double waiting) {
     Watched loop = new Watched();
