@@ -28,6 +28,8 @@ import java.util.function.Predicate;
 /**
  * Answers an operator's questions about one engine. Looking at a key causes no fetch, and counts as
  * no use. Any thread may call it, but a search may take milliseconds.
+ *
+ * @hidden
  */
 @SuppressWarnings("exports") // It is for the cluster module.
 public final class Inspector {
@@ -48,7 +50,7 @@ public final class Inspector {
     watch.keepHistory(scheduler.nanos());
   }
 
-  /** See {@link SlowPages#setUnlistedGoal}. */
+  /** Sets the goal of pages in a fleet that lists no kinds. */
   public void setGoal(long nanos) {
     watch.slowPages.setUnlistedGoal(nanos);
   }
@@ -57,7 +59,7 @@ public final class Inspector {
     return engine.backend(name) != null;
   }
 
-  /** See {@link SlowPages#latest}. */
+  /** Returns the latest of the wanted pages that were near or over their goal. */
   public List<SlowPage.Aged> slowPages(Predicate<SlowPage> wanted, int count) {
     return watch.slowPages.latest(wanted, count, scheduler.nanos());
   }
