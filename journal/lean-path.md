@@ -61,3 +61,15 @@ Each of our rows is one run. The backends' own time, which should not move, was 
 The saved hops bought latency and no processor time, and the longer ticks spend half of that latency on time. A server with a hub keeps the shorter ticks, since the hub's own tick already adds to its pages.
 
 `INFO` took 5 ms of the loop, or 2% for a caller that asks each second, since it measured every miss curve. It no longer does.
+
+## One cell of forty
+
+`peak.yaml` in one zone, with JSON values, ran alternately with 0.8.0 on 32 idle cores. That build also [held each loop on a core](core-hold.md), and gave the longer ticks to any server that had no hub at that moment.
+
+| | µs a lookup | p50, ms | fetches for 100 lookups |
+| --- | --- | --- | --- |
+| 0.8.0 | 19.7, 16.4, 20.1 | 13.5, 8.6, 11.0 | 7.1, 6.8, 5.2 |
+| `ac468c19` | 20.4, 20.1, 17.0 | 14.6, 14.4, 11.4 | 7.1, 6.5, 7.3 |
+
+**That is no gain, and the median page is slower.** Five of the six runs skipped hops, so both builds found their hops slow. We suspect that a server which leaves a lagging hub then made its own hops slower still.
+So the longer ticks are now only for cells that can have no hub. That was not run again.

@@ -93,6 +93,11 @@ final class HubChoice {
     answeredBytes += bytes;
   }
 
+  /** Returns whether this server's cell is one that can have hubs. */
+  boolean hasCandidates() {
+    return !candidates.isEmpty();
+  }
+
   @Nullable Neighbour hub() {
     return hub;
   }

@@ -353,7 +353,7 @@ final class Router implements PeerNetwork {
     double worked = ticker.takeWorkedNanos() / (double) HubChoice.REVIEW_NANOS;
     full = worked >= FULL;
     hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
-    long tickNanos = ticks.review(requests, forwards, worked, hubs.hub() != null);
+    long tickNanos = ticks.review(requests, forwards, worked, hubs.hasCandidates());
     if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }

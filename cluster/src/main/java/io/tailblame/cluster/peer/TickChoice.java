@@ -21,7 +21,10 @@ final class TickChoice {
   /** With more requests than this in a review, four a millisecond, ticks grow in proportion. */
   private static final long MANY_REQUESTS = 1000;
 
-  /** The same with no hub, when each request is a write, and no hub's ticks add to a page. */
+  /**
+   * The same in a cell that can have no hub, where each request is a write, and no hub's ticks add
+   * to a page.
+   */
   private static final long MANY_DIRECT_REQUESTS = 450;
 
   private static final double HUB_WORKS = 0.85;
@@ -53,7 +56,7 @@ final class TickChoice {
    *
    * @param worked the part of that time for which the loop worked, if it was ticking
    */
-  long review(long requests, long forwards, double worked, boolean hasHub) {
+  long review(long requests, long forwards, double worked, boolean amongHubs) {
     long balance = longPagesLessShort.applyAsLong(LONG_PAGE_NANOS);
     boolean mostlyLong = balance > lastBalance;
     lastBalance = balance;
@@ -67,7 +70,7 @@ final class TickChoice {
     if (requests < HubChoice.MIN_REQUESTS || !mostlyLong || largeAnswers) {
       return 0;
     }
-    long fittingNanos = TICK_NANOS * requests / (hasHub ? MANY_REQUESTS : MANY_DIRECT_REQUESTS);
+    long fittingNanos = TICK_NANOS * requests / (amongHubs ? MANY_REQUESTS : MANY_DIRECT_REQUESTS);
     return Math.max(TICK_NANOS, Math.min(LONGEST_TICK_NANOS, fittingNanos));
   }
 }
