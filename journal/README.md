@@ -45,6 +45,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [when to pack](when-to-pack.md) | Which values are worth packing? |
 | | [reattach](reattach.md) | How does a cache outlive its process? |
 | | [crash recovery](crash-recovery.md) | How does a cache outlive a kill at any instruction? |
+| | [disk tier](disk-tier.md) | A second tier that is provably fresh |
+| | [disk log](disk-log.md) | The second tier's storage |
 | | [a cold store](cold-store.md) | What does the store cost with cold processor caches? |
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
 | | [embedded speed](embedded-speed.md) | Where does a lookup's time go? |
@@ -87,6 +89,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [plain caches](plain-caches.md) | Which of Spring's caches can be served safely? |
 | | [tracing](tracing.md) | How does a fetch find the trace that caused it? |
 | | [evictions beside writes](evictions-beside-writes.md) | How can an eviction commit with a write, and never fail it? |
+| | [writes that outlast warnings](writes-that-outlast-warnings.md) | How does a reader learn that a silent writer's write has ended? |
 | | [Spring on the binary log](spring-on-the-binary-log.md) | How does a Spring app follow MySQL with no trigger, beside instances that have them? |
 | | [library versions](library-versions.md) | How does it live with Spring Boot's libraries? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
@@ -94,6 +97,10 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [lean path](lean-path.md) | Where does a lookup's processor time go? This is still open. |
+| | [tls cost](tls-cost.md) | Why were large pages over TLS twice as dear as memcached's? |
+| | [straight to the fleet home](straight-to-the-fleet-home.md) | Should every miss stop at its cell's home? |
+| | [sidecar path](sidecar-path.md) | How much is there to gain between the client's socket and the engine? |
+| | [core hold](core-hold.md) | Should an event loop stay on one core? |
 | | [clients](sidecar-clients.md) | What can a client do to it? |
 | | [MGET errors](mget-errors.md) | How does an MGET tell of a failed key? |
 | | [kinds in the sidecar](kinds-in-the-sidecar.md) | How does a Redis client name a kind of page, and hear what was left out? |
@@ -116,6 +123,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [real size](real-size.md) | What happens at true value sizes, and with 1,000 servers? |
 | | [Black Friday](black-friday.md) | What fills the machine on Black Friday? |
 | | [own cores](own-cores.md) | Does the design hold when each server has its own cores? |
+| | [large failures at scale](large-failures-at-scale.md) | Do large failures cost the same on real processes, and at true size? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
 | Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md), [0.5.0 and 0.6.0](earlier-results.md), [lean backends](lean-on-real-processes.md) | What did earlier releases measure? |

@@ -8,6 +8,8 @@ Zones, splits, the relays' stand-ins and recovery after a crash were mostly judg
 4. Does [the route](one-route.md) hold through a lost zone when each zone has several cells? That takes about 200 servers, each with links to all the others. [A hundred filled one machine](real-size.md#a-hundred-servers-on-one-machine).
 5. On machines with 4 cores, `worst-friday.yaml` lost windows while a zone was away, and several machines that shed pages were short of cores. Are those windows still lost on machines with 8?
 
+`worst-friday.yaml` is [Black Friday](black-friday.md) with JSON values and 384 MB disks. Its relays die for 30 s, two zones are cut apart for 20 s, a zone is lost for 20 s, and half the processes crash. The `lean` workloads are [18 servers on backends with few spare workers](one-route.md#the-problem), each with the one failure that it is named for. `lean-zone-loss-400.yaml` has 400 servers.
+
 | question | answer |
 | --- | --- |
 | 1 | 32 cores cannot carry `worst-friday`. Splits, silent feeds and lost relays score as simulated. A crash of the whole fleet is **3.5 times worse**. |

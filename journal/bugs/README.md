@@ -159,6 +159,7 @@
 | [deputy-discards-healthy-homes-answers](deputy-discards-healthy-homes-answers.md) | A deputy threw away what a home had just fetched |
 | [dirty-read-outlasts-rollback](dirty-read-outlasts-rollback.md) | A row that was read uncommitted stayed cached after its rollback |
 | [discarded-requests-keep-app-shedding](discarded-requests-keep-app-shedding.md) | After an overload, an idle app went on refusing every miss |
+| [disk-outlives-a-drop](disk-outlives-a-drop.md) | A disk outlived the record of a drop |
 | [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
 | [distant-redis-loses-hits-again](distant-redis-loses-hits-again.md) | A distant Redis's feed again keeps fewer entries under a long deadline |
 | [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
@@ -184,6 +185,7 @@
 | [drops-exhaust-heap](drops-exhaust-heap.md) | Remembered drops filled the heap |
 | [drops-skip-servers-in-rollout](drops-skip-servers-in-rollout.md) | Drops skipped the servers on the other side of a rollout |
 | [drops-skip-zone-without-controller](drops-skip-zone-without-controller.md) | Drops skipped a zone that had lost its controller |
+| [drops-stay-in-a-named-cell](drops-stay-in-a-named-cell.md) | With no controller, a drop stayed in its cell |
 | [early-certificate-is-never-taken](early-certificate-is-never-taken.md) | A certificate that arrived seconds early was never taken |
 | [early-key-lookup-loses-inner-commit](early-key-lookup-loses-inner-commit.md) | A key that was worked out early lost a confirmed inner write |
 | [early-key-lookup-rolls-write-back](early-key-lookup-rolls-write-back.md) | A key that was worked out at a suspension rolled the write back |
@@ -213,6 +215,7 @@
 | [expired-self-signed-certificate-is-taken](expired-self-signed-certificate-is-taken.md) | An expired self-signed certificate was taken |
 | [expiring-values-undo-verdict](expiring-values-undo-verdict.md) | Values with a time to live passed the guard against a caught feed |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
+| [failed-disk-stops-start](failed-disk-stops-start.md) | A full or read-only disk stopped the server from starting |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
 | [failed-lookup-shifts-replies](failed-lookup-shifts-replies.md) | After one failed lookup in an MGET, some clients read other keys' values |
 | [failed-node-reads-as-not-found](failed-node-reads-as-not-found.md) | A failed node's keys were "not found", in a list of absent keys |
@@ -234,6 +237,7 @@
 | [fetch-waits-for-no-look](fetch-waits-for-no-look.md) | A fetch waited for a failover check that nobody had started |
 | [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
 | [first-password-waits-for-restart](first-password-waits-for-restart.md) | A password that is added to a running backend waits for a restart |
+| [first-reader-prunes-tests-evidence](first-reader-prunes-tests-evidence.md) | Tests missed an eviction that had committed with its write |
 | [flush-under-long-bound-ends-pooling](flush-under-long-bound-ends-pooling.md) | One flush under a longer bound ended pooling |
 | [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
 | [free-space-decides-capacity](free-space-decides-capacity.md) | A full tmpfs cost a server its kept cache |
@@ -404,6 +408,7 @@
 | [late-jcache-of-boots-manager-loses-puts](late-jcache-of-boots-manager-loses-puts.md) | A late JCache in Spring Boot's manager lost its puts |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
+| [late-newcomer-delays-its-zone](late-newcomer-delays-its-zone.md) | A late newcomer delayed the filling of its whole zone |
 | [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
 | [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |
@@ -422,6 +427,7 @@
 | [locked-import-blocks-other-tables](locked-import-blocks-other-tables.md) | A load under LOCK TABLES blocks writes to the other watched tables |
 | [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
 | [lone-server-resets-fleet-policy](lone-server-resets-fleet-policy.md) | A controller that first heard only a new server reset the fleet's split |
+| [lone-server-stands-in-during-a-stall](lone-server-stands-in-during-a-stall.md) | A 3 s stall of Redis dropped a lone server's entries |
 | [long-bound-backend-loses-its-space](long-bound-backend-loses-its-space.md) | A backend with no feed loses space once in each `max_staleness` |
 | [long-deadline-budget-idles-backend](long-deadline-budget-idles-backend.md) | With a long deadline, a budget left the backend part idle |
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
@@ -438,6 +444,7 @@
 | [lost-file-blocks-edits](lost-file-blocks-edits.md) | A refused certificate, or a lost secret file, held up every edit |
 | [lost-kafka-record-stays-stale](lost-kafka-record-stays-stale.md) | A service that died before sending its record left the old value cached |
 | [lost-secret-file-passes-check](lost-secret-file-passes-check.md) | An edit that named a missing secret file passed its check |
+| [lost-zone-sets-off-dials](lost-zone-sets-off-dials.md) | A lost zone set off a storm of dials |
 | [low-ceiling-is-never-reached](low-ceiling-is-never-reached.md) | A very low `ceiling` was never reached |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
@@ -462,8 +469,10 @@
 | [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
 | [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
+| [move-parts-a-drop-from-its-read](move-parts-a-drop-from-its-read.md) | A move came between a drop and its read-back |
 | [moved-name-goes-back](moved-name-goes-back.md) | A moved DNS name went back to its old address |
 | [moved-node-dialled-at-old-address](moved-node-dialled-at-old-address.md) | A Redis Cluster node that moved was dialled at its old address |
+| [moved-node-redis-never-reconnects](moved-node-redis-never-reconnects.md) | A node-redis client that had been moved never reconnected |
 | [myisam-table-writes-fail](myisam-table-writes-fail.md) | The set-up made every write to a MyISAM table fail |
 | [mysql-change-table-grows-unread](mysql-change-table-grows-unread.md) | A MySQL change table grows while no reader runs |
 | [mysql-client-strips-mariadb-guards](mysql-client-strips-mariadb-guards.md) | MySQL's client broke the set-up of MariaDB |
@@ -799,6 +808,7 @@
 | [status-omits-nobackend](status-omits-nobackend.md) | Pages that failed with NOBACKEND were counted as served |
 | [status-omits-shed-pages](status-omits-shed-pages.md) | Status said "within the goal, 0 failing" while nearly every page failed |
 | [status-omits-waits](status-omits-waits.md) | The fleet's p99 left out the time that a page waited to start |
+| [steady-delay-gets-a-budget](steady-delay-gets-a-budget.md) | A steady delay past the deadline got a budget |
 | [steady-drops-bypass-pool](steady-drops-bypass-pool.md) | Under a steady flow of drops, other keys skipped the pool |
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
 | [stop-in-another-cell-goes-unheard](stop-in-another-cell-goes-unheard.md) | A server that stopped cleanly in another cell was shown as unheard |
@@ -818,6 +828,7 @@
 | [suspended-server-ignores-drops](suspended-server-ignores-drops.md) | A server that had been suspended ignored the drops and verdicts that it missed |
 | [suspended-write-not-evicted](suspended-write-not-evicted.md) | A write in a NOT_SUPPORTED scope could lose its eviction |
 | [swapped-table-is-scanned](swapped-table-is-scanned.md) | After an online schema change, each MySQL fetch scanned the table |
+| [sweep-misses-queued-values](sweep-misses-queued-values.md) | A sweep missed the values that waited behind a failed disk |
 | [switchover-seal-breaks-replication](switchover-seal-breaks-replication.md) | After a switchover, the feed wrote to the demoted primary |
 | [sync-callers-queue-singly](sync-callers-queue-singly.md) | Callers with sync = true loaded one after another |
 | [tag-empties-password](tag-empties-password.md) | An unquoted password that starts with `!` was read as empty |

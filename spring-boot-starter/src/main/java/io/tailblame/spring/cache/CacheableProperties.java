@@ -50,7 +50,7 @@ public record CacheableProperties(
    *
    * @param triggers whether to make triggers, and not read the binary log. That needs no right to
    *     replicate, but it is off because triggers can harm the app's writes and backups: see
-   *     journal/spring-on-the-binary-log.md.
+   *     journal/spring-on-the-binary-log.md. Turn it on only if no user may read that log.
    * @param binlogUser who reads the binary log, if not the app's own user
    * @param binlogPassword that user's password
    */
