@@ -86,11 +86,19 @@ That is about 0.85 µs a value, on one thread, mostly in building the index. It 
 
 ## On real processes
 
-`bench` ran `power-cuts` with all 12 servers on three cores. It checked 6.2 million reads, and found no wrong or stale value. Before the first event, 2.7% of lookups missed.
-Its scores say nothing of the tier: 56% of windows were over the goal, and 184 pages were past their deadline. Starting servers shared those cores, so the lost zone took two minutes to warm up, and the other servers took 70 s.
-A half-size run with no warm-up overloaded its backends before any event, and I stopped it. The scenario needs a machine with a core for each server.
+`bench` ran `large-catalogue` once each way, with seed 1 and all eight servers on three cores. Neither run broke a promise, in 10.5 million checked reads.
+
+| | windows over | slow pages | misses | p99 | µs a lookup |
+| --- | --- | --- | --- | --- | --- |
+| No disk | 14.6% | 1.07% | 23.8% | 157 ms | 73 |
+| `disk: 128MB`, `disk_writes: 1MB` | 0 | 0.0106% | 6.9% | 24 ms | 85 |
+| The target | 0 | 0.01% | 7.5% | | |
+
+`power-cuts` could not be judged on three cores, where its 12 servers took 70 s to start again. I ran it only without a disk, by mistake, since its file sets none.
+In a smaller run, three servers with no warm-up all lost power at once. They were away for 12 s. Misses were 1.5% before and 2.3% just after, where the empty fleet had begun at 32%. No promise was broken.
 
 ## How it was tested
 
 `DiskSimulationTest` makes random calls through kills, power cuts, damage and failing drives, and checks that each new process finds one point in the order of calls. It passed 400 seeds of 25 restarts each.
+It did not notice when I cleared slots before the tail had moved, so that case has a test of its own.
 `FormatTest` recovers a recorded image, and fuzzes the anchor, the summaries and the records.

@@ -312,6 +312,16 @@ class RealProcessesTest {
         .contains("--load-on: list 127.0.0.2");
   }
 
+  @Test
+  void aDiskIsRefusedInAnAppOrWhenShrunkTooFar() throws IOException {
+    String file = scenario("disk: 1MB\n");
+    assertThat(refusal("bench", file, "--embedded")).contains("add --no-disk");
+
+    Files.writeString(
+        Path.of(file), Files.readString(Path.of(file)).replaceFirst("cache: \\w+", "cache: 16MB"));
+    assertThat(refusal("bench", file, "--shrink=2")).contains("a disk of under 1MB");
+  }
+
   private static String refusal(String... arguments) {
     StringWriter message = new StringWriter();
     assertThat(Main.run(Lab.commandLine().setErr(new PrintWriter(message, true)), arguments))

@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The fleet file's fields for the second tier.
  *
+ * <p>A disk keeps the cache through a reboot, and answers misses when the values in use are several
+ * times the fleet's memory: {@code large-catalogue} goes from 0.9% slow pages to 0.007% in
+ * simulation. It is off by default, since it needs a local SSD and wears that out, a drop must wait
+ * for it, and a read from it takes about 80 microseconds of processor time. Turn it on if evictions
+ * cause most fetches, or the backends could not refill the fleet after a power cut. See
+ * journal/disk-tier.md and journal/disk-log.md.
+ *
  * @param key what a disk is encrypted under, or null if the file has neither that nor a secret
  */
 public record DiskConfig(long sizeBytes, long writeBytesPerSecond, @Nullable String key) {
