@@ -9,4 +9,5 @@ module tailblame.allocator {
   exports io.tailblame.allocator.observe;
   exports io.tailblame.allocator.overload;
   exports io.tailblame.allocator.plan;
+  exports io.tailblame.allocator.sizing;
 }

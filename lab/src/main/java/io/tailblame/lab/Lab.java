@@ -9,6 +9,7 @@ import io.tailblame.lab.bench.DemoCommand;
 import io.tailblame.lab.bench.UpCommand;
 import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.micro.MicroCommand;
+import io.tailblame.lab.sim.CheckPlanCommand;
 import io.tailblame.lab.sim.SimulateCommand;
 import io.tailblame.lab.versus.VersusCommand;
 import io.tailblame.server.Main;
@@ -43,6 +44,7 @@ public final class Lab {
     line.addSubcommand(new MicroCommand());
     line.addSubcommand(new HindsightCommand());
     line.addSubcommand(new IdealCommand());
+    line.addSubcommand(new CheckPlanCommand());
 
     return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }

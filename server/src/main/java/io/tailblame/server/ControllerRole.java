@@ -6,10 +6,12 @@ import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Identity;
 import io.tailblame.server.ask.FleetQuestions;
+import io.tailblame.server.config.DiskConfig;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
+import io.tailblame.server.status.Sizing;
 import io.tailblame.time.Scheduler;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -21,6 +23,7 @@ final class ControllerRole implements Role {
   private final ControllerNode controller;
   private final Scheduler scheduler;
   private final Dashboard dashboard;
+  private final long diskBytes;
   private volatile ControllerSettings settings;
 
   ControllerRole(Node node, Address listen) {
@@ -28,6 +31,8 @@ final class ControllerRole implements Role {
     node.network().identify(Identity.ofController(node.fleet().controllers()));
     this.settings = settings(node.fleet());
     this.controller = node.own(new ControllerNode(node.network(), listen, id, settings));
+    DiskConfig disk = node.fleet().disk();
+    this.diskBytes = disk == null ? 0 : disk.sizeBytes();
     this.scheduler = node.scheduler();
     this.dashboard = Dashboard.live(id);
   }
@@ -50,7 +55,11 @@ final class ControllerRole implements Role {
   @Override
   public void route(HttpPort http) {
     dashboard.route(http);
-    new FleetQuestions(controller.asker(), controller::status).route(http);
+    new FleetQuestions(
+            controller.asker(),
+            controller::status,
+            () -> new Sizing(settings, controller.status(), diskBytes))
+        .route(http);
     controller.advertise(reachable(http.address()));
     recordRoundAfter(controller.status().nanos());
   }
@@ -70,12 +79,13 @@ final class ControllerRole implements Role {
     var round = controller.status();
     scheduler.schedule(Controller.TICK_NANOS, () -> recordRoundAfter(round.nanos()));
     if (round.nanos() != recordedNanos) {
-      dashboard.add(Instant.now().toEpochMilli() / 1e3, FleetStatus.of(id, settings, round));
+      dashboard.add(
+          Instant.now().toEpochMilli() / 1e3, FleetStatus.of(id, settings, round, diskBytes));
     }
   }
 
   @Override
   public FleetStatus status() {
-    return FleetStatus.of(id, settings, controller.status());
+    return FleetStatus.of(id, settings, controller.status(), diskBytes);
   }
 }

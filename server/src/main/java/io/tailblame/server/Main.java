@@ -44,7 +44,8 @@ public final class Main {
             .addSubcommand(new SlowCommand())
             .addSubcommand(new HotCommand())
             .addSubcommand(new ExplainCommand())
-            .addSubcommand(new DropCommand()));
+            .addSubcommand(new DropCommand())
+            .addSubcommand(new PlanCommand()));
   }
 
   static CommandLine configure(CommandLine commands) {

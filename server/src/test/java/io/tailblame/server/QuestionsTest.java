@@ -36,10 +36,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -143,7 +145,7 @@ class QuestionsTest {
     a.put("7", "seven");
 
     assertThat(run("explain", "a:7").text())
-        .contains("would now need a fetch on 2 servers", "No server remembers fetching it");
+        .contains("would now need a fetch on 2 servers", "remembers fetching it");
     assertThat(a.fetches).hasValue(0);
 
     eventually(
@@ -261,6 +263,38 @@ class QuestionsTest {
           .contains("a")
           .doesNotContain("popular");
     }
+  }
+
+  @Test
+  void planForecastsMoreFetchesWithLessMemoryAndFewerWithMore() throws Exception {
+    startFleet("");
+    List<RawClient> clients = List.of(sidecar("one", "--zone east"), sidecar("two", "--zone west"));
+    awaitServers(2);
+    assertRefused(1, "no forecast yet", "plan");
+    SplittableRandom random = new SplittableRandom(1);
+    IntStream.range(0, 3000).forEach(key -> a.put(Key.of("" + key), new byte[20_000]));
+
+    eventually(
+        () -> {
+          for (int page = 0; page < 500; page++) {
+            clients.get(page % 2).call("GET", "a:" + random.nextInt(1 + random.nextInt(3000)));
+          }
+          return run("plan").code() == 0;
+        });
+
+    JsonNode less = run("plan", "--cache", "8MB", "--json").json();
+    JsonNode more = run("plan", "--servers", "8", "--json").json();
+    assertThat(less.at("/present/cache_bytes").asLong()).isEqualTo(16 << 20);
+    assertThat(fetches(less, "planned")).isGreaterThan(fetches(less, "now"));
+    assertThat(fetches(less, "zone_lost")).isGreaterThanOrEqualTo(fetches(less, "planned"));
+    assertThat(fetches(more, "planned")).isLessThan(fetches(more, "now"));
+    assertThat(run("plan", "--disk", "1GB").text())
+        .contains("2 servers, each with a cache of 16MB and a disk of 1GB", "without zone");
+    assertRefused(2, "--cache: ", "plan", "--cache", "lots");
+  }
+
+  private static double fetches(JsonNode plan, String when) {
+    return plan.at("/backends/a/" + when + "/fetches_per_second").asDouble(Double.NaN);
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class BackendModel implements Inheritable {
   final SpellHistory slowdowns = new SpellHistory();
   final SpellHistory surges = new SpellHistory();
   final KindsModel kinds = new KindsModel();
+  private final Profiler profiler = new Profiler();
   final Average hopNanos = new Average();
   final Average lookupsPerSecond = new Average();
   final UsualTraffic usualLookupsPerSecond = new UsualTraffic();
@@ -122,6 +123,7 @@ public final class BackendModel implements Inheritable {
     if (rate > 0 && (!outage || homes.isBlank())) {
       learnCurves(wanted, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
       learnOfMoreSpace(fleet, rate * heardSeconds, heardSeconds);
+      profiler.learn(backend, heardSeconds);
     } else {
       homes.fitIfInherited(backend);
       copies.fitIfInherited(backend);
@@ -183,6 +185,11 @@ public final class BackendModel implements Inheritable {
         && lookupsPerSecond.get() > IDLE_TRAFFIC * usualLookupsPerSecond.get()
         && speed.usualNanos() > 0
         && !fetchRatio.isEmpty();
+  }
+
+  /** Returns what sizing a fleet needs of it, or null until it has been watched for long enough. */
+  public @Nullable Profile profile() {
+    return profiler.profile(this);
   }
 
   public MoreSpaceEstimate moreSpace() {

@@ -5,7 +5,9 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.HeatScale;
 import io.tailblame.internal.stats.Series;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * What one tier of one backend would miss at each size, learned from the servers' key samples.
@@ -140,6 +142,14 @@ public final class MissCurve implements Inheritable {
       left -= held;
     }
     return misses;
+  }
+
+  /** Returns its classes that have keys, the hottest first. */
+  List<Profile.Band> bands() {
+    return IntStream.iterate(HeatScale.HOTTEST, heat -> heat >= HeatScale.COLDEST, heat -> heat - 1)
+        .filter(heat -> bytes[heat] > 0)
+        .mapToObj(heat -> new Profile.Band(bytes[heat], density[heat]))
+        .toList();
   }
 
   /** Pools adjacent violators, from the coldest class up. */

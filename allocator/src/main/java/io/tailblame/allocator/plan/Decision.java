@@ -1,5 +1,6 @@
 package io.tailblame.allocator.plan;
 
+import io.tailblame.allocator.model.Profile;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Reach;
 import java.util.Collections;
@@ -37,8 +38,12 @@ public record Decision(
    *     it is too early to tell
    * @param sharedRatio its fetches for each lookup under one shared cache, expiry and refreshes
    *     aside, or null if no server has measured that
+   * @param profile what tells its fetches in a fleet of another size, or null if it is too early
    */
-  public record FetchForecast(@Nullable Double cutAtTwiceTheSpace, @Nullable Double sharedRatio) {}
+  public record FetchForecast(
+      @Nullable Double cutAtTwiceTheSpace,
+      @Nullable Double sharedRatio,
+      @Nullable Profile profile) {}
 
   public Decision {
     moves = List.copyOf(moves);

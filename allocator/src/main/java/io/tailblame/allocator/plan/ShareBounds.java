@@ -243,7 +243,7 @@ final class ShareBounds {
   Decision.FetchForecast forecast() {
     boolean known = cutThatMatters() >= LEAST_HELP || !model.moreSpace().isEarly();
     return new Decision.FetchForecast(
-        known ? cutThatMatters() : null, model.measuredSharedFetchRatio());
+        known ? cutThatMatters() : null, model.measuredSharedFetchRatio(), model.profile());
   }
 
   private double cutThatMatters() {

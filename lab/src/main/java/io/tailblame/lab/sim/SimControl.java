@@ -1,11 +1,14 @@
 package io.tailblame.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.Report;
 import io.tailblame.cluster.control.Reporter;
+import io.tailblame.cluster.control.Status;
 import io.tailblame.engine.Engine;
 import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Spell;
@@ -126,6 +129,11 @@ final class SimControl {
 
   void reportTo(Dashboard report) {
     dashboard = report;
+  }
+
+  /** Returns the first controller's latest view. */
+  Status status() {
+    return requireNonNull(seats.get(0).controller).status();
   }
 
   /** The report shows the first controller's view. */

@@ -1,6 +1,7 @@
 package io.tailblame.lab.sim;
 
 import io.tailblame.cluster.control.ServerId;
+import io.tailblame.cluster.control.Status;
 import io.tailblame.lab.check.Verdict;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,16 @@ public final class Simulation {
   /** Has the run write each backend's state to {@code out}, as CSV, once each period. */
   public void trace(PrintWriter out, long periodNanos) {
     new Trace(world, backends, servers, out, periodNanos).start(time.observer());
+  }
+
+  /** Has the run give the controller's view and each backend's fetches so far, at an instant. */
+  void probe(long nanos, BiConsumer<Status, long[]> then) {
+    time.observer()
+        .at(
+            nanos,
+            () ->
+                then.accept(
+                    control.status(), backends.stream().mapToLong(SimBackend::fetches).toArray()));
   }
 
   /** Has the run give each of the controller's rounds to {@code report}. */

@@ -16,6 +16,7 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.watch.KeyRates;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Json;
+import io.tailblame.server.status.Sizing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,8 +44,10 @@ public final class FleetQuestions {
 
   private final Asker asker;
   private final Supplier<Status> status;
+  private final Supplier<Sizing> sizing;
 
-  public FleetQuestions(Asker asker, Supplier<Status> status) {
+  public FleetQuestions(Asker asker, Supplier<Status> status, Supplier<Sizing> sizing) {
+    this.sizing = sizing;
     this.asker = asker;
     this.status = status;
   }
@@ -54,6 +57,7 @@ public final class FleetQuestions {
     accept(http, Request.Explain.PATH, Request.Explain.class, this::explain);
     accept(http, Request.Slow.PATH, Request.Slow.class, this::slow);
     accept(http, Request.Hot.PATH, Request.Hot.class, this::hot);
+    accept(http, Request.Plan.PATH, Request.Plan.class, this::plan);
   }
 
   private static <R extends Request> void accept(
@@ -176,6 +180,11 @@ public final class FleetQuestions {
                             rows);
                       });
             });
+  }
+
+  /** The servers' reports have all that this needs. */
+  CompletableFuture<PlanFinding> plan(Request.Plan request) {
+    return CompletableFuture.completedFuture(PlanFinding.of(sizing.get(), request));
   }
 
   /** Refuses a misspelt backend, which would otherwise seem to have no trouble. */

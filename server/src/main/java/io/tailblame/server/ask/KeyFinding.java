@@ -143,7 +143,7 @@ public record KeyFinding(
       text.line("A lookup of " + key + " would now " + outlook() + ".");
       text.line(
           lastFetch == null
-              ? "No server remembers fetching it."
+              ? "No server that answered remembers fetching it."
               : "It was last fetched %s ago by %s. The cause was %s."
                   .formatted(
                       Text.duration(lastFetch.secondsAgo()),

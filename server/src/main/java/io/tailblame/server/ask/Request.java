@@ -120,6 +120,31 @@ public sealed interface Request {
     }
   }
 
+  /** Asks about another fleet. What is left out stays as it is, and a disk of 0 is none. */
+  record Plan(@Nullable Integer servers, @Nullable Long cacheBytes, @Nullable Long diskBytes)
+      implements Request {
+    static final String PATH = "/plan";
+
+    public Plan {
+      if ((servers != null && servers < 1)
+          || (cacheBytes != null && cacheBytes < 1)
+          || (diskBytes != null && diskBytes < 0)) {
+        throw new IllegalArgumentException(
+            "a fleet needs a server and a cache, and no size is negative");
+      }
+    }
+
+    @Override
+    public String path() {
+      return PATH;
+    }
+
+    @Override
+    public Class<PlanFinding> findingType() {
+      return PlanFinding.class;
+    }
+  }
+
   /** Returns the name of a backend or a kind of page, if it could be one. */
   static String checkName(String name) {
     if (name.isEmpty() || name.getBytes(UTF_8).length > MAX_NAME_BYTES || name.contains(":")) {

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param blameOnPeers the part of the pages near p99 that waited longest for a peer
  * @param blameOutside the part that no lookup held up, or that their server shed
  * @param failingOutsideOn the servers whose pages fail with no backend to blame
+ * @param zoneRisks the backends that could not bear the loss of a zone
  * @param kinds in the order of the fleet file
  * @param unlistedKinds the pages a second of each kind that only servers' files list
  */
@@ -71,7 +72,8 @@ public record FleetStatus(
     Map<String, BackendStatus> backends,
     List<Move> moves,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<KindStatus> kinds,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Double> unlistedKinds)
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Double> unlistedKinds,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ZoneRisk> zoneRisks)
     implements Status {
   /** A report can cross the next policies on the wire. */
   private static final int USUAL_LAG = 2;
@@ -83,6 +85,15 @@ public record FleetStatus(
 
   public static FleetStatus of(
       String id, ControllerSettings settings, io.tailblame.cluster.control.Status view) {
+    return of(id, settings, view, 0);
+  }
+
+  /** Does the same for a fleet whose servers each have a disk of this size. */
+  public static FleetStatus of(
+      String id,
+      ControllerSettings settings,
+      io.tailblame.cluster.control.Status view,
+      long diskBytes) {
     Observation seen = view.recent();
     Map<String, BackendStatus> backends = new TreeMap<>();
     seen.backends()
@@ -121,7 +132,8 @@ public record FleetStatus(
         backends,
         view.decision().moves().stream().map(m -> move(m, backends.get(m.backend()))).toList(),
         KindStatus.allOf(settings.allocator().pages(), seen),
-        KindStatus.unlisted(settings.allocator().pages(), seen));
+        KindStatus.unlisted(settings.allocator().pages(), seen),
+        new Sizing(settings, view, diskBytes).zoneRisks());
   }
 
   /** A settled fleet gets few policies, so one that has been awaited for long counts too. */

@@ -50,6 +50,7 @@ final class Notices {
     all.addFailures();
     all.addSilentFeeds();
     fleet.backends().forEach(all::addIfOverloaded);
+    fleet.zoneRisks().forEach(all::addZoneRisk);
     Condition.NOTICED.forEach(all::addCondition);
     List.of(Change.values()).forEach(all::addChange);
     List.of(Counter.values()).forEach(all::addIfUnusual);
@@ -261,6 +262,17 @@ final class Notices {
           0,
           name + " seems overloaded, so servers limit its fetches");
     }
+  }
+
+  private void addZoneRisk(ZoneRisk risk) {
+    String text =
+        "%s could not bear the loss of zone %s: it would get about %s fetches a second, and has queued at %s"
+            .formatted(
+                risk.backend(),
+                risk.zone(),
+                Text.count(risk.fetchesPerSecond()),
+                Text.count(risk.ceilingPerSecond()));
+    add("zone risk", Level.WARNING, risk.backend(), risk.fetchesPerSecond(), text);
   }
 
   /** Backends that give one reason share a notice, or a deploy would raise one for each. */
