@@ -11,6 +11,7 @@ import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.peer.PooledBackend;
+import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.watch.Dropped;
 import io.tailblame.internal.watch.KeyRates;
@@ -88,9 +89,19 @@ public final class Inspector {
         placeOf(backend.pooled, key),
         entry.present() ? describe(entry, sink.value(), nowNanos) : null,
         freshness.disk().mayHold(key) && freshness.feed().evidenceNanos() >= oldestNanos,
-        entry.satisfies(oldestNanos, endsNanos) ? "" : freshness.whyMissed(key).name(),
+        entry.satisfies(oldestNanos, endsNanos) ? "" : whyMissed(freshness, key, nowNanos).name(),
         backend.fetcher.isFetching(key),
         watch.fetchLog.latest(backend.name(), key, nowNanos));
+  }
+
+  /** The store cannot tell a drop from an eviction, but a recent drop is still on record. */
+  private static FetchCause whyMissed(Freshness freshness, Key key, long nowNanos) {
+    if (freshness.droppedLately(key, nowNanos) != Long.MIN_VALUE) {
+      return FetchCause.FRESH_READ;
+    }
+    return freshness.heardOfDropSince(key, nowNanos - 2 * Lease.NANOS)
+        ? FetchCause.CHANGE
+        : freshness.whyMissed(key);
   }
 
   private static KeyState.Entry describe(Reading entry, Value value, long nowNanos) {

@@ -102,6 +102,12 @@ public final class Page implements AutoCloseable {
     failed = true;
   }
 
+  /** Does the same, with the error that they got. */
+  public void fail(String error) {
+    fail();
+    trace.failedOtherwise(error);
+  }
+
   public PageKind kind() {
     return kind;
   }

@@ -457,12 +457,12 @@ public final class Round {
   /** Tells the page's trace what the ended misses waited for, and returns whether any failed. */
   boolean attribute() {
     boolean failed = false;
-    long longestNanos = 0;
+    OpenMiss longest = null;
     long neededNanos = 0;
     for (int i = 0; i < misses.size(); i++) {
       OpenMiss miss = misses.get(i);
-      if (miss.ended()) {
-        longestNanos = Math.max(longestNanos, miss.waitNanos);
+      if (miss.ended() && (longest == null || miss.waitNanos > longest.waitNanos)) {
+        longest = miss;
       }
       if (miss.ended() && !miss.isLeftOut()) {
         if (!miss.isOptional()) {
@@ -474,11 +474,17 @@ public final class Round {
         if (failure != null && isBackendsFailure(miss, failure)) {
           trace.failedBy(miss.backend.recorder, miss.key, miss.waitNanos, failure);
         } else if (failure != null) {
-          trace.failedOtherwise(failure);
+          trace.failedOtherwise(String.valueOf(failure.getMessage()));
         }
       }
     }
-    trace.waitedForOptional(longestNanos - neededNanos);
+    if (longest != null && longest.waitNanos > neededNanos) {
+      trace.waitedForOptional(
+          longest.backend.recorder,
+          longest.key,
+          longest.waitNanos,
+          longest.waitNanos - neededNanos);
+    }
     trace.endRound();
     return failed;
   }

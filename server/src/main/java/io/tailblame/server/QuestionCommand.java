@@ -74,6 +74,9 @@ abstract class QuestionCommand implements Callable<Integer> {
           new StatusClient(fleet).ask(address, process.machine(), request.path(), request),
           request.findingType());
     } catch (IOException e) {
+      if (e.getCause() instanceof ConfigException mistake) {
+        throw mistake;
+      }
       spec.commandLine()
           .getErr()
           .println("tailblame: no answer from " + address + ": " + e.getMessage());

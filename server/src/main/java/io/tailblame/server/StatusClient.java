@@ -32,6 +32,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Promise;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.status.Json;
 import io.tailblame.server.status.Status;
@@ -187,6 +188,10 @@ public final class StatusClient {
         throws IOException {
       if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
         throw new IOException("its secret is not the one in this file");
+      }
+      if (request.method().equals(HttpMethod.POST)
+          && response.status().equals(HttpResponseStatus.BAD_REQUEST)) {
+        throw new ConfigException(response.content().toString(UTF_8).strip());
       }
       if (request.method().equals(HttpMethod.POST)
           && !response.status().equals(HttpResponseStatus.OK)) {

@@ -80,8 +80,8 @@ class QuestionsTest {
     write("pool: false\n", "alone.yaml");
     RawClient alone = client(start(new ServerCommand(), "alone.yaml", "alone", ""));
     awaitServers(4);
-    a.put("1", "old");
-    a.put("2", "old");
+    a.putUnannounced(Key.of("1"), "old".getBytes(UTF_8));
+    a.putUnannounced(Key.of("2"), "old".getBytes(UTF_8));
     Supplier<List<Object>> ones =
         () -> List.of(get(one, "a:1"), get(two, "a:1"), get(alone, "a:1"), app.get("1").orElse(""));
     eventually(
@@ -142,7 +142,7 @@ class QuestionsTest {
     awaitServers(2);
     eventually(
         () -> run("explain", "a:7", "--json").json().findValuesAsText("place").contains("AWAY"));
-    a.put("7", "seven");
+    a.putUnannounced(Key.of("7"), "seven".getBytes(UTF_8));
 
     assertThat(run("explain", "a:7").text())
         .contains("would now need a fetch on 2 servers", "remembers fetching it");
@@ -172,7 +172,7 @@ class QuestionsTest {
     startFleet("disk: 1GB\ndisk_writes: 100MB\n");
     RawClient one = sidecar("one", "--disk " + directory.resolve("disk"));
     awaitServers(1);
-    a.put("7", "seven");
+    a.putUnannounced(Key.of("7"), "seven".getBytes(UTF_8));
     eventually(
         () ->
             "seven".equals(get(one, "a:7"))
@@ -183,7 +183,9 @@ class QuestionsTest {
     assertThat(lookups(one)).isEqualTo(before);
 
     assertThat(run("drop", "a:7", "--json").json().at("/backends/a/durable").asBoolean()).isTrue();
-    assertThat(run("explain", "a:7").text()).contains("would now need a fetch");
+    assertThat(run("explain", "a:7").text())
+        .contains("would now need a fetch", "None holds it")
+        .doesNotContain("(eviction)");
   }
 
   private static String lookups(RawClient client) throws IOException {
@@ -212,6 +214,31 @@ class QuestionsTest {
     assertThat(run("slow", "--kind", "product").text())
         .containsPattern("FAILED +a:bad;.*it is \\\\x1b\\[2Jbroken")
         .doesNotContain("b:late", "\033");
+  }
+
+  @Test
+  void slowExplainsPagesThatNoBackendIsBlamedFor() throws Exception {
+    startFleet("pages: [{name: product, goal: 50ms, optional: {b: 100ms}}]\n");
+    RawClient one = sidecar("one", "");
+    awaitServers(1);
+
+    holdUp(() -> one.call("MGET", "@product", "b:extra"));
+    one.call("MGET", "nope:1");
+    a.hold();
+    int before = a.fetches.get();
+    RawClient impatient = running.own(new RawClient(one.socket.getPort()));
+    impatient.call("AUTH", SECRET);
+    impatient.send(RawClient.frame("GET", "a:gone"));
+    eventually(() -> a.fetches.get() > before);
+    impatient.socket.setSoLinger(true, 0);
+    impatient.close();
+    Thread.sleep(200);
+    a.release();
+
+    eventually(() -> run("slow", "--backend", "a").text().contains("a:gone"));
+    assertThat(run("slow", "--backend", "b").text()).contains("b:extra; (optional)");
+    assertThat(run("slow").text()).contains("NOBACKEND no backend is named 'nope'");
+    assertRefused(2, "no server lists a kind of page named prodcut", "slow", "--kind", "prodcut");
   }
 
   @Test

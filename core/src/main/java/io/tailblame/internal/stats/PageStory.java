@@ -13,27 +13,41 @@ final class PageStory {
 
   static SlowPage of(
       PageTrace trace, String kind, long goalNanos, long latencyNanos, boolean failed) {
-    PageTrace.Wait culprit = trace.culprit(latencyNanos, failed);
-    boolean behind = !failed && trace.lostMostBehind(culprit, latencyNanos);
+    PageTrace.Wait failer = failed ? trace.culprit(latencyNanos, /* failed= */ true) : null;
+    // A page that no backend failed may still have waited for one, until its client gave up.
+    PageTrace.Wait culprit =
+        failer != null ? failer : trace.culprit(latencyNanos, /* failed= */ false);
     Map<String, Long> nanosBy = nanosBy(trace, latencyNanos);
-    boolean optional =
-        !failed
-            && nanosBy.getOrDefault(SlowPage.OPTIONAL, 0L) > nanosBy.getOrDefault(SlowPage.APP, 0L);
-    String blame =
-        behind
-            ? SlowPage.SHARED_CONNECTION
-            : culprit != null ? nameOf(culprit) : optional ? SlowPage.OPTIONAL : SlowPage.APP;
-    Throwable failure = culprit == null || !failed ? trace.otherFailure : culprit.failure;
-    String reason = failure == null ? "" : String.valueOf(failure.getMessage());
+    String blame = culprit == null ? SlowPage.APP : nameOf(culprit);
+    if (!failed && trace.lostMostBehind(culprit, latencyNanos)) {
+      blame = SlowPage.SHARED_CONNECTION;
+      culprit = null;
+    } else if (culprit == null
+        && nanosBy.getOrDefault(SlowPage.OPTIONAL, 0L) > nanosBy.getOrDefault(SlowPage.APP, 0L)) {
+      blame = SlowPage.OPTIONAL;
+      culprit = trace.optional;
+    }
+    String reason = failed ? errorOf(trace, failer) : "";
     return new SlowPage(
         kind,
         goalNanos,
         latencyNanos,
         failed,
         blame,
-        behind || culprit == null ? null : lookupOf(culprit),
+        culprit == null ? null : lookupOf(culprit),
         reason.substring(0, Math.min(reason.length(), SlowPage.MAX_FAILURE_CHARS)),
         nanosBy);
+  }
+
+  private static String errorOf(PageTrace trace, PageTrace.@Nullable Wait failer) {
+    if (failer != null) {
+      return failer.failure == null
+          ? "its load threw"
+          : String.valueOf(failer.failure.getMessage());
+    }
+    return trace.otherFailure.isEmpty()
+        ? "no lookup failed: the page was refused, its client left, or the app failed it"
+        : trace.otherFailure;
   }
 
   private static SlowPage.@Nullable Lookup lookupOf(PageTrace.Wait wait) {
@@ -49,7 +63,7 @@ final class PageStory {
       parts.merge(nameOf(wait), wait.blockingNanos, Long::sum);
     }
     parts.put(SlowPage.SHARED_CONNECTION, trace.behindNanos);
-    parts.put(SlowPage.OPTIONAL, trace.optionalNanos);
+    parts.put(SlowPage.OPTIONAL, trace.optional == null ? 0 : trace.optional.blockingNanos);
     parts.put(SlowPage.APP, latencyNanos - parts.values().stream().mapToLong(it -> it).sum());
     Map<String, Long> mostFirst = new LinkedHashMap<>();
     parts.entrySet().stream()

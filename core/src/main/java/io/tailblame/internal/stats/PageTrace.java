@@ -67,8 +67,8 @@ public final class PageTrace {
   @Nullable Wait waits;
   private long outsideNanos;
   long behindNanos;
-  long optionalNanos;
-  @Nullable Throwable otherFailure;
+  @Nullable Wait optional;
+  String otherFailure = "";
   private Tracing.@Nullable OpenSpan span;
 
   PageTrace(Recorder recorder, KindRecorder kind, int slots) {
@@ -129,9 +129,14 @@ public final class PageTrace {
     }
   }
 
-  /** Notes time that a round waited for optional lookups alone, which takes no blame. */
-  public void waitedForOptional(long nanos) {
-    optionalNanos += nanos;
+  /** Notes that a round ended with an optional lookup, and waited a while for that alone. */
+  public void waitedForOptional(BackendRecorder backend, Key key, long waitNanos, long aloneNanos) {
+    Wait wait = optional == null ? new Wait(null, null) : optional;
+    optional = wait;
+    wait.blockingNanos += aloneNanos;
+    if (waitNanos > wait.keyNanos) {
+      wait.name(backend, key, waitNanos);
+    }
   }
 
   /**
@@ -150,9 +155,9 @@ public final class PageTrace {
     wait.name(backend, key, waitNanos);
   }
 
-  /** Notes a lookup's failure that is no backend's. */
-  public void failedOtherwise(Throwable failure) {
-    otherFailure = failure;
+  /** Notes the error of a failure that is no backend's. */
+  public void failedOtherwise(String error) {
+    otherFailure = error;
   }
 
   private Wait waitFor(@Nullable BackendRecorder cause) {

@@ -40,6 +40,11 @@ public record KeyState(
    */
   public record Entry(boolean found, int sizeBytes, long evidenceAgeNanos, boolean renewed) {}
 
+  /** Returns whether a lookup would go straight to the backend, as it does just after a drop. */
+  public boolean skipsCaches() {
+    return missCause.equals("FRESH_READ");
+  }
+
   public boolean wouldHit() {
     return missCause.isEmpty();
   }

@@ -14,6 +14,7 @@ import io.tailblame.cluster.ask.SlowQuestion;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.data.Key;
 import io.tailblame.internal.watch.KeyRates;
+import io.tailblame.policy.PageKinds;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Json;
 import io.tailblame.server.status.Sizing;
@@ -145,8 +146,7 @@ public final class FleetQuestions {
   CompletableFuture<SlowFinding> slow(Request.Slow request) {
     Set<String> servers = servers();
     int each = Math.min(request.rows(), Math.max(5, MAX_PAGES / Math.max(1, servers.size())));
-    var question =
-        new SlowQuestion(reported(request.backend()), requireNonNullElse(request.kind(), ""), each);
+    var question = new SlowQuestion(reported(request.backend()), listed(request.kind()), each);
     return asker
         .ask(question, servers)
         .thenApply(answers -> SlowFinding.of(answers, request.rows()));
@@ -185,6 +185,16 @@ public final class FleetQuestions {
   /** The servers' reports have all that this needs. */
   CompletableFuture<PlanFinding> plan(Request.Plan request) {
     return CompletableFuture.completedFuture(PlanFinding.of(sizing.get(), request));
+  }
+
+  private String listed(@Nullable String kind) {
+    if (kind != null
+        && !kind.equals(PageKinds.NONE.main().name())
+        && !status.get().recent().kinds().containsKey(kind)) {
+      throw new IllegalArgumentException(
+          "no server lists a kind of page named " + KeyName.harmless(kind));
+    }
+    return requireNonNullElse(kind, "");
   }
 
   /** Refuses a misspelt backend, which would otherwise seem to have no trouble. */

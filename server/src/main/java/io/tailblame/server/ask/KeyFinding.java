@@ -122,7 +122,9 @@ public record KeyFinding(
         state.wouldHit() ? null : label(state.missCause()),
         state.wouldHit()
             ? Source.MEMORY
-            : state.onDisk() ? Source.DISK : asksPeer ? beyond : Source.BACKEND);
+            : state.skipsCaches()
+                ? Source.BACKEND
+                : state.onDisk() ? Source.DISK : asksPeer ? beyond : Source.BACKEND);
   }
 
   private static String label(String constant) {
@@ -149,6 +151,10 @@ public record KeyFinding(
                       Text.duration(lastFetch.secondsAgo()),
                       lastFetch.server(),
                       explained(lastFetch.cause())));
+      if (lastFetch != null && views.values().stream().noneMatch(KeyFinding::holds)) {
+        text.line(
+            "None holds it: that fetch failed, its value is too large to cache, or it has since been evicted or dropped.");
+      }
       addTable(text.line(""));
     }
     return servers.addTo(text, "answered").toString();
@@ -179,7 +185,7 @@ public record KeyFinding(
     return cause
         + switch (cause) {
           case "first sighting" -> ": that server had no entry, and remembered none";
-          case "eviction" -> ": that server had evicted it, or had no room for it";
+          case "eviction" -> ": that server had evicted or dropped it, or had no room for it";
           case "change" -> ": its feed or a drop had named it";
           case "expiry" -> ": no feed had renewed its entry";
           case "refresh" -> ": it was fetched ahead, with no lookup waiting";
@@ -208,11 +214,12 @@ public record KeyFinding(
     text.line("");
   }
 
+  private static boolean holds(View view) {
+    return view.memoryBytes() != null || view.onDisk() || view.fetching();
+  }
+
   private static boolean isInvolved(View view) {
-    return view.place() != KeyState.Place.AWAY
-        || view.memoryBytes() != null
-        || view.onDisk()
-        || view.fetching();
+    return view.place() != KeyState.Place.AWAY || holds(view);
   }
 
   private static void addRow(Text text, String server, View view) {
@@ -220,7 +227,9 @@ public record KeyFinding(
     Double age = view.evidenceAgeSeconds();
     text.rowEndingIn(
         doing(view.wouldComeFrom())
-            + (view.missCause() == null ? "" : " (" + view.missCause() + ")")
+            + (view.missCause() == null
+                ? ""
+                : " (" + view.missCause().replace("eviction", "eviction or drop") + ")")
             + (view.fetching() ? "; a fetch is under way" : ""),
         server,
         view.place() == KeyState.Place.AWAY ? "copy" : label(view.place().name()),

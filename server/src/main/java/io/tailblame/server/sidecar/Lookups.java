@@ -124,7 +124,7 @@ final class Lookups {
    * error is kept, to be sent instead of the reply.
    */
   void failKey(String error, Supplier<String> key) {
-    fail();
+    page.fail(error);
     if (!writer.writeError(error) && failure == null) {
       failure = error + " (key '" + key.get() + "')";
     }
