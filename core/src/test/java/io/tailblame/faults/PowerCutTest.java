@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers with disks that lose power. Any old value would break the cell's invariants. */
 class PowerCutTest {
@@ -327,6 +328,43 @@ class PowerCutTest {
     time.pass(10 * SECOND);
 
     assertTheNewValueAt(last);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the others had taken that server off their rolls, and so do not wait for it",
+      withExceptions = AssertionError.class)
+  void aDropAtAServerThatCameBackAloneOutlivesItsNextPowerCut() {
+    fill();
+    c.cutPower();
+    Stream.of(a, b).forEach(box -> box.server.pool.unreachable(c.name));
+    time.pass(20 * SECOND);
+    // The key's next home puts it on its disk.
+    Stream.of(a, b).forEach(box -> box.server.sendFresh(origin, KEY));
+    time.pass(20 * SECOND);
+    cutPowerToAll();
+    start(c);
+    if (!drop(c, KEY, c::cutPower)) {
+      throw new IllegalStateException("the drop was not confirmed");
+    }
+    start(a, b);
+
+    assertTheNewValueAt(a, b);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no disk and no memory is left that knows of the run without disks",
+      withExceptions = AssertionError.class)
+  void aDropWhileEveryServerRanWithoutItsDiskOutlivesAReboot() {
+    fill();
+    cutPowerToAll();
+    fleet.forEach(box -> join(box.startWithNoDisk()));
+    time.pass(2 * SECOND);
+    drop(a, KEY, () -> {});
+    rebootAll();
+
+    assertTheNewValueAt(a, b, c);
   }
 
   @Test
