@@ -368,6 +368,23 @@ class PowerCutTest {
   }
 
   @Test
+  void aServerThatWasCutOffBeforeThePowerFailedStillWaitsForItsPeers() {
+    fill();
+    for (Box other : List.of(a, b)) {
+      cell.peerWire(other.name, c.name).lose(1);
+      cell.peerWire(c.name, other.name).lose(1);
+    }
+    time.pass(5 * SECOND);
+    c.server.sendFresh(origin, KEY);
+    time.pass(30 * SECOND);
+    dropAndCutPower(KEY);
+    start(c);
+    time.pass(10 * SECOND);
+
+    assertTheNewValueAt(c);
+  }
+
+  @Test
   void aDiskThatALaterProcessWentWithoutStartsEmpty() {
     fleet = List.of(a);
     fill();
