@@ -81,6 +81,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [relay fan-out](relay-fan-out.md) | What does every change to every server cost? |
 | | [stand-ins](stand-ins.md) | Who serves a feed when every relay is lost? |
 | | [telling the truth](operator-truth.md) | How are failures, silence and gaps shown? |
+| | [operators questions](operators-questions.md) | How does an operator ask a fleet about one key or page? |
 | | [reporting cost](reporting-cost.md) | What do reports cost? |
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
 | | [fleet file](fleet-file.md) | How is it read, what may an edit change, and what do its defaults do? |
@@ -97,6 +98,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [lean path](lean-path.md) | Where does a lookup's processor time go? This is still open. |
+| | [sizing](sizing.md) | What would each backend fetch in a fleet of another size? |
 | | [tls cost](tls-cost.md) | Why were large pages over TLS twice as dear as memcached's? |
 | | [straight to the fleet home](straight-to-the-fleet-home.md) | Should every miss stop at its cell's home? |
 | | [sidecar path](sidecar-path.md) | How much is there to gain between the client's socket and the engine? |

@@ -32,7 +32,8 @@ import java.util.function.Predicate;
  *
  * @hidden
  */
-@SuppressWarnings("exports") // It is for the cluster module.
+// It is for the cluster module. Javadoc allows that tag on a class, though Error Prone does not.
+@SuppressWarnings({"exports", "InvalidBlockTag"})
 public final class Inspector {
   /** In the largest fleet, a peer is asked what it has heard once a second. */
   private static final long HEARING_NANOS = SECONDS.toNanos(2);
