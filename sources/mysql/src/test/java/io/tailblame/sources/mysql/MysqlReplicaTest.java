@@ -94,8 +94,8 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   @ValueSource(booleans = {false, true})
   void aFilterOfMysqlsIsRefusedUnlessItLeavesOutOnlyTheServersOwnTables(boolean seesStatus) {
     assumeTrue(flavour == Flavour.MYSQL);
+    awaitReplica();
     if (seesStatus) {
-      awaitReplica();
       replica.sql(
           "SET sql_log_bin = 0; GRANT REPLICATION CLIENT ON *.* TO follower; REVOKE "
               + Replication.MYSQL_RIGHT
@@ -124,6 +124,7 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
           """)
   void aFilterOfMariaDbsIsRefused(String filter, String undo) {
     assumeTrue(flavour == Flavour.MARIADB);
+    awaitReplica();
 
     assertThat(refusalBetween("STOP REPLICA; " + filter, undo)).hasMessageContaining("filters");
   }
@@ -137,6 +138,7 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     awaitReplica();
     replica.sql("SET sql_log_bin = 0; /*!80000 REVOKE REPLICATION CLIENT ON *.* FROM follower */");
     String unlogged = "SET sql_log_bin = 0; %s " + right + " %s follower";
+    awaitReplica();
 
     assertThat(
             refusalBetween(unlogged.formatted("REVOKE", "FROM"), unlogged.formatted("GRANT", "TO")))
@@ -334,8 +336,8 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     return refusalBetween(change, change.replaceFirst("\\(.*", "()"));
   }
 
+  /** A change may leave the replica stopped, so wait for it only before the first. */
   private Throwable refusalBetween(String change, String undo) {
-    awaitReplica();
     replica.sql(change);
     MysqlLogin login = new MysqlLogin(replica.url(), "follower", null);
     Throwable refusal = catchThrowable(() -> MysqlHeartbeat.connectToReplica(login).close());
