@@ -80,10 +80,10 @@ The window in `power-cuts` has the reboot of every server in it. Its lost zone c
 
 The last row misses on two seeds. A trace shows what is left: where the tail is all good values, half of each region is still lost. Letting the log carry more might mend that, and was not tried.
 
-`worst-friday` has had one run, with seed 1. It had 1 window of 60 over the goal, and 0.102% slow pages, so it misses both its targets: 0.3% and 0.1%.
+`worst-friday` has had one run each with seeds 1 and 2, on the code with every fix. Each had 1 window of 60 over the goal, and 0.102% slow pages, so it misses both its targets: 0.3% and 0.1%.
 That window has the crash of half the processes in it, and 5.8% slow pages. The lost relays, the cut between zones and the lost zone each left under 0.1% slow pages in every window.
 
-Neither scenario of the table has been scored on real processes. All these runs came before the last fixes to drops and sweeps.
+Neither scenario of the table has been scored on real processes. Their runs came before the last fixes to drops and sweeps.
 
 ### Larkspur after a day
 

@@ -73,3 +73,15 @@ The saved hops bought latency and no processor time, and the longer ticks spend 
 
 **That is no gain, and the median page is slower.** Five of the six runs skipped hops, so both builds found their hops slow. We suspect that a server which leaves a lagging hub then made its own hops slower still.
 So the longer ticks are now only for cells that can have no hub. That was not run again.
+
+## All of it, in three zones
+
+`fc60ec59` ran alternately with 0.8.0, as in the first of those tables. It has the saved hops, the longer ticks and the held loop.
+
+| | µs a lookup | p50, ms | p99, ms | bytes a lookup between zones |
+| --- | --- | --- | --- | --- |
+| 0.8.0 | 30.0, 29.6, 29.7 | 12.4, 13.1, 12.2 | 23.4, 26.5, 22.8 | 102 |
+| `fc60ec59` | 24.5, 21.4, 24.7 | 12.2, 11.3, 12.2 | 25.6, 23.8, 26.0 | 131 to 135 |
+
+That is 0.82 of the time and 0.98 of the median, where the aims were 0.5 and 0.6. With the shorter ticks, the median was 0.8 and the time unchanged.
+What is left is the first table's profile: a third is the kernel's messages and wakings, and the rest is spread over all our code and Netty's.
