@@ -52,3 +52,8 @@ For a disk, added or removed, the forecast is within 20% less often than assumin
 
 "If busy" counts only the backends that fetched 10 keys a second or more. Workers were not checked: they are the fetches times the present time of a fetch.
 A better forecast needs curves of the keys whose fleet home a server is, and the allocator's own costs at the new load.
+
+## The disk forecast was taken out
+
+A forecast that is worse than none would mislead whoever buys disks by it. So `plan` has no `--disk`, and makes no forecast for a fleet that has disks, since each of those would rest on the same model.
+The other four rows above are what is left: 473 forecasts, of which 59% were within 20% and 90% within a factor of 2. Assuming no change had 42% within 20%. Those totals are worked out from the rows' rounded figures.

@@ -6,7 +6,6 @@ import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Identity;
 import io.tailblame.server.ask.FleetQuestions;
-import io.tailblame.server.config.DiskConfig;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.net.HttpPort;
@@ -23,7 +22,7 @@ final class ControllerRole implements Role {
   private final ControllerNode controller;
   private final Scheduler scheduler;
   private final Dashboard dashboard;
-  private final long diskBytes;
+  private final boolean hasDisks;
   private volatile ControllerSettings settings;
 
   ControllerRole(Node node, Address listen) {
@@ -31,8 +30,7 @@ final class ControllerRole implements Role {
     node.network().identify(Identity.ofController(node.fleet().controllers()));
     this.settings = settings(node.fleet());
     this.controller = node.own(new ControllerNode(node.network(), listen, id, settings));
-    DiskConfig disk = node.fleet().disk();
-    this.diskBytes = disk == null ? 0 : disk.sizeBytes();
+    this.hasDisks = node.fleet().disk() != null;
     this.scheduler = node.scheduler();
     this.dashboard = Dashboard.live(id);
   }
@@ -55,13 +53,17 @@ final class ControllerRole implements Role {
   @Override
   public void route(HttpPort http) {
     dashboard.route(http);
-    new FleetQuestions(
-            controller.asker(),
-            controller::status,
-            () -> new Sizing(settings, controller.status(), diskBytes))
-        .route(http);
+    new FleetQuestions(controller.asker(), controller::status, this::sizing).route(http);
     controller.advertise(reachable(http.address()));
     recordRoundAfter(controller.status().nanos());
+  }
+
+  private Sizing sizing() {
+    if (hasDisks) {
+      throw new IllegalArgumentException(
+          "there is no forecast for a fleet with disks, since the miss curves cover only memory");
+    }
+    return new Sizing(settings, controller.status());
   }
 
   /** A port that is open on every interface goes by the machine's name. */
@@ -80,12 +82,12 @@ final class ControllerRole implements Role {
     scheduler.schedule(Controller.TICK_NANOS, () -> recordRoundAfter(round.nanos()));
     if (round.nanos() != recordedNanos) {
       dashboard.add(
-          Instant.now().toEpochMilli() / 1e3, FleetStatus.of(id, settings, round, diskBytes));
+          Instant.now().toEpochMilli() / 1e3, FleetStatus.of(id, settings, round, hasDisks));
     }
   }
 
   @Override
   public FleetStatus status() {
-    return FleetStatus.of(id, settings, controller.status(), diskBytes);
+    return FleetStatus.of(id, settings, controller.status(), hasDisks);
   }
 }

@@ -3,8 +3,6 @@ package io.tailblame.server;
 import io.tailblame.server.ask.Request;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
-import io.tailblame.server.config.Units;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,26 +18,16 @@ final class PlanCommand extends QuestionCommand {
   @Option(names = "--cache", paramLabel = "SIZE", description = "Each server's. Default: as now.")
   private @Nullable String cache;
 
-  @Option(
-      names = "--disk",
-      paramLabel = "SIZE",
-      description = "Each server's, or none. Default: as now.")
-  private @Nullable String disk;
-
   @Override
   Request request() {
-    return new Request.Plan(
-        servers,
-        size("--cache", cache, Fleet::capacityBytes),
-        size("--disk", disk, text -> text.equals("none") ? 0 : Units.sizeBytes(text)));
+    return new Request.Plan(servers, cacheBytes());
   }
 
-  private static @Nullable Long size(
-      String flag, @Nullable String text, ToLongFunction<String> parser) {
+  private @Nullable Long cacheBytes() {
     try {
-      return text == null ? null : parser.applyAsLong(text);
+      return cache == null ? null : Fleet.capacityBytes(cache);
     } catch (IllegalArgumentException e) {
-      throw new ConfigException(flag + ": " + e.getMessage());
+      throw new ConfigException("--cache: " + e.getMessage());
     }
   }
 }

@@ -315,9 +315,16 @@ class QuestionsTest {
     assertThat(fetches(less, "planned")).isGreaterThan(fetches(less, "now"));
     assertThat(fetches(less, "zone_lost")).isGreaterThanOrEqualTo(fetches(less, "planned"));
     assertThat(fetches(more, "planned")).isLessThan(fetches(more, "now"));
-    assertThat(run("plan", "--disk", "1GB").text())
-        .contains("2 servers, each with a cache of 16MB and a disk of 1GB", "without zone");
+    assertThat(run("plan").text())
+        .contains("2 servers, each with a cache of 16MB", "without zone", "within 20%");
     assertRefused(2, "--cache: ", "plan", "--cache", "lots");
+  }
+
+  @Test
+  void planMakesNoForecastForAFleetWithDisks() throws Exception {
+    startFleet("disk: 8MB");
+
+    assertRefused(2, "no forecast for a fleet with disks", "plan");
   }
 
   private static double fetches(JsonNode plan, String when) {

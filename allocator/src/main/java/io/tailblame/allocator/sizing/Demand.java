@@ -8,10 +8,8 @@ import io.tailblame.allocator.plan.BackendRule;
  *
  * @param missCost what the stores take one of its misses to cost, from 0 to 1
  * @param pooled whether more servers give it more space
- * @param usesDisk whether a disk can hold its values, which needs a feed
  */
-public record Demand(
-    Profile profile, BackendRule rule, double missCost, boolean pooled, boolean usesDisk) {
+public record Demand(Profile profile, BackendRule rule, double missCost, boolean pooled) {
   /** Servers, and the samples of them, differ in size by about this part. */
   private static final double SPREAD = 0.15;
 

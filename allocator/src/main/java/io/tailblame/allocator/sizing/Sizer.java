@@ -3,7 +3,6 @@ package io.tailblame.allocator.sizing;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
-import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -14,15 +13,12 @@ import java.util.function.ToDoubleFunction;
  * backend's fetches off its miss curve. See journal/sizing.md.
  */
 public final class Sizer {
-  /** A disk is a log, so the rest holds replaced values and free space. */
-  private static final double LIVE_PART_OF_DISK = 0.75;
-
   private static final double LEAST_LOG_PRICE = -80;
   private static final double MOST_LOG_PRICE = 20;
   private static final int HALVINGS = 24;
 
   /** A fleet: how many servers, and the space for entries that each has. */
-  public record Size(double servers, double memoryBytes, double diskBytes) {}
+  public record Size(double servers, double memoryBytes) {}
 
   private final Map<String, Demand> demands;
   private final Size present;
@@ -48,24 +44,14 @@ public final class Sizer {
     return fetches;
   }
 
-  /** A disk has most of what memory has too, so the two do not add up. */
+  /** Shares out space by price. What nobody wants at any price is a margin for them all. */
   private ToDoubleFunction<Demand> spaceIn(Size fleet) {
     double copiesPart = sum(each -> each.profile().copyBytes()) / present.memoryBytes();
-    var inMemory =
-        share(
-            fleet.memoryBytes() * (1 - copiesPart), (each, price) -> inMemory(each, fleet, price));
-    var onDisk =
-        share(fleet.diskBytes() * LIVE_PART_OF_DISK, (each, price) -> onDisk(each, fleet, price));
-    return each ->
-        spread(each, fleet) * Math.max(inMemory.applyAsDouble(each), onDisk.applyAsDouble(each));
-  }
-
-  /** Shares out space by price. What nobody wants at any price is a margin for them all. */
-  private ToDoubleFunction<Demand> share(double bytes, ToDoubleBiFunction<Demand, Double> wanted) {
-    DoubleUnaryOperator allWanted = price -> sum(each -> wanted.applyAsDouble(each, price));
+    double bytes = fleet.memoryBytes() * (1 - copiesPart);
+    DoubleUnaryOperator allWanted = price -> sum(each -> onEachServer(each, fleet, price));
     double price = priceAt(bytes, allWanted);
     double margin = Math.max(1, bytes / Math.max(1, allWanted.applyAsDouble(price)));
-    return each -> margin * wanted.applyAsDouble(each, price);
+    return each -> spread(each, fleet) * margin * onEachServer(each, fleet, price);
   }
 
   /** Returns how many servers share the keys that one has now. */
@@ -75,17 +61,9 @@ public final class Sizer {
 
   private double onEachServer(Demand demand, Size fleet, double price) {
     double spread = spread(demand, fleet);
-    return demand.bytesAt(price / spread, presentPrice) / spread;
-  }
-
-  private double inMemory(Demand demand, Size fleet, double price) {
-    double part = onEachServer(demand, fleet, price) / fleet.memoryBytes();
+    double part = demand.bytesAt(price / spread, presentPrice) / spread / fleet.memoryBytes();
     return fleet.memoryBytes()
         * Math.max(demand.rule().floor(), Math.min(demand.rule().ceiling(), part));
-  }
-
-  private double onDisk(Demand demand, Size fleet, double price) {
-    return demand.usesDisk() && fleet.diskBytes() > 0 ? onEachServer(demand, fleet, price) : 0;
   }
 
   private double sum(ToDoubleFunction<Demand> figure) {

@@ -124,13 +124,11 @@ public final class CheckPlanCommand implements Callable<Integer> {
     SteadyScenario workload = SteadyScenario.of(seed);
     int servers = workload.servers();
     long cache = workload.cacheBytes();
-    Shape usual = new Shape(servers, cache, 0);
-    Shape withDisk = new Shape(servers, cache, 4 * cache);
+    Shape usual = new Shape(servers, cache);
     Map<String, Shape> changes = new LinkedHashMap<>();
-    changes.put("half the memory", new Shape(servers, cache / 2, 0));
-    changes.put("twice the memory", new Shape(servers, cache * 2, 0));
-    changes.put("half more servers", new Shape(servers * 3 / 2, cache, 0));
-    changes.put("a disk added", withDisk);
+    changes.put("half the memory", new Shape(servers, cache / 2));
+    changes.put("twice the memory", new Shape(servers, cache * 2));
+    changes.put("half more servers", new Shape(servers * 3 / 2, cache));
 
     List<Trial> trials = new ArrayList<>();
     boolean zoned = workload.zones() > 1;
@@ -140,15 +138,6 @@ public final class CheckPlanCommand implements Callable<Integer> {
         (change, shape) -> {
           Run run = simulate(workload, shape, false);
           trials.addAll(compare(seed, change, base, sizing.fetchesIn(shape), run::settledRate));
-          if (shape.equals(withDisk)) {
-            trials.addAll(
-                compare(
-                    seed,
-                    "the disk removed",
-                    run,
-                    requireNonNull(run.sizing).fetchesIn(usual),
-                    base::settledRate));
-          }
         });
     if (zoned) {
       int endSeconds = SETTLED_SECONDS + ZONE_DOWN_SECONDS;
@@ -195,14 +184,10 @@ public final class CheckPlanCommand implements Callable<Integer> {
 
   private static Run simulate(SteadyScenario workload, Shape fleet, boolean losesZone) {
     int endSeconds = SETTLED_SECONDS + (losesZone ? ZONE_DOWN_SECONDS : 0);
-    // The disk may be written fast, so that it fills within the run.
     String more =
-        (fleet.diskBytes() == 0 ? "" : "disk: " + fleet.diskBytes() + "B\ndisk_writes: 1GB\n")
-            + (losesZone
-                ? "events: [{at: "
-                    + (1000 * SETTLED_SECONDS + 100)
-                    + "ms, for: 1h, lose_zone: 0}]\n"
-                : "");
+        losesZone
+            ? "events: [{at: " + (1000 * SETTLED_SECONDS + 100) + "ms, for: 1h, lose_zone: 0}]\n"
+            : "";
     Scenario scenario = workload.on(fleet.servers(), fleet.cacheBytes(), endSeconds + 1, more);
     ControllerSettings settings = settingsFor(scenario);
     Simulation simulation = simulation(scenario, settings);
@@ -213,7 +198,7 @@ public final class CheckPlanCommand implements Callable<Integer> {
           (view, fetches) -> {
             run.fetchesAt.put(seconds, fetches);
             if (seconds == SETTLED_SECONDS) {
-              run.sizing = new Sizing(settings, view, fleet.diskBytes());
+              run.sizing = new Sizing(settings, view);
             }
           });
     }

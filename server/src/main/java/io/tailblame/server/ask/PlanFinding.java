@@ -59,8 +59,7 @@ public record PlanFinding(
     var planned =
         new Sizing.Shape(
             requireNonNullElse(request.servers(), present.servers()),
-            requireNonNullElse(request.cacheBytes(), present.cacheBytes()),
-            requireNonNullElse(request.diskBytes(), present.diskBytes()));
+            requireNonNullElse(request.cacheBytes(), present.cacheBytes()));
     Map<String, Double> whole = sizing.fetchesIn(planned);
     Map<String, Double> less =
         sizing.largestZone() == null ? Map.of() : sizing.fetchesWithoutAZone(planned);
@@ -117,18 +116,14 @@ public record PlanFinding(
                 Text.count(row.provenPerSecond())));
     return text.line("")
         .line("These are rough forecasts for the present traffic, once the caches have filled.")
+        .line("In simulations, 59% of them were within 20%, and 90% were within a factor of 2.")
         .toString();
   }
 
   private static String describe(Sizing.Shape fleet) {
-    return "%d server%s, each with a cache of %s and %s"
+    return "%d server%s, each with a cache of %s"
         .formatted(
-            fleet.servers(),
-            fleet.servers() == 1 ? "" : "s",
-            Units.formatSize(fleet.cacheBytes()),
-            fleet.diskBytes() == 0
-                ? "no disk"
-                : "a disk of " + Units.formatSize(fleet.diskBytes()));
+            fleet.servers(), fleet.servers() == 1 ? "" : "s", Units.formatSize(fleet.cacheBytes()));
   }
 
   private static String describe(@Nullable Load load) {

@@ -120,17 +120,13 @@ public sealed interface Request {
     }
   }
 
-  /** Asks about another fleet. What is left out stays as it is, and a disk of 0 is none. */
-  record Plan(@Nullable Integer servers, @Nullable Long cacheBytes, @Nullable Long diskBytes)
-      implements Request {
+  /** Asks about another fleet. What is left out stays as it is. */
+  record Plan(@Nullable Integer servers, @Nullable Long cacheBytes) implements Request {
     static final String PATH = "/plan";
 
     public Plan {
-      if ((servers != null && servers < 1)
-          || (cacheBytes != null && cacheBytes < 1)
-          || (diskBytes != null && diskBytes < 0)) {
-        throw new IllegalArgumentException(
-            "a fleet needs a server and a cache, and no size is negative");
+      if ((servers != null && servers < 1) || (cacheBytes != null && cacheBytes < 1)) {
+        throw new IllegalArgumentException("a fleet needs a server and a cache");
       }
     }
 

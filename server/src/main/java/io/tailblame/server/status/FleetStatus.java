@@ -85,15 +85,15 @@ public record FleetStatus(
 
   public static FleetStatus of(
       String id, ControllerSettings settings, io.tailblame.cluster.control.Status view) {
-    return of(id, settings, view, 0);
+    return of(id, settings, view, /* hasDisks= */ false);
   }
 
-  /** Does the same for a fleet whose servers each have a disk of this size. */
+  /** Does the same, but forecasts no zone's loss for a fleet with disks. */
   public static FleetStatus of(
       String id,
       ControllerSettings settings,
       io.tailblame.cluster.control.Status view,
-      long diskBytes) {
+      boolean hasDisks) {
     Observation seen = view.recent();
     Map<String, BackendStatus> backends = new TreeMap<>();
     seen.backends()
@@ -133,7 +133,7 @@ public record FleetStatus(
         view.decision().moves().stream().map(m -> move(m, backends.get(m.backend()))).toList(),
         KindStatus.allOf(settings.allocator().pages(), seen),
         KindStatus.unlisted(settings.allocator().pages(), seen),
-        new Sizing(settings, view, diskBytes).zoneRisks());
+        hasDisks ? List.of() : new Sizing(settings, view).zoneRisks());
   }
 
   /** A settled fleet gets few policies, so one that has been awaited for long counts too. */

@@ -4,13 +4,11 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.allocator.model.Profile;
-import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.plan.Decision;
 import io.tailblame.allocator.sizing.Demand;
 import io.tailblame.allocator.sizing.Sizer;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Status;
-import io.tailblame.disk.DiskSettings;
 import io.tailblame.policy.Share;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,20 +17,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What one of a controller's rounds says of fleets of other sizes. */
+/**
+ * What one of a controller's rounds says of fleets of other sizes. It holds only for a fleet with
+ * no disks: see journal/sizing.md.
+ */
 public final class Sizing {
   /** A backend that is at its ceiling anyway is overloaded, and is reported as that. */
   private static final double NOTABLE_RISE = 1.1;
 
-  /** A fleet as an operator sets it up. The cache is the mean server's, and a disk of 0 is none. */
-  public record Shape(int servers, long cacheBytes, long diskBytes) {
-    /** A disk's index is taken out of the cache. */
-    private long memoryBytes() {
-      return cacheBytes - (diskBytes == 0 ? 0 : DiskSettings.indexBytesFor(diskBytes, cacheBytes));
-    }
-
+  /** A fleet as an operator sets it up. The cache is the mean server's. */
+  public record Shape(int servers, long cacheBytes) {
     private Sizer.Size size(double partLeft) {
-      return new Sizer.Size(servers * partLeft, (double) memoryBytes(), (double) diskBytes);
+      return new Sizer.Size(servers * partLeft, (double) cacheBytes);
     }
   }
 
@@ -41,12 +37,11 @@ public final class Sizing {
   private final @Nullable String largestZone;
   private final double zonesPart;
 
-  /** Takes the size of each server's disk, which the reports do not have. */
-  public Sizing(ControllerSettings settings, Status view, long diskBytes) {
+  public Sizing(ControllerSettings settings, Status view) {
     view.decision().forecasts().forEach((name, its) -> addDemand(name, its, settings, view));
     List<Status.Server> heard = view.servers().stream().filter(Status.Server::heard).toList();
     long allBytes = heard.stream().mapToLong(Status.Server::capacityBytes).sum();
-    present = shapeWith(heard.size(), allBytes / Math.max(1, heard.size()), diskBytes);
+    present = new Shape(heard.size(), allBytes / Math.max(1, heard.size()));
     var largest =
         ZoneStatus.of(heard).entrySet().stream()
             .filter(zone -> zone.getValue().capacityBytes() < allBytes)
@@ -60,26 +55,13 @@ public final class Sizing {
       String name, Decision.FetchForecast forecast, ControllerSettings settings, Status view) {
     Profile profile = forecast.profile();
     Share share = view.decision().allocation().shares().get(name);
-    BackendObservation seen = view.recent().backends().get(name);
-    if (profile != null && share != null && seen != null) {
+    if (profile != null && share != null && view.recent().backends().containsKey(name)) {
       boolean pooled =
           share.pooled() && view.servers().stream().anyMatch(it -> it.id().peerAddress() != null);
       demands.put(
           name,
-          new Demand(
-              profile,
-              settings.allocator().rule(name),
-              share.terms().missCost(),
-              pooled,
-              seen.feedAgeNanos() >= 0));
+          new Demand(profile, settings.allocator().rule(name), share.terms().missCost(), pooled));
     }
-  }
-
-  /** Servers report their memory less the index, which is at most a quarter of the whole cache. */
-  private static Shape shapeWith(int servers, long memoryBytes, long diskBytes) {
-    long indexBytes =
-        diskBytes == 0 ? 0 : DiskSettings.indexBytesFor(diskBytes, memoryBytes * 4 / 3);
-    return new Shape(servers, memoryBytes + indexBytes, diskBytes);
   }
 
   /** Returns the fleet of the servers that are heard. */
