@@ -323,18 +323,15 @@ class PowerCutTest {
     time.pass(30 * SECOND);
     last.cutPower();
     start(first);
-    assertThat(drop(first, KEY, first::cutPower)).isTrue();
+    drop(first, KEY, first::cutPower);
     start(last);
     time.pass(10 * SECOND);
 
     assertTheNewValueAt(last);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the others had taken that server off their rolls, and so do not wait for it",
-      withExceptions = AssertionError.class)
-  void aDropAtAServerThatCameBackAloneOutlivesItsNextPowerCut() {
+  /** The others have taken {@code c} off their rolls, and so will not wait for it. */
+  private void cutPowerLongAfterLosingOne() {
     fill();
     c.cutPower();
     Stream.of(a, b).forEach(box -> box.server.pool.unreachable(c.name));
@@ -343,18 +340,66 @@ class PowerCutTest {
     Stream.of(a, b).forEach(box -> box.server.sendFresh(origin, KEY));
     time.pass(20 * SECOND);
     cutPowerToAll();
+  }
+
+  @Test
+  void aServerThatCameBackAloneConfirmsNoDropThatItsNextPowerCutCouldUndo() {
+    cutPowerLongAfterLosingOne();
     start(c);
-    if (!drop(c, KEY, c::cutPower)) {
-      throw new IllegalStateException("the drop was not confirmed");
-    }
+    assertThat(drop(c, KEY, () -> {})).isFalse();
+
+    start(a, b);
+    assertThat(drop(c, KEY, () -> fleet.forEach(Box::cutPower))).isTrue();
+    start(a, b);
+    assertThat(Stream.of(a, b).map(box -> box.server.read(origin, KEY).content)).containsOnly("v2");
+  }
+
+  @Test
+  void twoServersThatCameBackWithoutTheRestConfirmNoDropForEachOther() {
+    fill();
+    cutPowerToAll();
     start(a, b);
 
-    assertTheNewValueAt(a, b);
+    assertThat(drop(a, KEY, () -> {})).isFalse();
+    time.pass(600 * SECOND);
+    assertThat(drop(a, KEY, () -> {})).as("the other has been given up").isTrue();
+  }
+
+  @Test
+  void aFleetThatHadLostAServerKeepsItsDisksAndConfirmsDrops() {
+    cutPowerLongAfterLosingOne();
+    start(a, b);
+
+    assertThat(fetchesToReadOthersAt(a)).isLessThan(OTHERS.length);
+    assertThat(drop(a, KEY, () -> {})).isTrue();
+  }
+
+  /** Only one of the three is the key's home, and has it on its disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aServerWaitsForAPeerThatJoinedWhileItWasOff(int index) {
+    fill();
+    Box away = fleet.get(index);
+    List<Box> rest = fleet.stream().filter(box -> box != away).toList();
+    away.cutPower();
+    Box newcomer = new Box(cell, "d");
+    fleet = List.of(a, b, c, newcomer);
+    rest.forEach(box -> join(box.server));
+    start(newcomer);
+    time.pass(20 * SECOND);
+    rest.forEach(box -> box.drive.setFault(Fault.HUNG));
+    assertThat(drop(newcomer, KEY, () -> fleet.forEach(Box::cutPower))).isTrue();
+    rest.forEach(box -> box.drive.setFault(Fault.NONE));
+    start(a, b, c);
+
+    assertTheNewValueAt(away);
+    start(newcomer);
+    assertThat(fetchesToReadOthersAt(away)).isLessThan(OTHERS.length);
   }
 
   @Test
   @ExpectedToFail(
-      value = "no disk and no memory is left that knows of the run without disks",
+      value = "with no state directory, nothing is left that knows of the run without disks",
       withExceptions = AssertionError.class)
   void aDropWhileEveryServerRanWithoutItsDiskOutlivesAReboot() {
     fill();

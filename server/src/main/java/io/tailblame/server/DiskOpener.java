@@ -55,7 +55,11 @@ final class DiskOpener implements AutoCloseable {
   static DiskOpener start(Node node, ServerOptions options, long cacheBytes) {
     DiskConfig config = node.fleet().disk();
     Path directory = options.disk();
+    Path state = options.state();
     if (config == null || directory == null) {
+      if (state != null) {
+        LastDisk.record(state, null, () -> {});
+      }
       if (directory != null) {
         LOG.info("--disk is not used, since the file gives no 'disk'");
         deleteLog(directory);
@@ -73,7 +77,7 @@ final class DiskOpener implements AutoCloseable {
             new SecureRandom());
     CompletableFuture<@Nullable Disk> opened =
         CompletableFuture.supplyAsync(
-                () -> openFile(directory, config.sizeBytes()),
+                () -> openFile(directory, config.sizeBytes(), state),
                 task -> Tasks.daemons("tailblame-disk-open").newThread(task).start())
             .thenCompose(device -> Disk.open(device, node.scheduler(), settings));
     long seconds = LEAST_OPEN_SECONDS + config.sizeBytes() / RECOVERED_BYTES_A_SECOND;
@@ -144,7 +148,9 @@ final class DiskOpener implements AutoCloseable {
         try (FileChannel entries = FileChannel.open(directory)) {
           entries.force(true);
         }
-        LOG.warn("Deleted the old values in {}, which would miss this run's drops", directory);
+        LOG.warn(
+            "Deleted the old values in {}, since a run without them has drops that they miss",
+            directory);
       }
     } catch (IOException e) {
       throw new ConfigException(
@@ -152,7 +158,10 @@ final class DiskOpener implements AutoCloseable {
     }
   }
 
-  private static Device openFile(Path directory, long sizeBytes) {
+  private static Device openFile(Path directory, long sizeBytes, @Nullable Path state) {
+    if (state != null) {
+      LastDisk.record(state, directory, () -> deleteLog(directory));
+    }
     try {
       return FileDevice.open(directory, sizeBytes);
     } catch (FileDevice.FailedException e) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tailblame.data.Key;
 import io.tailblame.server.Daemon.Running;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.status.Json;
@@ -66,6 +67,19 @@ class DiskOptionsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"'pool: true',", "'" + KEYED + "',", "'" + KEYED + "', another-ssd"})
+  void aDropInARunWithoutTheDiskOutlivesAReboot(String fields, String directory) throws Exception {
+    fill(KEYED);
+    try (Running without = start(fields, "s", directory)) {
+      shelf.putUnannounced(Key.of("k"), "new".getBytes(StandardCharsets.UTF_8));
+      assertThat(call(without, "TB.DROP", "a:k")).isEqualTo("+OK");
+    }
+    try (Running next = start(KEYED, "s", "ssd")) {
+      assertThat(call(next, "GET", "a:k")).isEqualTo("new");
+    }
+  }
+
   @Test
   void aDiskWithNoKeyWorksOnlyForOneProcess() throws Exception {
     fill(DISK);
@@ -122,7 +136,10 @@ class DiskOptionsTest {
             "--id=" + id,
             "--listen=0",
             "--http=0",
-            "--disk=" + (directory.isEmpty() ? "" : place.resolve(directory)));
+            "--state=" + place.resolve("state"),
+            directory == null
+                ? "--threads=1"
+                : "--disk=" + (directory.isEmpty() ? "" : place.resolve(directory)));
     return command.open();
   }
 

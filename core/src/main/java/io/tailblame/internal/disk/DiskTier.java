@@ -55,6 +55,8 @@ public final class DiskTier {
   private final Scheduler scheduler;
   private final Map<String, DiskShare> shares = new ConcurrentSkipListMap<>();
 
+  private volatile boolean inFleet = true;
+
   // Guarded by this.
   private List<Runnable> awaitingSync = new ArrayList<>();
   private boolean syncing;
@@ -97,6 +99,18 @@ public final class DiskTier {
 
   public boolean hasDisk() {
     return disk != null;
+  }
+
+  /**
+   * Returns false while a server that has restarted still waits for the peers that it had. They may
+   * have gone on without it, and would then not wait for its disk after a power cut.
+   */
+  public boolean isInFleet() {
+    return inFleet;
+  }
+
+  public void noteInFleet(boolean inFleet) {
+    this.inFleet = inFleet;
   }
 
   public Optional<DiskUsage> usage() {

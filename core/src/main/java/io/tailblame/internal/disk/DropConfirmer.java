@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * <p>One disk that has a drop is enough, since no server trusts its own disk until every peer is
  * back with the disk that it had. But a drop is put on two, this server's and a peer's, in case one
  * of them is replaced by an old copy. If either is slow, the other must do. If no disk at all takes
- * the drop, the next start could not tell that it was ever made, so it is not confirmed.
+ * the drop, the next start could not tell that it was ever made, so it is not confirmed. A disk
+ * counts only if its server is {@linkplain DiskTier#isInFleet in the fleet}.
  */
 public final class DropConfirmer {
   /** After this long one disk is enough, and more peers are asked if there is none. */
@@ -71,7 +72,8 @@ public final class DropConfirmer {
   private final class Round {
     private final List<Consumer<Boolean>> callers;
     private int wantedDisks = 2;
-    private int disks;
+    private int peersDisks;
+    private boolean synced;
     private boolean ended;
 
     Round(List<Consumer<Boolean>> callers) {
@@ -80,15 +82,15 @@ public final class DropConfirmer {
 
     void begin() {
       boolean alone = !peers.askToKeepDrops(this::kept);
-      boolean hangs = tier.hasHungFor(PATIENCE_NANOS);
-      if (hangs && failing) {
+      boolean useless = tier.hasHungFor(PATIENCE_NANOS) || !tier.isInFleet();
+      if (useless && failing) {
         end(false); // Pages may be waiting behind the reply. A late answer will end this state.
         return;
       }
-      if (alone || hangs) {
+      if (alone || useless) {
         settleForOne();
       }
-      tier.sync(this::kept);
+      tier.sync(this::synced);
       scheduler.schedule(PATIENCE_NANOS, () -> overdue(1));
     }
 
@@ -108,15 +110,26 @@ public final class DropConfirmer {
     /** Returns whether the round has ended. */
     private synchronized boolean settleForOne() {
       wantedDisks = 1;
-      if (disks > 0) {
-        end(true);
-      }
+      count();
       return ended;
     }
 
     private synchronized void kept() {
-      failing = false;
-      if (++disks >= wantedDisks) {
+      peersDisks++;
+      count();
+    }
+
+    private synchronized void synced() {
+      synced = true;
+      count();
+    }
+
+    private synchronized void count() {
+      int disks = peersDisks + (synced && tier.isInFleet() ? 1 : 0);
+      if (disks > 0) {
+        failing = false;
+      }
+      if (disks >= wantedDisks) {
         end(true);
       }
     }

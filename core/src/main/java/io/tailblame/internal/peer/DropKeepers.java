@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * its number 8 | for each stream that has grown lately, the id 8 and the newest number 8
  * </pre>
  *
- * <p>The answer has the request's number. None is sent by a peer that lacks any of those drops.
+ * <p>The answer has the request's number. None is sent by a peer that lacks any of those drops, or
+ * that is not {@linkplain DiskTier#isInFleet in the fleet} yet.
  */
 final class DropKeepers {
   /** No drop waits longer than this to be confirmed. */
@@ -89,6 +90,9 @@ final class DropKeepers {
   }
 
   void onRequest(String from, ByteBuffer in) {
+    if (!disks.isInFleet()) {
+      return;
+    }
     Answer answer = new Answer(from, in.getLong());
     while (in.hasRemaining()) {
       Stream stream = log.stream(in.getLong());

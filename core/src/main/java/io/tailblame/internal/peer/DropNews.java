@@ -58,7 +58,8 @@ final class DropNews {
 
   /**
    * Has the sender's lineage (4), which only prompts a receiver that knows another to ask again.
-   * The answer has that, the receiver's own (4), and whether it has a disk (1).
+   * The answer has that, the receiver's own (4), whether it has a disk (1), and any roll that it
+   * {@linkplain RollCall#toPassOn passes on}.
    */
   private static final byte LINEAGE = 4;
 
@@ -350,6 +351,8 @@ final class DropNews {
           .putInt(told)
           .putInt(disks.lineage.name())
           .put((byte) (disks.hasDisk() ? 1 : 0));
+      ByteBuffer roll = rollCall.toPassOn();
+      frame.room(roll.remaining()).put(roll);
       network.send(from, frame);
       return;
     }
@@ -432,6 +435,7 @@ final class DropNews {
         hearing.toldLineage = in.getInt();
         hearing.lineage = in.getInt();
         hearing.hasDisk = in.get() != 0;
+        rollCall.passedOnBy(from, in);
       }
     } else if (nowNanos - sentNanos > Drop.HOP_NANOS) {
       Stream stream = log.stream(in.getLong());

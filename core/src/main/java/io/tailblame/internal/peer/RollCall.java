@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,7 +23,8 @@ import java.util.Set;
  * server alone. So each server keeps a <em>roll</em> of its peers in a note, and its next process
  * waits to hear from them all. Each must be of the same {@link Lineage} as before, or it may have
  * lost such a drop. One peer that lived through the crash is enough, since it knows all that a
- * running server can. For each peer, the note has
+ * running server can. A peer with a disk that is waiting too passes its roll on, since that may
+ * list servers which joined while this one was off. For each peer, the note has
  *
  * <pre>
  * hash of its name 8 | its lineage 4 | its {@linkplain Hearing#process process} 4
@@ -53,6 +56,7 @@ final class RollCall {
 
   private record Listed(int lineage, int process, long promptNanos) {}
 
+  private final DiskTier disks;
   private final Lineage own;
   private final boolean hasDisk;
   private final Members members;
@@ -61,6 +65,9 @@ final class RollCall {
 
   /** Each peer on the last process's roll, by the hash of its name. */
   private final Map<Long, Listed> awaited = new HashMap<>();
+
+  /** The rolls that peers have passed on, until they are added to those awaited. */
+  private final Map<Long, Map<Long, Listed>> passedOn = new HashMap<>();
 
   private final Map<String, Long> firstPromptNanos = new HashMap<>();
 
@@ -72,20 +79,53 @@ final class RollCall {
 
   private final Map<String, Listed> roll = new LinkedHashMap<>();
   private boolean rollIsKept;
-  private State state;
+  private State state = State.WAITING;
 
   RollCall(DiskTier disks, Members members, DropLog log, long nowNanos) {
+    this.disks = disks;
     this.own = disks.lineage;
     this.hasDisk = disks.hasDisk();
     this.members = members;
     this.log = log;
     this.startedNanos = nowNanos;
-    for (ByteBuffer in = own.roll(); in.hasRemaining(); ) {
+    awaited.putAll(read(own.roll()));
+    enter(awaited.isEmpty() ? State.HEARD : State.WAITING);
+  }
+
+  private Map<Long, Listed> read(ByteBuffer in) {
+    Map<Long, Listed> peers = new HashMap<>();
+    while (in.hasRemaining()) {
       long name = in.getLong();
       long both = in.getLong();
-      awaited.put(name, new Listed((int) (both >>> Integer.SIZE), (int) both, nowNanos));
+      peers.put(name, new Listed((int) (both >>> Integer.SIZE), (int) both, startedNanos));
     }
-    state = awaited.isEmpty() ? State.HEARD : State.WAITING;
+    return peers;
+  }
+
+  private void enter(State next) {
+    state = next;
+    disks.noteInFleet(next != State.WAITING);
+  }
+
+  /** Returns the roll to pass on, which is empty once its wait has ended. */
+  ByteBuffer toPassOn() {
+    return hasDisk && state == State.WAITING ? own.roll() : ByteBuffer.allocate(0);
+  }
+
+  void passedOnBy(String peer, ByteBuffer itsRoll) {
+    if (state == State.WAITING && itsRoll.hasRemaining()) {
+      passedOn.put(hashOf(peer), read(itsRoll));
+    }
+  }
+
+  /** A peer that is not awaited may have an old disk, and list servers that have long gone. */
+  private void awaitThoseThatPeersAwait() {
+    List<Long> due = passedOn.keySet().stream().filter(awaited::containsKey).toList();
+    due.forEach(peer -> requireNonNull(passedOn.remove(peer)).forEach(awaited::putIfAbsent));
+    awaited.remove(hashOf(members.self.name));
+    if (!due.isEmpty()) {
+      awaitThoseThatPeersAwait();
+    }
   }
 
   State state() {
@@ -114,10 +154,11 @@ final class RollCall {
       keepRoll(nowNanos);
       return false;
     }
-    state = call(nowNanos);
+    awaitThoseThatPeersAwait();
+    enter(call(nowNanos));
     long patienceNanos = hasDisk ? DISK_PATIENCE_NANOS : PATIENCE_NANOS;
     if (state == State.WAITING && nowNanos - startedNanos > patienceNanos) {
-      state = State.GIVEN_UP;
+      enter(State.GIVEN_UP);
     }
     return state != State.WAITING;
   }
@@ -182,6 +223,9 @@ final class RollCall {
                       (long) listed.lineage << Integer.SIZE
                           | Integer.toUnsignedLong(listed.process)));
       rollIsKept = own.replaceRoll(out.flip());
+      if (rollIsKept) {
+        disks.sync(() -> {}); // A peer that has just joined will soon count on being listed.
+      }
     }
   }
 
