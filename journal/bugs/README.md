@@ -169,6 +169,7 @@
 | [downtime-makes-kept-drops-later](downtime-makes-kept-drops-later.md) | A stop made a server's kept drops look later |
 | [drop-fails-peers-reads](drop-fails-peers-reads.md) | A drop on one server made plain reads time out on the others |
 | [drop-misses-other-servers](drop-misses-other-servers.md) | A drop left the old value on the other servers |
+| [drop-misses-spring-key](drop-misses-spring-key.md) | A drop of a Spring cache's key reported success and dropped nothing |
 | [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
 | [drop-undone-by-restarted-home](drop-undone-by-restarted-home.md) | A home that restarted with its memory undid the drops made while it was away |
 | [drop-undone-by-slow-fetch](drop-undone-by-slow-fetch.md) | A fetch from before a drop was stored after it |
@@ -412,6 +413,7 @@
 | [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
 | [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |
+| [lazy-bean-refuses-puts](lazy-bean-refuses-puts.md) | A put was refused if the cache's only @Cacheable was on a lazy bean |
 | [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
 | [left-out-twice-drops-fetch](left-out-twice-drops-fetch.md) | A lookup that was left out twice lost its fetch |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |

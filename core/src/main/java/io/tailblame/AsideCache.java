@@ -14,6 +14,7 @@ import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,11 @@ public final class AsideCache {
     this.cache = cache;
     this.backend = cache.addBackend(cache.opener.open(settings));
     this.entries = new Aside(backend);
+  }
+
+  /** See {@link Aside#spellKeysBy}. */
+  public void spellKeysBy(UnaryOperator<String> spelling) {
+    entries.spellKeysBy(cache.engine(), spelling);
   }
 
   /** Runs a task on the thread of each {@link BackendCache} lookup, which may be inside a load. */

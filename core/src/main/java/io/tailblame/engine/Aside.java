@@ -8,6 +8,7 @@ import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.freshness.UnwatchedFetches;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Tier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ public final class Aside {
   public Aside(Backend backend) {
     this.backend = backend;
     backend.freshness.checks().turnOff();
+  }
+
+  /** Says which key an operator means by a text. A key must be given back as it is. */
+  public void spellKeysBy(Engine engine, UnaryOperator<String> spelling) {
+    engine.watch().spellings.put(backend.name(), spelling);
   }
 
   /** Returns the key's entry, if it was fresh for a deadline after the instant of the lookup. */

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Answers an operator's questions about one engine. Looking at a key causes no fetch, and counts as
@@ -75,7 +76,19 @@ public final class Inspector {
    * Returns what a page of the main kind would find now, or nothing if there is no such backend.
    */
   public Optional<KeyState> explain(String name, Key key) {
-    return Optional.ofNullable(engine.backend(name)).map(backend -> explain(backend, key));
+    return Optional.ofNullable(engine.backend(name))
+        .map(backend -> explain(backend, spelt(name, key)));
+  }
+
+  private Key spelt(String backend, Key typed) {
+    UnaryOperator<String> spelling = watch.spellings.get(backend);
+    return spelling == null ? typed : Key.of(spelling.apply(typed.toString()));
+  }
+
+  /** An argument names the keys of every call that starts with it, which are its group. */
+  private Key toDrop(String backend, Key typed) {
+    Key key = spelt(backend, typed);
+    return key.equals(typed) ? key : Key.of(key + "*");
   }
 
   private KeyState explain(Backend backend, Key key) {
@@ -87,6 +100,7 @@ public final class Inspector {
         nowNanos + engine.pageKinds().main().deadlineOr(backend.settings.deadlineNanos());
     long oldestNanos = Math.max(endsNanos - freshness.leaseNanos(), scheduler.wokeNanos());
     return new KeyState(
+        key,
         placeOf(backend.pooled, key),
         entry.present() ? describe(entry, sink.value(), nowNanos) : null,
         freshness.disk().mayHold(key) && freshness.feed().evidenceNanos() >= oldestNanos,
@@ -133,7 +147,9 @@ public final class Inspector {
     if (backend == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    keys.forEach(backend::drop);
+    List<Key> meant = keys.stream().map(key -> toDrop(name, key)).toList();
+    meant.forEach(backend::drop);
+    List<Key> respelt = meant.stream().filter(key -> !keys.contains(key)).distinct().toList();
     CompletableFuture<Boolean> durable = new CompletableFuture<>();
     engine.confirmDrops(durable::complete);
     CompletableFuture<List<String>> heard = new CompletableFuture<>();
@@ -143,7 +159,8 @@ public final class Inspector {
     } else {
       awaitHearing(pool, pool.dropPosition(), scheduler.nanos() + HEARING_NANOS, heard);
     }
-    return durable.thenCombine(heard, (safe, peers) -> Optional.of(new Dropped(safe, peers)));
+    return durable.thenCombine(
+        heard, (safe, peers) -> Optional.of(new Dropped(safe, peers, respelt)));
   }
 
   private void awaitHearing(

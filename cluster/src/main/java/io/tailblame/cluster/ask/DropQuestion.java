@@ -31,11 +31,12 @@ public record DropQuestion(String backend, List<Key> keys) implements Question<O
 
   @Override
   public void writeAnswer(ByteBuf out, Optional<Dropped> answer) {
-    Wire.writeOptional(
-        out,
-        answer.orElse(null),
-        (to, dropped) ->
-            Wire.writeList(to.writeBoolean(dropped.durable()), dropped.heardBy(), Wire::writeText));
+    Wire.writeOptional(out, answer.orElse(null), DropQuestion::writeDropped);
+  }
+
+  private static void writeDropped(ByteBuf out, Dropped dropped) {
+    Wire.writeList(out.writeBoolean(dropped.durable()), dropped.heardBy(), Wire::writeText);
+    Wire.writeList(out, dropped.respelt(), Wire::writeKey);
   }
 
   @Override
@@ -44,6 +45,9 @@ public record DropQuestion(String backend, List<Key> keys) implements Question<O
   }
 
   private static Dropped readDropped(ByteBuf in) {
-    return new Dropped(in.readBoolean(), Wire.readList(in, Pool.MAX_SERVERS, Wire::readText));
+    return new Dropped(
+        in.readBoolean(),
+        Wire.readList(in, Pool.MAX_SERVERS, Wire::readText),
+        Wire.readList(in, MAX_KEYS, Wire::readKey));
   }
 }

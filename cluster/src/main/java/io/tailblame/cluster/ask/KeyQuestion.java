@@ -44,6 +44,7 @@ public record KeyQuestion(String backend, Key key) implements Question<Optional<
   }
 
   private static void writeState(ByteBuf out, KeyState state) {
+    Wire.writeKey(out, state.key());
     Wire.writeCount(out, PLACES.indexOf(state.place()));
     Wire.writeOptional(out, state.entry(), KeyQuestion::writeEntry);
     Wire.writeText(out.writeBoolean(state.onDisk()), state.missCause());
@@ -53,6 +54,7 @@ public record KeyQuestion(String backend, Key key) implements Question<Optional<
 
   private static KeyState readState(ByteBuf in) {
     return new KeyState(
+        Wire.readKey(in),
         PLACES.get(Wire.readCount(in, PLACES.size() - 1)),
         Wire.<KeyState.Entry>readOptional(in, KeyQuestion::readEntry),
         in.readBoolean(),

@@ -66,6 +66,7 @@ class QuestionsTest {
   void anyAnswerIsReadOrRefused() {
     var state =
         new KeyState(
+            Key.of("k"),
             KeyState.Place.HOME,
             new KeyState.Entry(true, 9, -1, false),
             true,
@@ -76,7 +77,9 @@ class QuestionsTest {
         new SlowPage(
             "product", 1, 2, true, "a", new SlowPage.Lookup("a", KEY, 3), "no", Map.of("a", 2L));
 
-    checkAnswer(new DropQuestion("a", List.of()), Optional.of(new Dropped(true, List.of("s"))));
+    checkAnswer(
+        new DropQuestion("a", List.of()),
+        Optional.of(new Dropped(true, List.of("s"), List.of(Key.of("{k}*")))));
     checkAnswer(new KeyQuestion("a", KEY), Optional.of(state));
     checkAnswer(new SlowQuestion("", "", 5), List.of(new SlowPage.Aged(page, 6)));
     checkAnswer(new HotQuestion("", 5, Set.of()), List.of(new KeyRates("a", KEY, 1, 2, 3, 4)));

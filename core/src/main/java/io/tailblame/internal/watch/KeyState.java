@@ -1,16 +1,19 @@
 package io.tailblame.internal.watch;
 
+import io.tailblame.data.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One key, as one server sees it.
  *
+ * @param key as the backend spells it
  * @param entry its entry in memory, if it has one
  * @param onDisk whether the disk's index has it, and the feed is current enough to serve from there
  * @param missCause why a lookup would miss in memory, or an empty text if it would hit
  * @param fetching whether a fetch of the key is under way
  */
 public record KeyState(
+    Key key,
     Place place,
     @Nullable Entry entry,
     boolean onDisk,

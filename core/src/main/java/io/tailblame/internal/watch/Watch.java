@@ -4,7 +4,9 @@ import io.tailblame.data.Key;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * One server's memory of recent keys and pages. Any thread may call it.
@@ -17,6 +19,9 @@ public final class Watch {
   public final KeySampler fetches = new KeySampler();
   public final FetchLog fetchLog = new FetchLog();
   public final SlowPages slowPages = new SlowPages();
+
+  /** For each backend whose keys are not what its app passes, turns that into a key. */
+  public final Map<String, UnaryOperator<String>> spellings = new ConcurrentHashMap<>();
 
   private volatile long tickNanos;
 

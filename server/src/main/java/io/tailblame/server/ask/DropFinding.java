@@ -1,6 +1,7 @@
 package io.tailblame.server.ask;
 
 import io.tailblame.cluster.ask.Answers;
+import io.tailblame.cluster.ask.DropQuestion;
 import io.tailblame.internal.watch.Dropped;
 import io.tailblame.server.status.Text;
 import java.util.ArrayList;
@@ -19,11 +20,14 @@ public record DropFinding(Map<String, Outcome> backends) implements Finding {
    * @param dropped false if no server that answered has the backend
    * @param durable false if the fleet has disks, and none took the drop in time
    * @param servers those that heard it, from the controller or from a peer
+   * @param respelt what was dropped in place of keys that the backend spells otherwise
    */
-  public record Outcome(int keys, boolean dropped, boolean durable, Turnout servers) {}
+  public record Outcome(
+      int keys, boolean dropped, boolean durable, Turnout servers, List<String> respelt) {}
 
   /** Combines the answers of the servers that were told to drop, out of all those known. */
-  static Outcome outcome(int keys, Set<String> known, List<Answers<Optional<Dropped>>> rounds) {
+  static Outcome outcome(
+      DropQuestion question, Set<String> known, List<Answers<Optional<Dropped>>> rounds) {
     Set<String> heard = new HashSet<>();
     Map<String, Answers.Silence> missing = new TreeMap<>();
     List<Dropped> drops = new ArrayList<>();
@@ -36,10 +40,15 @@ public record DropFinding(Map<String, Outcome> backends) implements Finding {
     missing.keySet().removeAll(heard);
     heard.retainAll(known);
     return new Outcome(
-        keys,
+        question.keys().size(),
         !drops.isEmpty(),
         !drops.isEmpty() && drops.stream().allMatch(Dropped::durable),
-        new Turnout(heard.size(), missing));
+        new Turnout(heard.size(), missing),
+        drops.stream()
+            .flatMap(drop -> drop.respelt().stream())
+            .distinct()
+            .map(key -> new KeyName(question.backend(), key).toString())
+            .toList());
   }
 
   @Override
@@ -63,13 +72,19 @@ public record DropFinding(Map<String, Outcome> backends) implements Finding {
           "No drop is confirmed: no server that answered has a backend named " + backend + ".");
       return;
     }
+    if (!outcome.respelt().isEmpty()) {
+      text.line(
+          "A Spring cache's keys start with the first argument in braces, so this dropped: "
+              + String.join(" ", outcome.respelt()));
+    }
     servers.addTo(text, "heard the drop in " + backend);
     if (!servers.missing().isEmpty()) {
       text.line(
           "The others may serve old values until they reach a peer that heard. Send it again to check.");
     }
     if (!outcome.durable()) {
-      text.line("No disk has taken the drop, so a power cut may undo it. Send it again.");
+      text.line(
+          "No disk that the fleet waits for has the drop, so a power cut may undo it. Send it again.");
     }
   }
 }

@@ -129,8 +129,7 @@ public final class FleetQuestions {
                   .forEach(it -> it.ifPresent(drop -> drop.heardBy().forEach(rest::remove)));
               return asker
                   .ask(question, rest)
-                  .thenApply(
-                      two -> DropFinding.outcome(question.keys().size(), known, List.of(one, two)));
+                  .thenApply(two -> DropFinding.outcome(question, known, List.of(one, two)));
             });
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.tailblame.cluster.ask.Answers;
+import io.tailblame.data.Key;
 import io.tailblame.internal.watch.FetchLog;
 import io.tailblame.internal.watch.KeyState;
 import io.tailblame.server.config.Units;
@@ -78,7 +79,9 @@ public record KeyFinding(
         last = new LastFetch(each.getKey(), label(fetch.cause()), fetch.agoNanos() / 1e9);
       }
     }
-    return new KeyFinding(key.toString(), Turnout.of(answers), last, views);
+    Key spelt = states.values().stream().map(KeyState::key).findFirst().orElse(key.key());
+    return new KeyFinding(
+        new KeyName(key.backend(), spelt).toString(), Turnout.of(answers), last, views);
   }
 
   /** Follows a miss from each cell that has a home, to that home and on to the fleet's. */

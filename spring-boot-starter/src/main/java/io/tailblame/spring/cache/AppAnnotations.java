@@ -11,10 +11,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.beans.factory.support.RootBeanDefinition;
 import org.springframework.cache.interceptor.CacheOperation;
 import org.springframework.cache.interceptor.CacheOperationSource;
 import org.springframework.core.MethodIntrospector;
@@ -70,6 +73,23 @@ final class AppAnnotations {
       }
     }
     return types;
+  }
+
+  /**
+   * Returns every class that the app's beans have now, and those that the methods of the beans that
+   * are not yet made would construct. It makes no bean.
+   */
+  Stream<Class<?>> likelyTypes() {
+    Stream<Class<?>> unmade =
+        Stream.of(beans.getBeanDefinitionNames())
+            .filter(bean -> !beans.containsSingleton(bean))
+            .map(beans::getMergedBeanDefinition)
+            .map(
+                it ->
+                    it instanceof RootBeanDefinition root ? root.getResolvedFactoryMethod() : null)
+            .filter(Objects::nonNull)
+            .flatMap(method -> BeanMethods.constructedBy(method).stream());
+    return Stream.concat(types(/* mayMakeBeans= */ false).values().stream(), unmade);
   }
 
   List<CacheOperation> operationsOf(Class<?> type) {

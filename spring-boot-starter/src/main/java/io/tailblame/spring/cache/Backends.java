@@ -105,11 +105,13 @@ final class Backends {
     if (cache == null) {
       Duration bound = boundOf(name);
       CacheFeed feed = table == null ? null : feedOf(name, table);
+      AsideCache entries = new AsideCache(tailblame, name, feed, bound);
+      entries.spellKeysBy(CacheKey::meantBy);
       cache =
           new TailblameCache(
               name,
               bound,
-              new AsideCache(tailblame, name, feed, bound),
+              entries,
               whyOnHeap -> new EntryCodec(plain, maxOnHeap, spanOf(name).plus(bound), whyOnHeap),
               table);
       judge.accept(cache);

@@ -92,6 +92,16 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
     return braces(id) + '*';
   }
 
+  /** Returns the key that an operator means, who may have typed just an argument. */
+  static String meantBy(String typed) {
+    int end = typed.indexOf('}');
+    if (!typed.startsWith("{") || end < 0) {
+      return braces(typed);
+    }
+    boolean isTidy = typed.chars().allMatch(c -> c > ' ' && c <= '~');
+    return isTidy ? typed : braces(typed.substring(1, end));
+  }
+
   /** A group ends at its first closing brace, in a trigger's row too. */
   private static String braces(String id) {
     String group = id.contains("}") ? id.substring(0, id.indexOf('}')) : id;

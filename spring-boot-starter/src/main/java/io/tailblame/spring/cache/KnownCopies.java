@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInvocation;
 
 /**
@@ -17,16 +18,22 @@ import org.aopalliance.intercept.MethodInvocation;
 final class KnownCopies {
   private final Set<String> names = ConcurrentHashMap.newKeySet();
   private final Function<MethodInvocation, Collection<String>> filledByBeanOf;
+  private final Supplier<Collection<String>> filledByLateBeans;
 
   // Guarded by this object's lock.
   private final Set<String> putEarly = new TreeSet<>();
   private boolean started;
 
-  /** A bean that is made late shows what its cached methods fill only when it is called. */
+  /**
+   * The start does not show what a bean fills, if that is made late and declared by another type.
+   */
   KnownCopies(
-      Collection<String> declared, Function<MethodInvocation, Collection<String>> filledByBeanOf) {
+      Collection<String> declared,
+      Function<MethodInvocation, Collection<String>> filledByBeanOf,
+      Supplier<Collection<String>> filledByLateBeans) {
     names.addAll(declared);
     this.filledByBeanOf = filledByBeanOf;
+    this.filledByLateBeans = filledByLateBeans;
   }
 
   /** Notes a lookup. One that an annotation makes has a method behind it. */
@@ -46,12 +53,12 @@ final class KnownCopies {
       names.addAll(filledByBeanOf.apply(scope.call()));
     }
     synchronized (this) {
-      if (started) {
-        require(Set.of(name));
-      } else {
+      if (!started) {
         putEarly.add(name);
+        return;
       }
     }
+    require(Set.of(name));
   }
 
   /** Takes the caches that cached methods fill, and those that {@code CachePut} names. */
@@ -63,6 +70,9 @@ final class KnownCopies {
   }
 
   private void require(Set<String> put) {
+    if (!names.containsAll(put)) {
+      names.addAll(filledByLateBeans.get());
+    }
     Set<String> unknown = new TreeSet<>(put);
     unknown.removeAll(names);
     if (!unknown.isEmpty()) {

@@ -70,7 +70,9 @@ final class ServedCaches {
     annotations = new AppAnnotations(beans, source);
     copies =
         new KnownCopies(
-            properties.caches().keySet(), call -> filledBy(AppAnnotations.typeOf(call)));
+            properties.caches().keySet(),
+            call -> filledBy(AppAnnotations.typeOf(call)),
+            () -> annotations.likelyTypes().flatMap(type -> filledBy(type).stream()).toList());
     interceptor = SingletonSupplier.of(() -> beans.getBean(CacheInterceptor.class));
     named = SingletonSupplier.of(() -> namesIn(annotations.all(/* mayMakeBeans= */ false)));
   }

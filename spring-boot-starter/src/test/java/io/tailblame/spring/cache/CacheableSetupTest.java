@@ -8,6 +8,8 @@ import io.tailblame.Codec;
 import io.tailblame.Page;
 import io.tailblame.Part;
 import io.tailblame.Tailblame;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Inspector;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import javax.cache.annotation.CacheDefaults;
 import javax.cache.annotation.CacheResult;
 import javax.cache.annotation.CacheValue;
@@ -38,6 +41,8 @@ import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cache.annotation.EnableCaching;
 import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
 import org.springframework.context.annotation.AdviceMode;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Lazy;
 
 class CacheableSetupTest {
   private final ApplicationContextRunner app =
@@ -190,6 +195,87 @@ class CacheableSetupTest {
               codesOf(context).put("ann", "1234");
 
               assertThat(codesOf(context).get("ann") == null).isEqualTo(holdsCopies);
+            });
+  }
+
+  static class CodeLookups implements UnaryOperator<String> {
+    @Override
+    @Cacheable("codes")
+    public String apply(String user) {
+      return "1234";
+    }
+  }
+
+  static class LazyCodes {
+    @Bean
+    @Lazy
+    UnaryOperator<String> lookups() {
+      return new CodeLookups();
+    }
+  }
+
+  static class LazyCodesFromAFactory {
+    @Bean
+    @Lazy
+    UnaryOperator<String> lookups() {
+      return new LazyCodes().lookups();
+    }
+  }
+
+  @Test
+  void aPutIsTakenIfALazyBeanThatIsDeclaredByItsInterfaceFillsTheCache() {
+    enabled
+        .withBean(Logins.class)
+        .withUserConfiguration(LazyCodes.class)
+        .run(
+            context -> {
+              codesOf(context).put("ann", "old");
+
+              assertThat(context.getBeanFactory().containsSingleton("lookups")).isFalse();
+              assertThat(codesOf(context).get("ann")).isNull();
+            });
+  }
+
+  @Test
+  void aPutIsTakenOnceALazyBeanFromAFactoryHasBeenMade() {
+    enabled
+        .withBean(Logins.class)
+        .withUserConfiguration(LazyCodesFromAFactory.class)
+        .run(
+            context -> {
+              assertThatThrownBy(() -> codesOf(context).put("ann", "old"))
+                  .hasMessageContaining("[codes]");
+              context.getBean("lookups");
+              codesOf(context).put("ann", "old");
+
+              assertThat(codesOf(context).get("ann")).isNull();
+            });
+  }
+
+  @Test
+  void anOperatorMayNameAKeyByItsArgument() {
+    enabled
+        .withPropertyValues("tailblame.cacheable.caches.prices.max-staleness=1h")
+        .run(
+            context -> {
+              Prices prices = context.getBean(Prices.class);
+              Inspector server = new Inspector(context.getBean(Tailblame.class).engine());
+              long other = prices.price("18");
+              for (String typed : List.of("17", "{17}", "caf\u00e9 17", "{caf\u00e9 17}")) {
+                String sku = typed.replaceAll("[{}]", "");
+                long old = prices.price(sku);
+                assertThat(server.explain("prices", Key.of(typed)).orElseThrow().wouldHit())
+                    .as(typed)
+                    .isTrue();
+
+                server.drop("prices", List.of(Key.of(typed))).join();
+
+                assertThat(prices.price(sku)).as(typed).isNotEqualTo(old);
+              }
+              assertThat(prices.price("18")).isEqualTo(other);
+              assertThat(
+                      server.drop("prices", List.of(Key.of("17"))).join().orElseThrow().respelt())
+                  .containsExactly(Key.of("{17}*"));
             });
   }
 
