@@ -231,4 +231,4 @@ mvn -q test-compile -pl allocator -am
 java -cp core/target/classes:allocator/target/classes:allocator/target/test-classes io.tailblame.allocator.plan.StepBenchmark
 ```
 
-The cost of attribution is with the [store's speed](../docs/store.md).
+The cost of attribution is with the [store's speed](../docs/internals/store.md).

@@ -2,7 +2,7 @@
 
 **Problem.** `bench`'s checker was written with knowledge of the engine, and runs against simulated backends over a
 protocol of their own. Whatever was not thought of then, it cannot see. So a second check was written from the manual alone,
-before reading any code. [docs/audit.md](../docs/audit.md) says what it does.
+before reading any code. [docs/internals/audit.md](../docs/internals/audit.md) says what it does.
 
 ## Why not `up`
 
@@ -251,7 +251,7 @@ These were each tried once, as a user would, before release 0.1.0.
 | [Operations](../docs/operations.md) | Edits of the file, also part-way through a roll-out; `pin` and `observe_only`; `SIGTERM` answers what it has received; which paths need the secret; debug logs. |
 | [Cluster](../docs/cluster.md) | A saved policy that is kept, damaged or cannot be written. |
 | [Security](../docs/security.md) | No port off loopback without a secret; TLS on every port. |
-| [`up`](../docs/bench.md) | No process is left after Ctrl-C or `kill -9`. |
+| [`up`](../docs/internals/bench.md) | No process is left after Ctrl-C or `kill -9`. |
 
 ## Runs before 0.1.0
 

@@ -5,7 +5,7 @@ Figures are of 0.5.0 unless they name another release, and † marks its earlier
 
 ## At full size †
 
-Each is `./tailblame bench`, on [several machines](../docs/bench.md#on-several-machines) but for the last; [the journal](real-size.md) has the layouts. Machines talk through tunnels. Alone, one carries 66 to 319 MB/s, or about 80,000 small messages a second.
+Each is `./tailblame bench`, on [several machines](../docs/internals/bench.md#on-several-machines) but for the last; [the journal](real-size.md) has the layouts. Machines talk through tunnels. Alone, one carries 66 to 319 MB/s, or about 80,000 small messages a second.
 
 | run | lookups a second | result | target |
 | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ Three rules made the load.
 
 ## The design
 
-[The manual](../docs/fetching.md) has the rules. These are the reasons.
+[The manual](../docs/internals/fetching.md) has the rules. These are the reasons.
 
 **A hit books a refresh, and a timer starts it.** If the hit itself starts the fetch, one window decides both how early hot keys are fetched and how warm a key must be. A timer
 parts the two, so a slow backend's hits count for 0.8 s while its hot keys lose only 0.27 s of their life.

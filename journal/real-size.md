@@ -4,7 +4,7 @@ Three questions needed real machines: whether forty small ones hold the goal thr
 No finished run served a stale or wrong value, in over 5 billion checked reads. Every violation was a late page.
 
 The machines were AMD EPYC virtual machines on shared hosts, with 4 GB a core and Java 17. Their speed differs by up to twice. Often one or two of a set had
-a third or more of their cores withheld by the host. Runs used [`up --as` and `bench`](../docs/bench.md#on-several-machines); power was cut and links were split from outside.
+a third or more of their cores withheld by the host. Runs used [`up --as` and `bench`](../docs/internals/bench.md#on-several-machines); power was cut and links were split from outside.
 
 ## The network alone
 

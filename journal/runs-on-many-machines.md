@@ -27,7 +27,7 @@ They were AMD EPYC virtual machines on shared hosts, with 4 GB a core and Java 1
 hour to the next. Their network is a tunnel with one thread on each machine, and a round trip takes at least 1.6 ms. When a machine is busy,
 its host also withholds about a fifth of its cores. So the latencies measure the machines as much as the cache.
 
-Each run is [`up --as` on every machine and `bench` on one](../docs/bench.md), with the flags in its section. Pages are sent
+Each run is [`up --as` on every machine and `bench` on one](../docs/internals/bench.md), with the flags in its section. Pages are sent
 from beside each server, as an app's would be. `scripts/fleet-cost` gives a machine's cores, sockets and memory by role.
 
 ## Forty machines

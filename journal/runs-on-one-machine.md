@@ -3,7 +3,7 @@
 These are past runs, kept as a record. Where processes outnumbered cores, `bench` then ran servers with only the quick compiler.
 
 
-These are runs of [`bench`](../docs/bench.md) on Java 17. All processes shared one 32-vCPU AMD EPYC virtual machine that ran nothing else.
+These are runs of [`bench`](../docs/internals/bench.md) on Java 17. All processes shared one 32-vCPU AMD EPYC virtual machine that ran nothing else.
 Its host had other tenants; the processor time lost to it is the steal column of `vmstat 5`. **No run had a violation, and the load kept up in all.**
 
 Runs are at `f72281b`, which is 0.4.0, unless they name a commit or are marked †, which is `640d217`.

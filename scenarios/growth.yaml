@@ -1,5 +1,5 @@
 # Room to grow: 1,000 servers, 100 backends, 20,000 writes and 15 million lookups a second, with small
-# values. It first holds half that rate. It takes many machines; --servers scales it down. See docs/bench.md.
+# values. It first holds half that rate. It takes many machines; --servers scales it down. See docs/internals/bench.md.
 name: growth
 seed: 1
 servers: 1000

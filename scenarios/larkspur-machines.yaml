@@ -1,5 +1,5 @@
 # larkspur.yaml's peak at true value sizes, for forty machines of 32 GB. It fills the caches at the peak
-# rate, to be short, loses one server and deploys the rest. Cut the first machine's power at 614 s. See docs/bench.md.
+# rate, to be short, loses one server and deploys the rest. Cut the first machine's power at 614 s. See docs/internals/bench.md.
 # `ads` and `profile` are sharded, since each sends more than one machine's link may carry.
 name: larkspur-machines
 seed: 1

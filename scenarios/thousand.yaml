@@ -1,5 +1,5 @@
 # Room to grow: 1,000 servers and 100 backends under 20,000 writes a second. Caches, values and pages
-# a second are small, so that 60 servers fit on 8 cores. See docs/bench.md.
+# a second are small, so that 60 servers fit on 8 cores. See docs/internals/bench.md.
 name: thousand
 seed: 1
 servers: 1000

@@ -31,7 +31,7 @@ public final class Audit implements Callable<Integer> {
   @Option(
       names = "--parts",
       split = ",",
-      description = "Parts, or these two lists of them. See docs/audit.md.")
+      description = "Parts, or these two lists of them. See docs/internals/audit.md.")
   List<String> parts = List.of(MIXED, TRIALS);
 
   @Option(names = "--lanes", description = "How many trials run side by side.")

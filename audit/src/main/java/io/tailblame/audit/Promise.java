@@ -1,6 +1,6 @@
 package io.tailblame.audit;
 
-/** What is judged. Each is a line of the verdict, and docs/audit.md has the limits. */
+/** What is judged. Each is a line of the verdict, and docs/internals/audit.md has the limits. */
 public enum Promise {
   RIGHT("a value is, byte for byte, a version of its key"),
   FRESH("no value is served 2 s after it was replaced"),

@@ -21,7 +21,7 @@ class ManualTest {
   private static final Path HOME = Path.of("..");
 
   static List<Path> pages() throws IOException {
-    try (Stream<Path> docs = Files.list(HOME.resolve("docs"))) {
+    try (Stream<Path> docs = Files.walk(HOME.resolve("docs"))) {
       return Stream.concat(Stream.of("README.md", "CHANGELOG.md").map(HOME::resolve), docs)
           .filter(page -> page.toString().endsWith(".md"))
           .toList();
