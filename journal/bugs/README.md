@@ -318,6 +318,7 @@
 | [http-reload-fails-lookups](http-reload-fails-lookups.md) | A proxy's graceful reload failed lookups |
 | [http-reset-locks-out](http-reset-locks-out.md) | After a feed went back within its epoch, every fetch was refused |
 | [http-restore-behind-relay](http-restore-behind-relay.md) | The example service kept its epoch through a restore |
+| [http2-refusals-break-clients](http2-refusals-break-clients.md) | Two refusals over HTTP/2 were wrong |
 | [https-stuck-handshakes](https-stuck-handshakes.md) | Stuck TLS handshakes outlasted their cause |
 | [hung-backend-asked-by-three](hung-backend-asked-by-three.md) | When a backend hangs, three servers fetch one server's key |
 | [hung-keys-throttle-quiet-backend](hung-keys-throttle-quiet-backend.md) | A few hung keys throttled a backend that nearly always hits |

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** {@code drop}, {@code explain}, {@code slow} and {@code hot}, on real servers and sockets. */
@@ -325,6 +326,21 @@ class QuestionsTest {
     startFleet("disk: 8MB");
 
     assertRefused(2, "no forecast for a fleet with disks", "plan");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "servers do not report the pages that they refuse for their kind",
+      withExceptions = AssertionError.class)
+  void aControllerShowsPagesThatNameAnUnknownKind() throws Exception {
+    startFleet("");
+    RawClient one = sidecar("one", "");
+    awaitServers(1);
+    one.call("MGET", "@misspelt", "a:1");
+    one.call("GET", "a:1");
+    eventually(() -> run("status", "--json").json().at("/pages_per_second").asDouble() > 0);
+
+    assertThat(run("status").text()).contains("naming a kind");
   }
 
   private static double fetches(JsonNode plan, String when) {

@@ -111,7 +111,9 @@ final class Http2Conversation implements Conversation {
   public void refuse(Reply reply, Refusal why, String reason) {
     var goodbye = connection.channel().alloc().buffer();
     goodbye.writeCharSequence(reason, UTF_8);
-    connection.channel().writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR, goodbye));
+    Http2Error code =
+        why == Refusal.TOO_MANY_CLIENTS ? Http2Error.ENHANCE_YOUR_CALM : Http2Error.NO_ERROR;
+    connection.channel().writeAndFlush(new DefaultHttp2GoAwayFrame(code, goodbye));
   }
 
   @Override

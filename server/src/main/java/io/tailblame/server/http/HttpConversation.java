@@ -87,7 +87,7 @@ final class HttpConversation implements Conversation {
   public void run(Reply reply) {
     Incoming request = ready.remove();
     unstartedBytes -= request.heldBytes();
-    Response response = new Response(!request.old, () -> closesAfter(request));
+    Response response = new Response(!request.old, request.wantsBody, () -> closesAfter(request));
     reply.sendIn(response);
     try {
       PageQuery query = request.parse();
@@ -112,7 +112,7 @@ final class HttpConversation implements Conversation {
 
   @Override
   public void refuse(Reply reply, Refusal why, String reason) {
-    Response response = new Response(false, () -> true);
+    Response response = new Response(/* mayChunk= */ false, /* hasBody= */ true, () -> true);
     reply.sendIn(response);
     response.fail(
         switch (why) {

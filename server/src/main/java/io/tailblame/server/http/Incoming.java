@@ -1,6 +1,7 @@
 package io.tailblame.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -20,6 +21,7 @@ final class Incoming {
   final boolean old;
 
   final boolean keepAlive;
+  final boolean wantsBody;
   private final @Nullable TraceParent traceParent;
   private @Nullable Problem problem;
   private @Nullable PageQuery query;
@@ -29,6 +31,7 @@ final class Incoming {
   Incoming(HttpRequest head, Guard guard) {
     old = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
     keepAlive = !old && HttpUtil.isKeepAlive(head);
+    wantsBody = !head.method().equals(HttpMethod.HEAD);
     String parent = head.headers().get("traceparent");
     traceParent = parent == null ? null : TraceParent.parse(parent);
     try {

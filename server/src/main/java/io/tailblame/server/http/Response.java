@@ -24,14 +24,16 @@ final class Response implements Envelope {
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
   private final boolean mayChunk;
+  private final boolean hasBody;
   private final BooleanSupplier closes;
   private HttpResponseStatus status = HttpResponseStatus.OK;
   private AsciiString contentType = HttpHeaderValues.APPLICATION_JSON;
   private boolean opened;
 
   /** Takes what decides whether the connection closes after it. */
-  Response(boolean mayChunk, BooleanSupplier closes) {
+  Response(boolean mayChunk, boolean hasBody, BooleanSupplier closes) {
     this.mayChunk = mayChunk;
+    this.hasBody = hasBody;
     this.closes = closes;
   }
 
@@ -71,7 +73,7 @@ final class Response implements Envelope {
 
   @Override
   public Object wrap(ByteBuf bytes) {
-    return new DefaultHttpContent(bytes);
+    return new DefaultHttpContent(hasBody ? bytes : bytes.slice(0, 0));
   }
 
   @Override

@@ -171,6 +171,23 @@ class ConnectionsTest {
   }
 
   @Test
+  void anHttp2ClientOverTheLimitOnConnectionsIsGivenAnError() throws Exception {
+    try (Rig rig = new Rig(Security.NONE, new Limits(1, 1 << 20, 1 << 24, Duration.ofHours(1)))) {
+      rig.connect().call("PING");
+      PageClient opened;
+      try (var unused = rig.holdLoops()) {
+        opened = new PageClient(Version.HTTP_2, rig.port());
+        opened.socket.flush();
+        opened.socket.eventLoop().submit(() -> {}).sync();
+      }
+      try (PageClient client = opened) {
+        await().until(() -> client.toldToGoAway);
+        assertThat(client.goAwayCode).isEqualTo(Http2Error.ENHANCE_YOUR_CALM.code());
+      }
+    }
+  }
+
+  @Test
   void aStoppingServerAnswersAnIdleConnectionsNextRequestAndThenClosesIt() throws Exception {
     try (Rig rig = new Rig();
         PageClient client = new PageClient(Version.HTTP_1, rig.port())) {

@@ -79,6 +79,7 @@ final class PageClient implements AutoCloseable {
 
   final Channel socket;
   volatile boolean toldToGoAway;
+  volatile long goAwayCode = -1;
 
   /** Whether later streams leave their replies unread. */
   boolean stalls;
@@ -114,6 +115,7 @@ final class PageClient implements AutoCloseable {
         new SimpleChannelInboundHandler<Http2GoAwayFrame>() {
           @Override
           protected void channelRead0(ChannelHandlerContext context, Http2GoAwayFrame frame) {
+            goAwayCode = frame.errorCode();
             toldToGoAway = true;
           }
         };

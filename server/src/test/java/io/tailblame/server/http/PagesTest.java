@@ -235,6 +235,15 @@ class PagesTest {
   }
 
   @Test
+  void theReplyToAHeadRequestHasNoBody() throws Exception {
+    Answer answer = client.send(HttpMethod.HEAD, "/v1/page", "");
+
+    assertThat(answer.status()).isEqualTo(405);
+    assertThat(answer.body()).isEmpty();
+    assertThat(client.post("{'keys':['reviews:1']}").status()).isEqualTo(200);
+  }
+
+  @Test
   void aClientThatLeavesInTheMiddleOfAStreamFailsItsPageOnce() throws Exception {
     rig.slow.hold();
     Answer answer = client.post("{'stream':true,'keys':['slow:json','reviews:json']}");

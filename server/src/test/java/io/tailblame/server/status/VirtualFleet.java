@@ -93,6 +93,11 @@ public final class VirtualFleet implements Scheduler {
     private final ChangeLog log = ChangeLog.origin(1, 1 << 16);
     private long wakesNanos;
 
+    /** Returns how long a fetch that came now would wait for a worker. */
+    public long queueMillis() {
+      return busyUntilNanos.isEmpty() ? 0 : Math.max(0, busyUntilNanos.peek() - nanos) / MS;
+    }
+
     /** Stops it for a time, after which it works on all that has arrived. */
     public void stall(long forMillis) {
       wakesNanos = nanos + MS * forMillis;

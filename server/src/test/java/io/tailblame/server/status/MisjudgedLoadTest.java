@@ -1,0 +1,75 @@
+package io.tailblame.server.status;
+
+import static io.tailblame.server.status.KindsOfPageTest.CRAWLER;
+import static io.tailblame.server.status.KindsOfPageTest.PRODUCT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A backend that has room should refuse no page, and one that has none should get a budget. */
+class MisjudgedLoadTest {
+  private final VirtualFleet fleet = new VirtualFleet("a");
+  private final VirtualFleet.Origin backend = fleet.backend("a");
+
+  @BeforeEach
+  void missMostLookups() {
+    backend.keys = Integer.MAX_VALUE;
+    backend.millis = 10;
+  }
+
+  private long queueMillisAfterLosingCapacity() {
+    backend.workers = 8;
+    backend.cutsOff = true;
+    fleet.run(20);
+    backend.millis = 100;
+    fleet.run(30);
+    return backend.queueMillis();
+  }
+
+  @Test
+  void aBackendThatPagesNeedLosesItsQueue() {
+    fleet.setKinds(PRODUCT);
+
+    assertThat(queueMillisAfterLosingCapacity()).isLessThan(500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lookups that are left out start no cut of a budget",
+      withExceptions = AssertionError.class)
+  void aBackendThatEveryPageCanDoWithoutLosesItsQueue() {
+    fleet.setKinds(PRODUCT.withOptional("a", MILLISECONDS.toNanos(80)));
+
+    assertThat(queueMillisAfterLosingCapacity()).isLessThan(500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "minor pages are refused until the longer wait is known to be no queue",
+      withExceptions = AssertionError.class)
+  void noMinorPageIsRefusedAtABackendThatHasOnlySlowed() {
+    fleet.setKinds(PRODUCT, CRAWLER);
+    fleet.addPages(CRAWLER, 100, "a", 10_000_000);
+    fleet.run(20);
+    backend.millis = 120;
+
+    assertThat(fleet.run(5).kinds().get(1).failedPagesPerSecond()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "more fetches and a longer wait together look like a queue",
+      withExceptions = AssertionError.class)
+  void noPageIsRefusedAtABackendThatSlowsDuringASurgeButHasRoom() {
+    backend.spread = 0.4;
+    fleet.run(20);
+    fleet.keysAPage = 4;
+    backend.millis = 120;
+    fleet.run(5);
+
+    assertThat(fleet.failedLookups).isZero();
+  }
+}
