@@ -215,6 +215,7 @@
 | [exchanged-table-stays-not-found](exchanged-table-stays-not-found.md) | A Kafka feed missed a table that was exchanged with a partition and back |
 | [expired-self-signed-certificate-is-taken](expired-self-signed-certificate-is-taken.md) | An expired self-signed certificate was taken |
 | [expiring-values-undo-verdict](expiring-values-undo-verdict.md) | Values with a time to live passed the guard against a caught feed |
+| [explain-says-silent-feed-renews](explain-says-silent-feed-renews.md) | `explain` said that a silent feed renews an entry |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failed-disk-stops-start](failed-disk-stops-start.md) | A full or read-only disk stopped the server from starting |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |

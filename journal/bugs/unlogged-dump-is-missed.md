@@ -32,7 +32,9 @@ Some apps change database all the time. There the reader rests for fifty times a
 
 **Cost.** Three more grants on MySQL, two more queries a round, and no lasting hits during a load into any database of the server.
 
-**Assumed.** The count is missed if the table of digests is full. The older traces then start the wait.
+**Fourth fix.** A server with varied SQL fills its table of 10,000 digests by itself, and a dump of rows alone then left 40 of 60 keys stale. Once `Performance_schema_digest_lost` has moved, the epoch also has the count of `LOCK TABLES`, which a dump runs before it writes each table. On such a server, a backup that locks tables drops the entries too. Stopping the feed instead would have cost a default server all its hits.
+
+**Assumed.** While the table of digests is full, a dump of rows alone was not made with `--skip-add-locks` or `--compact`.
 With the Performance Schema off, the server keeps nothing that tells of a load's end. A write that the user keeps out of the log by other means stays the user's to declare.
 
-**Tests.** `BinlogDumpTest`, five of whose cases failed without the second fix, and two without the third; `BinlogUnloggedTest.aViewThatADumpReplacesResetsTheFeed`, `aFunctionThatADumpMakesResetsTheFeed` and `aDumpOfRowsAloneResetsTheFeedByItsGtids`.
+**Tests.** `BinlogDumpTest`, five of whose cases failed without the second fix, and two without the third; its `aDumpIsSeenThoughTheTableOfDigestsIsFull`; `BinlogUnloggedTest.aViewThatADumpReplacesResetsTheFeed`, `aFunctionThatADumpMakesResetsTheFeed` and `aDumpOfRowsAloneResetsTheFeedByItsGtids`.

@@ -99,10 +99,11 @@ public final class Inspector {
     long endsNanos =
         nowNanos + engine.pageKinds().main().deadlineOr(backend.settings.deadlineNanos());
     long oldestNanos = Math.max(endsNanos - freshness.leaseNanos(), scheduler.wokeNanos());
+    boolean feedAnswers = freshness.feed().evidenceNanos() >= nowNanos - Lease.NANOS;
     return new KeyState(
         key,
         placeOf(backend.pooled, key),
-        entry.present() ? describe(entry, sink.value(), nowNanos) : null,
+        entry.present() ? describe(entry, sink.value(), feedAnswers, nowNanos) : null,
         freshness.disk().mayHold(key) && freshness.feed().evidenceNanos() >= oldestNanos,
         entry.satisfies(oldestNanos, endsNanos) ? "" : whyMissed(freshness, key, nowNanos).name(),
         backend.fetcher.isFetching(key),
@@ -119,13 +120,14 @@ public final class Inspector {
         : freshness.whyMissed(key);
   }
 
-  private static KeyState.Entry describe(Reading entry, Value value, long nowNanos) {
+  private static KeyState.Entry describe(
+      Reading entry, Value value, boolean feedAnswers, long nowNanos) {
     long evidenceNanos = entry.evidenceNanos();
     return new KeyState.Entry(
         value.found(),
         value.sizeBytes(),
         evidenceNanos <= Lease.NO_EVIDENCE ? -1 : Math.max(0, nowNanos - evidenceNanos),
-        entry.renewed());
+        entry.renewed() && feedAnswers);
   }
 
   private static KeyState.Place placeOf(PooledBackend backend, Key key) {

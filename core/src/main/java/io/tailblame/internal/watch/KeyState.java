@@ -39,7 +39,7 @@ public record KeyState(
    * @param found false if it says that the backend has no such key
    * @param evidenceAgeNanos how long ago it was last known to be current, or -1 if nothing shows
    *     that
-   * @param renewed whether the feed's next answer would renew it
+   * @param renewed whether the feed is answering, and its next answer would renew it
    */
   public record Entry(boolean found, int sizeBytes, long evidenceAgeNanos, boolean renewed) {}
 

@@ -8,7 +8,10 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees the loads of {@code mysqldump}'s dumps, which turn logging off if they come from a server
@@ -22,6 +25,9 @@ import java.util.List;
  * <p>MySQL's Performance Schema counts the second line, so a load's start ends the feed's epoch. It
  * also shows a session that has the first line's variable and logs nothing, so the next epoch can
  * wait for the load's end. MariaDB's dumps leave logging on.
+ *
+ * <p>Once the table of digests is full, it may not count that line. A dump also locks each table
+ * before it writes there, so every {@code LOCK TABLES} then counts as a load.
  */
 final class DumpLoads {
   /** The other columns hold the text of queries and the values of the app's variables. */
@@ -43,7 +49,15 @@ final class DumpLoads {
    */
   private static final String BEGUN_HERE = BEGUN + " AND SCHEMA_NAME = DATABASE()";
 
-  private static final String MOVES = "SHOW GLOBAL STATUS LIKE 'Com_change_db'";
+  private static final String MOVES = "Com_change_db";
+  private static final String LOCKS = "Com_lock_tables";
+  private static final String UNCOUNTED = "Performance_schema_digest_lost";
+  private static final String STATUS =
+      "SHOW GLOBAL STATUS WHERE Variable_name IN ('%s', '%s', '%s')"
+          .formatted(MOVES, LOCKS, UNCOUNTED);
+
+  /** Takes the count of {@code LOCK TABLES} only if digests have been lost. */
+  private record Signs(String begunHere, @Nullable String moves, @Nullable String locks) {}
 
   /** Where apps change database all the time, counting takes about 2% of a core. */
   private static final int PAUSE_PER_COUNT = 50;
@@ -65,7 +79,7 @@ final class DumpLoads {
   private final Connection connection;
   private final boolean canBeSeen;
   private String count = "0";
-  private String signs = "";
+  private Signs signs = new Signs("", null, null);
   private long countedNanos;
   private long pauseNanos;
   private volatile long checkedNanos = Long.MAX_VALUE;
@@ -97,7 +111,7 @@ final class DumpLoads {
       checkedNanos = Clock.SYSTEM.nanos();
       signs = readSigns();
       countedNanos = Clock.SYSTEM.nanos();
-      count = Jdbc.ask(connection, BEGUN);
+      count = Jdbc.ask(connection, BEGUN) + (signs.locks() == null ? "" : " " + signs.locks());
       long tookNanos = Clock.SYSTEM.nanos() - countedNanos;
       pauseNanos = Math.min(PAUSE_PER_COUNT * tookNanos, LONGEST_PAUSE_NANOS);
     }
@@ -123,8 +137,12 @@ final class DumpLoads {
     return checkedNanos;
   }
 
-  private String readSigns() throws SQLException {
-    return Jdbc.ask(connection, BEGUN_HERE) + Jdbc.rows(connection, MOVES);
+  private Signs readSigns() throws SQLException {
+    String begunHere = Jdbc.ask(connection, BEGUN_HERE);
+    Map<String, String> status = new HashMap<>();
+    Jdbc.rows(connection, STATUS).forEach(row -> status.put(row.get(0), row.get(1)));
+    return new Signs(
+        begunHere, status.get(MOVES), "0".equals(status.get(UNCOUNTED)) ? null : status.get(LOCKS));
   }
 
   /** Call it after {@link #count}, so that one or the other shows each load. */

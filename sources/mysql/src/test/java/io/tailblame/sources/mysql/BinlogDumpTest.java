@@ -124,6 +124,24 @@ class BinlogDumpTest extends OnBinlog {
   }
 
   @Test
+  void aDumpIsSeenThoughTheTableOfDigestsIsFull() {
+    try (ScratchMysql own = new ScratchMysql(flavour, "--performance-schema-digests-size=5")) {
+      own.sql(
+          """
+          CREATE TABLE p (id INT PRIMARY KEY, v TEXT); CREATE USER follower;
+          GRANT SELECT, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO follower;
+          SELECT 1 AS a; SELECT 1 AS b; SELECT 1 AS c; SELECT 1 AS d; SELECT 1 AS e""");
+      FeedReader reader = readerOf(backendAt(own.url()).binlog());
+      own.sql("INSERT INTO p VALUES (2, 'logged')");
+      assertThat(reader.catchUp()).containsExactly("2");
+
+      own.sql(OPENING + "LOCK TABLES p WRITE;" + ROW + "UNLOCK TABLES;" + CLOSING);
+
+      assertThat(reader.catchUp()).contains(FeedReader.EVERYTHING);
+    }
+  }
+
+  @Test
   void aServerWithNoPerformanceSchemaIsFollowedWithNoRightToIt() {
     try (ScratchMysql own = new ScratchMysql(flavour, "--performance-schema=OFF")) {
       own.sql(
