@@ -6,6 +6,7 @@ Products 1 to 1000 exist. Every tenth product's recommendations are slow, and pr
 import json
 import sys
 import time
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 
@@ -32,6 +33,10 @@ class Services(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
+
+    def handle(self):
+        with suppress(ConnectionError):  # A cache may stop while it has a fetch in flight.
+            super().handle()
 
     def log_message(self, *_):
         pass

@@ -145,6 +145,7 @@ final class Bench {
         Meter meter = new Meter(scenario, stage.run().elapsedNanos(), fleet::cpuTime);
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {
       Charts.announce(layout);
+      System.out.println("fleet file: " + fleet.fleetFile());
       Run run = stage.run();
       Future<Lateness> pages = sender.submit(load);
       stage.writes().start();
