@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, what was tried, what failed, and why we chose. The figures here are from the
-time of each decision. Current ones are in [the manual](../README.md#documents).
+time of each decision. Current ones are in [the manual](../README.md#the-manual).
 
 [Bugs](bugs/README.md) has a file for each bug: how it was found, its cause, and what its fix cost.
 

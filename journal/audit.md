@@ -220,7 +220,7 @@ None of the 97 million reads was wrong or stale.
 
 | run | what happened |
 | --- | --- |
-| 18 | Five lookups timed out after 0.3 s, as the load began on a cold fleet. The cores were full, and the error said that the server [was stalling](../docs/sidecar.md#overload). |
+| 18 | Five lookups timed out after 0.3 s, as the load began on a cold fleet. The cores were full, and the error said that the server [was stalling](../docs/overload.md#an-overloaded-server). |
 | 41 on | Two lookups of one page did the same during the faults, again with the cores full. |
 | 41 off, again | One server shed pages for 86 lookups, as the load began on a cold fleet and filled the cores. |
 | Upgrades | Every violation that was printed came from a 0.1.0 server that had just started. That release does not say when a timeout is early, and it misses deadlines while it is cold. |

@@ -55,3 +55,18 @@ The sidecar counts the pages that missed their goal only by that wait, under tha
 
 A connection's rank was not known until its turn. It is now read from the first 128 bytes of a command, or from the parsed body, and only when there is a backlog. A major page then has a second place, in a short queue that is served first for a bounded time.
 Sorting the one queue by rank would have hidden its oldest page, by whose age pages are refused.
+
+## The cost of each form of reply
+
+The table gives a server's processor time for a page of hits, as a multiple of the time for an `MGET`. The values are JSON.
+
+| page | `MGET` | `json` | `raw` | `base64` | `json`, HTTP/2 | `raw`, HTTP/2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 × 200 B | 29 µs | 1.3 | 1.4 | 1.3 | 1.7 | 1.8 |
+| 10 × 200 B | 34 µs | 1.5 | 1.2 | 1.4 | 1.8 | 1.8 |
+| 50 × 600 B | 84 µs | 1.4 | 1.2 | 1.5 | 1.6 | 1.5 |
+| 500 × 100 B | 362 µs | 1.4 | 1.4 | 1.5 | 1.7 | 1.6 |
+| 50 × 20 KB | 565 µs | 1.4 | 1.0 | 1.5 | 1.9 | 1.5 |
+| 4 × 500 KB | 923 µs | 1.4 | 1.1 | 2.5 | 1.8 | 1.5 |
+
+Each figure is the median of three runs of `node server/src/test/node/cost.mjs 7000`, on three cores of a busy AMD EPYC machine, with no TLS.

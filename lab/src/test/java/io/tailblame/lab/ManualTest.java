@@ -2,6 +2,7 @@ package io.tailblame.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import java.io.IOException;
@@ -65,5 +66,19 @@ class ManualTest {
     }
 
     assertThat(feeds).containsExactly(FeedRoute.NONE, FeedRoute.DIRECT);
+  }
+
+  @Test
+  void theFilesThatTheGuidesHaveYouSaveAreValid(@TempDir Path folder) throws IOException {
+    Path fleet = Files.writeString(folder.resolve("fleet.yaml"), firstYaml("build-a-page.md"));
+    Path scenario = Files.writeString(folder.resolve("shop.yaml"), firstYaml("size-a-fleet.md"));
+
+    assertThat(Fleet.read(fleet).backends())
+        .containsOnlyKeys("catalog", "prices", "recommendations");
+    assertThat(ScenarioReader.read(scenario).backends()).hasSize(3);
+  }
+
+  private static String firstYaml(String guide) throws IOException {
+    return find("(?s)```yaml\n(.*?)```", HOME.resolve("docs/guides").resolve(guide)).get(0);
   }
 }
