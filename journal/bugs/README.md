@@ -804,6 +804,7 @@
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
+| [status-counts-refusals-as-savings](status-counts-refusals-as-savings.md) | `status` counted refused lookups as hits and savings |
 | [status-gives-billions-of-percent](status-gives-billions-of-percent.md) | `status` put a healthy backend at billions of percent of its ceiling |
 | [status-hides-nobackend](status-hides-nobackend.md) | `status` did not say which server lacked a backend |
 | [status-hides-why-a-feed-is-refused](status-hides-why-a-feed-is-refused.md) | `status` did not say why a feed was refused |

@@ -356,6 +356,7 @@ class QuestionsTest {
     assertRefused(2, "give either keys", "drop");
     assertRefused(2, "give either keys", "drop", "a:1", "--backend", "b");
     assertRefused(2, "a star is no pattern", "drop", "a:1", "a:*");
+    assertRefused(2, "names a group", "explain", "a:{g}*");
     assertRefused(2, "and a colon", "explain", "17");
     assertRefused(2, "over the limit of 1024", "explain", "a:" + "k".repeat(1025));
     assertRefused(2, "1 to 100", "slow", "--limit", "0");

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.cluster.ask.DropQuestion;
 import io.tailblame.cluster.ask.Question;
+import io.tailblame.source.Wildcards;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -59,7 +60,9 @@ public sealed interface Request {
     static final String PATH = "/explain";
 
     public Explain {
-      var unused = KeyName.parse(requireNonNullElse(key, ""));
+      if (Wildcards.isWildcard(KeyName.parse(requireNonNullElse(key, "")).key())) {
+        throw new IllegalArgumentException("that names a group of keys. Give one of them");
+      }
     }
 
     @Override

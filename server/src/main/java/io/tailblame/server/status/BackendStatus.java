@@ -139,21 +139,29 @@ public record BackendStatus(
   private static @Nullable Double sharedFetches(
       BackendObservation backend, FetchForecast forecast) {
     Double ratio = forecast.sharedRatio();
-    return ratio == null
+    // The model takes every miss for a fetch, so refusals would seem to be savings.
+    double refused = backend.heldBackPerSecond() + backend.perSecond(Counter.GAVE_WAY);
+    return ratio == null || refused > FAILING_RATIO * backend.perSecond(Counter.FETCHES)
         ? null
         : ratio * backend.perSecond(Counter.LOOKUPS)
             + backend.perSecond(Counter.EXPIRY_FETCHES)
             + backend.perSecond(Counter.REFRESHES);
   }
 
-  /** Fetches that no lookup prompted are left out. A lookup that failed is no hit. */
+  /**
+   * Fetches that no lookup prompted are left out. A lookup that failed, gave way or was left out is
+   * no hit, and the last may have been fetched too.
+   */
   private static double keptOffRatio(BackendObservation backend) {
     double lookups = backend.perSecond(Counter.LOOKUPS);
     double answered =
         backend.perSecond(Counter.FETCHES)
             - backend.perSecond(Counter.REFETCHES)
             - backend.perSecond(Counter.FETCH_FAILURES);
-    double missed = Math.max(0, answered) + backend.perSecond(Counter.FAILED_LOOKUPS);
+    double missed =
+        Math.max(answered, backend.perSecond(Counter.LEFT_OUT))
+            + backend.perSecond(Counter.FAILED_LOOKUPS)
+            + backend.perSecond(Counter.GAVE_WAY);
     return Math.max(backend.hitRatio(), ratio(lookups - missed, lookups));
   }
 

@@ -191,10 +191,11 @@ final class Notices {
     String where = servers.isEmpty() ? "" : " on " + servers(servers);
     String kind = backend.failedKind() == null ? "" : backend.failedKind() + " ";
     String pages = Text.percent(backend.failedPageRatio()) + " of " + kind + "pages";
+    boolean isPriced = backend.conditions().containsKey(Condition.OVERLOADED.label());
     String how =
         backend.failureRatio() >= BackendStatus.FAILING_RATIO
             ? Text.percent(backend.failureRatio()) + " of its fetches fail, and it fails " + pages
-            : "its lookups time out on " + pages;
+            : "its lookups " + (isPriced ? "are refused or " : "") + "time out on " + pages;
     add(
         "failing",
         Level.ALARM,

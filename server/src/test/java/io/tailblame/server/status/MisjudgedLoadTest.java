@@ -72,4 +72,31 @@ class MisjudgedLoadTest {
 
     assertThat(fleet.failedLookups).isZero();
   }
+
+  private Verdict ofProductsAfterLosingHalfTheCapacity() {
+    fleet.idle = true;
+    backend.workers = 8;
+    backend.millis = 40;
+    fleet.setKinds(PRODUCT, CRAWLER);
+    fleet.addPages(PRODUCT, 65, "a", 10_000_000);
+    fleet.run(20);
+    backend.millis = 80;
+    return fleet.run(45).kinds().get(0).verdict();
+  }
+
+  @Test
+  void pagesThatFitWhatIsLeftOfABackendMeetTheirGoal() {
+    assertThat(ofProductsAfterLosingHalfTheCapacity()).isEqualTo(Verdict.WITHIN_GOAL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "minor pages take so much of what is left that the backend queues",
+      withExceptions = AssertionError.class)
+  void thosePagesMeetTheirGoalBesideMinorPagesToo() {
+    fleet.setKinds(PRODUCT, CRAWLER);
+    fleet.addPages(CRAWLER, 60, "a", 10_000_000);
+
+    assertThat(ofProductsAfterLosingHalfTheCapacity()).isEqualTo(Verdict.WITHIN_GOAL);
+  }
 }
