@@ -49,13 +49,14 @@ final class CommandLines {
 
   private final Setup setup;
   private final FleetFiles files;
+  private final int sharing;
   private final int threadsEach;
   private final long heapMb;
 
   CommandLines(Setup setup, FleetFiles files) {
     this.files = files;
     this.setup = setup;
-    int sharing =
+    this.sharing =
         (int)
             Math.max(
                 1,
@@ -118,7 +119,9 @@ final class CommandLines {
       options.addAll(shippedOptions());
       options.add("-Xmx" + (heapMb + cacheOnHeapMb(role)) + "m");
       options.add("-XX:ParallelGCThreads=" + threadsEach);
-      options.add("-XX:CICompilerCount=2"); // Each would count all the cores that they share.
+      if (sharing > 1) {
+        options.add("-XX:CICompilerCount=2"); // Each would count all the cores that they share.
+      }
     }
     if (role == Role.SERVER) {
       options.addAll(setup.launch().javaOptions());
