@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.tailblame.AsideCache;
 import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Page;
@@ -319,6 +320,19 @@ class QuestionsTest {
     assertThat(run("plan").text())
         .contains("2 servers, each with a cache of 16MB", "without zone", "within 20%");
     assertRefused(2, "--cache: ", "plan", "--cache", "lots");
+  }
+
+  @Test
+  void aKeyThatItsBackendSpellsOtherwiseIsDroppedAndExplainedAsSpelt() throws Exception {
+    startFleet("");
+    sidecar("one", "");
+    new AsideCache(embedded().cache(), "products", null, Duration.ofSeconds(2))
+        .spellKeysBy(typed -> typed.startsWith("{") ? typed : "{" + typed + "}");
+    awaitServers(2);
+
+    assertThat(run("drop", "products:17").text()).contains("so this dropped: products:{17}*");
+    assertThat(run("drop", "products:{17}").text()).doesNotContain("so this dropped");
+    assertThat(run("explain", "products:17").text()).contains("A lookup of products:{17} would");
   }
 
   @Test

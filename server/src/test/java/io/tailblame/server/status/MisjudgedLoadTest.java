@@ -5,6 +5,16 @@ import static io.tailblame.server.status.KindsOfPageTest.PRODUCT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.LookupException;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -71,6 +81,35 @@ class MisjudgedLoadTest {
     fleet.run(5);
 
     assertThat(fleet.failedLookups).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under the controller's budget, a page with one miss waits until its deadline",
+      withExceptions = AssertionError.class)
+  void theExcessOfALongSurgeIsStillRefusedAtOnce() {
+    fleet.idle = true;
+    backend.workers = 8;
+    backend.millis = 40;
+    fleet.setKinds(PRODUCT);
+    fleet.addPages(PRODUCT, 100, "a", Integer.MAX_VALUE);
+    fleet.run(20);
+    fleet.addPages(PRODUCT, 400, "a", Integer.MAX_VALUE);
+    fleet.run(60);
+
+    List<Miss> misses = new ArrayList<>();
+    for (int key = 0; key < 20; key++) {
+      Engine engine = fleet.engine("s1");
+      Page page = engine.openPage(PRODUCT, fleet.nanos());
+      Round round = page.round();
+      misses.add(round.lookup(engine.backend("a"), Key.of("probe" + key), new HeapSink()));
+      round.send(page::close);
+      fleet.run(1);
+    }
+
+    assertThat(misses.stream().map(Miss::failure).filter(Objects::nonNull))
+        .extracting(LookupException::kind)
+        .containsOnly(LookupException.Kind.OVERLOADED);
   }
 
   private Verdict ofProductsAfterLosingHalfTheCapacity() {
