@@ -117,6 +117,10 @@ final class Box {
     return earlierDiskHits + (server == null ? 0 : count(Counter.DISK_HITS));
   }
 
+  long heldDiskBytes() {
+    return disk.usage().heldBytes();
+  }
+
   long count(Counter counter) {
     return server.engine.measure().backends().values().stream()
         .mapToLong(backend -> backend.count(counter))

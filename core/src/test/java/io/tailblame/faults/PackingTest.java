@@ -366,4 +366,23 @@ class PackingTest {
       time.pass(10 * MS);
     }
   }
+
+  @Test
+  void shortValuesArePackedOnDiskThoughMemoryHasRoom() {
+    origin.paddingBytes = key -> SMALL_BYTES;
+    cell.pools = false;
+    Box box = new Box(cell, "a");
+    box.start(1, each -> each, server -> {});
+    time.pass(5 * SECOND);
+    readKeys(box.server, 0, 100);
+    time.pass(5 * SECOND);
+    assertThat(box.heldDiskBytes()).isBetween(1L, 100L * SMALL_BYTES / 2);
+
+    box.cutPower();
+    box.start(1, each -> each, server -> {});
+    time.pass(5 * SECOND);
+    readKeys(box.server, 0, 100);
+
+    assertThat(box.count(Counter.DISK_HITS)).isEqualTo(100);
+  }
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * of freshness. Any thread may call it.
  *
  * <p>A value's <em>worth</em> is the cost that blame puts on a miss, times the value's expected
- * uses, over its size. A new key is expected to be used as often as the backend's lookups hit.
+ * uses, over its size. A new key's uses are taken as the square of the backend's hit ratio, since a
+ * few hot keys give even a backend that seldom repeats a key some hits.
  */
 public final class DiskShare {
   /** What a value takes of the disk and its index, beyond its own bytes. */
@@ -37,6 +38,8 @@ public final class DiskShare {
   /** A spare, or another zone's entry, is needed only after a failure or to save a hop. */
   private static final double SPARE_DISCOUNT = 4;
 
+  private static final double RESERVE_DISCOUNT = 8;
+
   /** A topic that no {@link Topic} has. */
   private static final int STARTS_TOPIC = 255;
 
@@ -47,7 +50,9 @@ public final class DiskShare {
     /** Its key has been asked for before. */
     PROVEN,
     /** Another server answers for it. */
-    SPARE
+    SPARE,
+    /** It is needed only if all its key's homes are lost at once. */
+    RESERVE
   }
 
   /** Knows the backend's entries. */
@@ -77,7 +82,7 @@ public final class DiskShare {
   /** Blame moves within seconds, but a value stays on disk for hours. */
   private volatile double missCost = Terms.MOST_COST;
 
-  private volatile double hitRatio = 0.5;
+  private volatile double newUses = 0.25;
 
   // For the thread that ticks.
   private long countedHits;
@@ -142,9 +147,10 @@ public final class DiskShare {
   private double worth(int sizeBytes, Reason reason) {
     double uses =
         switch (reason) {
-          case NEW -> hitRatio;
+          case NEW -> newUses;
           case PROVEN -> PROVEN_USES;
-          case SPARE -> hitRatio / SPARE_DISCOUNT;
+          case SPARE -> newUses / SPARE_DISCOUNT;
+          case RESERVE -> newUses / RESERVE_DISCOUNT;
         };
     return missCost * uses / (sizeBytes + OVERHEAD_BYTES);
   }
@@ -231,7 +237,8 @@ public final class DiskShare {
     countedHits = allHits;
     countedFetches = allFetches;
     missCost = missCost * KEPT_A_TICK + latestMissCost * (1 - KEPT_A_TICK);
-    hitRatio = (hits + 1) / (hits + fetches + 2);
+    double hitRatio = (hits + 1) / (hits + fetches + 2);
+    newUses = hitRatio * hitRatio;
   }
 
   /** Carries on the values that are in use, and any other that is better than its successors. */

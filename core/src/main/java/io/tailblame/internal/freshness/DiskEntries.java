@@ -9,7 +9,6 @@ import io.tailblame.internal.disk.DiskShare.Found;
 import io.tailblame.internal.disk.DiskShare.Reason;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.pack.Packer;
-import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Note;
@@ -100,8 +99,13 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
   }
 
   @Override
-  public boolean wants(int sizeBytes, int uses) {
-    return share.wants(sizeBytes, uses > 1 ? Reason.PROVEN : Reason.SPARE);
+  public boolean exists() {
+    return true;
+  }
+
+  @Override
+  public boolean wants(int sizeBytes, Reason reason) {
+    return share.wants(sizeBytes, reason);
   }
 
   @Override
@@ -124,14 +128,19 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
       remove(key.hash());
       return null;
     }
+    Value value = packer.fromDisk(key, found.value());
+    if (value == null) {
+      remove(key.hash());
+      return null;
+    }
     recorder.count(Counter.DISK_HITS);
-    return new Evidenced(found.value(), before.evidenceNanos(), before.position());
+    return new Evidenced(value, before.evidenceNanos(), before.position());
   }
 
   @Override
-  public void offer(Key key, Evidenced arrival) {
-    if (!mayHold(key) && share.wants(arrival.value().sizeBytes(), Reason.SPARE)) {
-      freshness.admission().ifRenewable(key, arrival, () -> write(key, arrival, Reason.SPARE));
+  public void offer(Key key, Evidenced arrival, Reason reason) {
+    if (!mayHold(key) && share.wants(arrival.value().sizeBytes(), reason)) {
+      freshness.admission().ifRenewable(key, arrival, () -> write(key, arrival, reason));
     }
   }
 
@@ -155,14 +164,13 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
     }
   }
 
-  /** Hold the notices' lock. A dictionary would not outlast a reboot. */
+  /** Hold the notices' lock. */
   private void write(Key key, Evidenced arrival, Reason reason) {
     Value value = arrival.value();
     if (!share.admits(value.sizeBytes(), reason)) {
       return;
     }
-    boolean needsDictionary = value.encoding() == ZstdCompressor.DICTIONARY_ENCODING;
-    Value standalone = needsDictionary ? packer.plain(key, value) : value;
+    Value standalone = packer.forDisk(key, value);
     synchronized (this) {
       // The next run may have begun since the caller read the feed's state.
       if (standalone != null && !closed && arrival.evidenceNanos() > run.firstNanos()) {

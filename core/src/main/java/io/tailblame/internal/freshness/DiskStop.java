@@ -1,6 +1,7 @@
 package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.disk.DiskShare.Reason;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +10,13 @@ public interface DiskStop {
   /** That of a server with no disk. */
   DiskStop NONE = new DiskStop() {};
 
-  /** Returns whether the disk has a value for the key that the feed renews. It does no I/O. */
-  default boolean mayHold(Key key) {
+  /** Returns false if the server has no disk, or keeps none of this backend's values there. */
+  default boolean exists() {
     return false;
   }
 
-  /** Returns whether a value of this size, whose key has had so many uses, would be written. */
-  default boolean wants(int sizeBytes, int uses) {
+  /** Returns whether the disk has a value for the key that the feed renews. It does no I/O. */
+  default boolean mayHold(Key key) {
     return false;
   }
 
@@ -30,6 +31,11 @@ public interface DiskStop {
     return false;
   }
 
-  /** Offers a home entry that memory is not offered. */
-  default void offer(Key key, Evidenced arrival) {}
+  /** Returns whether a value of this size would be written for such a reason. */
+  default boolean wants(int sizeBytes, Reason reason) {
+    return false;
+  }
+
+  /** Offers a peer's value that memory is not offered. */
+  default void offer(Key key, Evidenced arrival, Reason reason) {}
 }

@@ -116,6 +116,11 @@ final class LearningCompressor {
     return pack(primed != null && plain.sizeBytes() < SHORT_BYTES ? primed : alone, plain);
   }
 
+  /** Does the same with no dictionary. */
+  @Nullable Value packAlone(Value plain) {
+    return pack(alone, plain);
+  }
+
   private static @Nullable Value pack(Compressor compressor, Value plain) {
     Value packed = compressor.pack(plain);
     return packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes() ? null : packed;

@@ -47,6 +47,7 @@ public final class Packer {
   private final BackendRecorder recorder;
   private final Shortage.Witness shortage;
   private final PackingOdds odds = new PackingOdds();
+  private final PackingOdds diskOdds = new PackingOdds();
   private final FetchCost fetchCost = new FetchCost();
 
   /** Keys to pack ahead of the hand. */
@@ -163,7 +164,35 @@ public final class Packer {
     return plain;
   }
 
-  /** Does the same for a page's hit on a packed entry, which it may leave plain. */
+  /**
+   * Returns the form in which to write a value to disk, or null if it is damaged. A dictionary
+   * would not outlast a reboot, so a short value is packed by itself.
+   */
+  public @Nullable Value forDisk(Key key, Value value) {
+    Value plain = value.encoding() == ZstdCompressor.ENCODING ? value : plain(key, value);
+    if (plain == null
+        || plain.encoding() != Value.PLAIN
+        || plain.sizeBytes() >= LearningCompressor.SHORT_BYTES
+        || repacker.shortOfTime.getAsBoolean()
+        || !diskOdds.worthTrying(plain.sizeBytes())) {
+      return plain;
+    }
+    Value packed = compressor.packAlone(plain);
+    diskOdds.tried(plain.sizeBytes(), packed != null);
+    return packed == null ? plain : packed;
+  }
+
+  /**
+   * Unpacks a value from disk that may be short, since memory would have it plain, or packed with
+   * the dictionary. Returns null if it is damaged.
+   */
+  public @Nullable Value fromDisk(Key key, Value value) {
+    return value.sizeBytes() < LearningCompressor.SHORT_BYTES / 2 ? plain(key, value) : value;
+  }
+
+  /**
+   * Returns the {@link #plain} form for a page's hit on a packed entry, which it may leave plain.
+   */
   public @Nullable Value hit(Key key, Value packed, Tier tier) {
     Value plain = plain(key, packed);
     if (plain != null

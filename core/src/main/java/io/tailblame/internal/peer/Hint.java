@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.disk.DiskShare.Reason;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.freshness.DiskStop;
@@ -18,9 +19,19 @@ import java.util.List;
  * room. So no value is sent to a server that has it, and every value's age counts from a request of
  * the server that stores it, however long a frame was on its way.
  *
- * @param uses how many uses the receiver's store should credit it with
+ * @param uses how many uses the receiver's store should credit it with, or {@link #RESERVE}
  */
 record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
+  /** In place of the uses, marks a {@linkplain Redundancy reserve}. 0.8.0 takes it for a spare. */
+  static final int RESERVE = -1;
+
+  /** What a value is pulled for. */
+  private enum Purpose {
+    HANDOVER,
+    SPARE,
+    RESERVE
+  }
+
   static void write(List<Hint> hints, MessageKind kind, Frame frame) {
     frame.begin(kind);
     for (Hint hint : hints) {
@@ -45,39 +56,54 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
       PooledBackend backend = backends.get(in.getLong());
       Key key = Frame.readKey(in);
       int sizeBytes = Math.max(0, in.getInt());
-      int uses = Math.max(0, in.getShort());
+      int uses = in.getShort();
       if (backend == null) {
         continue;
       }
-      if (members.isTakingOver(key)) {
-        backend.recorder.inherited(key.hash(), sizeBytes, Math.max(1, uses));
-      }
-      Reading held =
-          uses > 0
-              ? backend.freshness.read(key, ValueSink.DISCARD)
-              : backend.freshness.peek(key, ValueSink.DISCARD);
-      // A mere copy is pulled again, or it would be valued as one, and never handed on.
-      boolean lacked = !backend.isWorthMoving(held, nowNanos) || backend.freshness.holdsCopy(key);
-      // One that is held still learns of its uses, if it is about to be asked for in earnest.
-      boolean wanted = (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses);
-      DiskStop disk = backend.freshness.disk();
-      if (lacked && !disk.mayHold(key) && (wanted || disk.wants(sizeBytes, uses))) {
-        client.ask(MessageKind.PULL, from, new Pull(backend, key, kind, nowNanos), nowNanos);
+      Hint hint = new Hint(backend, key, sizeBytes, uses);
+      if (uses < 0 ? hint.isWantedOnDisk(Reason.RESERVE) : hint.isWanted(members, nowNanos)) {
+        Purpose usual = kind == MessageKind.TRANSFER ? Purpose.HANDOVER : Purpose.SPARE;
+        Pull pull = new Pull(backend, key, uses < 0 ? Purpose.RESERVE : usual, nowNanos);
+        client.ask(MessageKind.PULL, from, pull, nowNanos);
       }
     }
   }
 
+  /** Credits its uses, and returns whether it is lacked and either tier would keep it. */
+  private boolean isWanted(Members members, long nowNanos) {
+    if (members.isTakingOver(key)) {
+      backend.recorder.inherited(key.hash(), sizeBytes, Math.max(1, uses));
+    }
+    Reading held =
+        uses > 0
+            ? backend.freshness.read(key, ValueSink.DISCARD)
+            : backend.freshness.peek(key, ValueSink.DISCARD);
+    // A mere copy is pulled again, or it would be valued as one, and never handed on.
+    boolean lacked = !backend.isWorthMoving(held, nowNanos) || backend.freshness.holdsCopy(key);
+    // One that is held still learns of its uses, if it is about to be asked for in earnest.
+    boolean inMemory = (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses);
+    return lacked
+        && (inMemory
+            ? !backend.freshness.disk().mayHold(key)
+            : isWantedOnDisk(uses > 1 ? Reason.PROVEN : Reason.SPARE));
+  }
+
+  private boolean isWantedOnDisk(Reason reason) {
+    DiskStop disk = backend.freshness.disk();
+    return !disk.mayHold(key) && disk.wants(sizeBytes, reason);
+  }
+
   /** Nobody waits for it, and it never leads to a fetch. */
   private static final class Pull extends Search {
-    private final boolean handedOver;
+    private final Purpose purpose;
 
-    Pull(PooledBackend backend, Key key, MessageKind hinted, long nowNanos) {
+    Pull(PooledBackend backend, Key key, Purpose purpose, long nowNanos) {
       super(
           backend,
           key,
           nowNanos - (backend.hasFeed ? Lease.NANOS : backend.freshness.leaseNanos()),
           nowNanos + Lease.NANOS);
-      handedOver = hinted == MessageKind.TRANSFER;
+      this.purpose = purpose;
     }
 
     @Override
@@ -88,9 +114,14 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
     @Override
     protected Evidenced keep(Evidenced arrival) {
       pooled.recorder.count(Counter.TAKEN_FROM_PEERS);
-      return handedOver
-          ? pooled.freshness.takeOver(key, arrival)
-          : pooled.freshness.admit(key, arrival, Lease.FOREVER, Tier.HOME);
+      return switch (purpose) {
+        case HANDOVER -> pooled.freshness.takeOver(key, arrival);
+        case SPARE -> pooled.freshness.admit(key, arrival, Lease.FOREVER, Tier.HOME);
+        case RESERVE -> {
+          pooled.freshness.disk().offer(key, arrival, Reason.RESERVE);
+          yield arrival;
+        }
+      };
     }
 
     @Override

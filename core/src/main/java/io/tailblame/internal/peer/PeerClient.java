@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Value;
+import io.tailblame.internal.disk.DiskShare.Reason;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
@@ -217,7 +218,7 @@ final class PeerClient {
               && search.pooled.tierOf(search.key) == Tier.HOME
               && search.pooled.passesOverCellCopy(search.key);
       if (passedOver) {
-        search.pooled.freshness.disk().offer(search.key, arrival);
+        search.pooled.freshness.disk().offer(search.key, arrival, Reason.SPARE);
         return arrival;
       }
       return search.keep(arrival);

@@ -431,7 +431,8 @@ public final class Pool implements Pooling {
     spares.tick();
     drops.tick(nowNanos);
     for (PooledBackend backend : backends.all) {
-      backend.redundancy.tick(members.peers().size() + 1, members.hasOtherCells());
+      backend.redundancy.tick(
+          members.peers().size() + 1, members.hasOtherCells(), backend.freshness.disk().exists());
       backend.savingHops = client.isBusy();
     }
     advance(nowNanos, dispatch);

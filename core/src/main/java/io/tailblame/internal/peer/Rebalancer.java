@@ -119,7 +119,7 @@ final class Rebalancer {
     members.homes().holders.servers().forEach(holder -> holder.filledRun = holder.run);
     reached = layout();
     if (warm) {
-      reached.counts().replaceAll((backend, count) -> Redundancy.MAX_HOMES);
+      reached.counts().replaceAll((backend, count) -> Redundancy.MAX_KEEPERS);
     }
     settledNanos = nowNanos;
   }
@@ -183,7 +183,7 @@ final class Rebalancer {
     Map<Peer, Long> runs = new LinkedHashMap<>();
     members.homes().receivers.servers().forEach(server -> runs.put(server, server.run));
     Map<String, Integer> counts = new HashMap<>();
-    backends.forEach((name, backend) -> counts.put(name, backend.redundancy.homes()));
+    backends.forEach((name, backend) -> counts.put(name, backend.redundancy.keepers()));
     return new Layout(members.homes(), runs, counts);
   }
 
@@ -255,7 +255,9 @@ final class Rebalancer {
       } else if (rank > 0
           && (keepsIt || keeper.inCell)
           && (isEmpty(keeper) || !had.contains(keeper))) {
-        hint(keeper, entry, backend, entry.uses() / Spares.DISCOUNT, current);
+        int uses =
+            rank < backend.redundancy.homes() ? entry.uses() / Spares.DISCOUNT : Hint.RESERVE;
+        hint(keeper, entry, backend, uses, current);
       }
     }
   }

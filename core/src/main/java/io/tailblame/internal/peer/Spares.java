@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Keeps a key's other homes supplied. Guarded by the pool's lock.
+ * Keeps a key's other homes, and its reserves, supplied. Guarded by the pool's lock.
  *
  * <p>They are told of each value that is fetched, and of a sample of its hits. So a store sees a
  * spare used at a fraction of the key's true rate, and keeps it only if even that is worth the
@@ -39,22 +39,23 @@ final class Spares {
 
   /** Notes that this server has fetched a key. */
   void fetched(PooledBackend backend, Key key, int sizeBytes) {
-    List<Peer> homes = keepersOf(backend, key);
-    for (int rank = 0; rank < homes.size(); rank++) {
-      add(homes.get(rank), new Hint(backend, key, sizeBytes, rank == 0 ? 1 : 0));
-    }
+    tell(backend, key, sizeBytes, /* spareUses= */ 0);
   }
 
   /** Notes that this server has answered a peer from memory. */
   void used(PooledBackend backend, Key key, int sizeBytes) {
     if (backend.redundancy.homes() > 1 && backend.hasFeed && random.nextInt(DISCOUNT) == 0) {
-      Hint hint = new Hint(backend, key, sizeBytes, 1);
-      keepersOf(backend, key).forEach(home -> add(home, hint));
+      tell(backend, key, sizeBytes, /* spareUses= */ 1);
     }
   }
 
-  private List<Peer> keepersOf(PooledBackend backend, Key key) {
-    return members.homes().of(backend, key).receivers.keepers(key, backend.redundancy.homes());
+  private void tell(PooledBackend backend, Key key, int sizeBytes, int spareUses) {
+    Redundancy wanted = backend.redundancy;
+    List<Peer> keepers = members.homes().of(backend, key).receivers.keepers(key, wanted.keepers());
+    for (int rank = 0; rank < keepers.size(); rank++) {
+      int uses = rank == 0 ? 1 : rank < wanted.homes() ? spareUses : Hint.RESERVE;
+      add(keepers.get(rank), new Hint(backend, key, sizeBytes, uses));
+    }
   }
 
   private void add(Peer home, Hint hint) {
