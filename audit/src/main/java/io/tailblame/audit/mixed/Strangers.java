@@ -69,7 +69,7 @@ final class Strangers {
   /** Runs one more server, which is told of the controllers, the relays and its peers. */
   private void visit(String name, UnaryOperator<String> change, Access access, boolean welcome)
       throws IOException, InterruptedException {
-    Server visitor = fleet.startVisitor(name, change, access);
+    Server visitor = fleet.startVisitor(name, file -> withNoStandIn(change.apply(file)), access);
     Threads.sleep(STAY_MS);
     // The members first, so that each key's home has it to give.
     fleet.servers.forEach(this::readHotKeys);
@@ -81,6 +81,15 @@ final class Strangers {
     boolean pooled = http.meter("tailblame_peer_hits_total", Backend.CATALOG) > 0;
     history.admissions.add(new Admission(name, "a peer's value", welcome && fleet.pool, pooled));
     fleet.retire(visitor.child());
+  }
+
+  /**
+   * A server that no relay lets in would read the feed at the database itself, which would look
+   * like a relay's feed. It would also hide a relay that refuses a welcome server.
+   */
+  private static String withNoStandIn(String file) {
+    String entry = "  - name: " + Backend.ORDERS.label + "\n";
+    return file.replace(entry, entry + "    stand_ins: never\n");
   }
 
   private Info readHotKeys(Server server) {
