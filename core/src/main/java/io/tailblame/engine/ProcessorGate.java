@@ -32,7 +32,8 @@ import java.util.function.Supplier;
  *
  * <p>Each {@linkplain io.tailblame.policy.PageKinds#rankOf rank} has four times the limit of the
  * one below. Pages under the main kind's rank get no leniency, and no turn at all while the gate is
- * strict.
+ * strict. But refusing a handful of them would free next to nothing, so that many pass while the
+ * main kind has half its room left.
  */
 public final class ProcessorGate {
   /** The longest that a page may have queued, while the gate is lenient. */
@@ -69,6 +70,8 @@ public final class ProcessorGate {
   /** Each refusal of an app's page adds LENIENCY, and each admission takes one. */
   private final AtomicInteger excess = new AtomicInteger();
 
+  private final AtomicInteger minorRounds = new AtomicInteger();
+
   // No lock guards these: if its owner lost its core, every page of an app would wait for it.
   /** Whoever changes this takes that probe's sample, and sends the next probe. */
   private final AtomicLong probeDueNanos = new AtomicLong(NO_PROBE);
@@ -98,10 +101,12 @@ public final class ProcessorGate {
       replaceProbe(dueNanos, nowNanos);
     }
     double ease = (double) TARGET_NANOS / Math.max(1, lateNanos.get());
-    double limit = Math.scalb(Math.max(FEWEST_PAGES, USUAL_PAGES * ease * ease), 2 * rank);
+    double mainLimit = Math.max(FEWEST_PAGES, USUAL_PAGES * ease * ease);
+    double limit = Math.scalb(mainLimit, 2 * rank);
     int waiting = newerCohort.get() + olderCohort.get();
     if (rank < 0) {
-      return !isStrict(nowNanos) && waiting < limit;
+      boolean handful = minorRounds.get() < Math.scalb((double) FEWEST_PAGES, 2 * rank);
+      return !isStrict(nowNanos) && waiting < (handful ? LENIENCY * mainLimit / 2 : limit);
     }
     return isStrict(nowNanos) ? waiting < limit : ease >= 1 || waiting < LENIENCY * limit;
   }
@@ -156,11 +161,22 @@ public final class ProcessorGate {
     return lateNanos.get() > TARGET_NANOS && nowNanos - sampledNanos < MEMORY_NANOS;
   }
 
-  /** Counts a round that has sent its misses, and returns the count to lower when they end. */
-  AtomicInteger enter() {
+  /** Counts a round that has sent its misses, and returns what to give to {@link #leave}. */
+  AtomicInteger enter(boolean minor) {
+    if (minor) {
+      minorRounds.incrementAndGet();
+    }
     AtomicInteger cohort = newerCohort;
     cohort.incrementAndGet();
     return cohort;
+  }
+
+  /** Notes that a round's misses have ended. */
+  void leave(AtomicInteger cohort, boolean minor) {
+    if (minor) {
+      minorRounds.decrementAndGet();
+    }
+    cohort.decrementAndGet();
   }
 
   /** An overdue probe is counted here, since a stuck or closed loop would never run it. */

@@ -263,7 +263,7 @@ public final class Round {
 
   private void countMisses(Runnable allAnswered) {
     this.allAnswered = allAnswered;
-    atGate = shed ? null : gate.enter();
+    atGate = shed ? null : gate.enter(Standing.isMinor(standing));
     unanswered.set(misses.size());
   }
 
@@ -333,7 +333,7 @@ public final class Round {
     if (unanswered.decrementAndGet() == 0 && finished != null) {
       allAnswered = null;
       if (atGate != null) {
-        atGate.decrementAndGet();
+        gate.leave(atGate, Standing.isMinor(standing));
       }
       cancelDeadline();
       Tasks.runLogged(finished);

@@ -33,6 +33,8 @@ class ProcessorGateTest {
   private long backendNanos = MILLISECONDS.toNanos(5);
   private int good;
   private int refused;
+  private double minorShare;
+  private int refusedMinor;
 
   @ParameterizedTest
   @ValueSource(ints = {300, 2000, 20_000})
@@ -117,6 +119,31 @@ class ProcessorGateTest {
   }
 
   @Test
+  void aHandfulOfMinorPagesIsServedThoughOtherProgramsMakeTheLoopLate() {
+    minorShare = 0.01;
+    loop.wakingNanos = MILLISECONDS.toNanos(20);
+    offer(100, 30);
+    assertThat(refusedMinor).isZero();
+  }
+
+  @Test
+  void aFloodOfMinorPagesTakesEveryRefusal() {
+    minorShare = 0.8;
+    offer(6000, 10);
+    assertThat(refused).isZero();
+    assertThat(refusedMinor).isGreaterThan(35_000);
+    assertThat(good).isGreaterThan(18_000);
+  }
+
+  @Test
+  void minorPagesAreAllRefusedWhileManyOthersAre() {
+    offer(6000, 2);
+    minorShare = 1;
+    arrive();
+    assertThat(refusedMinor).isOne();
+  }
+
+  @Test
   void anOldOverloadDoesNotCountAgainstABurstAfterAnIdleSpell() {
     loop.wakingNanos = MILLISECONDS.toNanos(50);
     offer(6000, 2);
@@ -178,22 +205,25 @@ class ProcessorGateTest {
   }
 
   private void arrive() {
-    if (gate.admits(0, loop.nanos)) {
-      takeTurn(1, loop.nanos, gate.enter());
+    boolean minor = minorShare > 0 && random.nextDouble() < minorShare;
+    if (gate.admits(minor ? -1 : 0, 0, loop.nanos)) {
+      takeTurn(1, loop.nanos, gate.enter(minor), minor);
+    } else if (minor) {
+      refusedMinor++;
     } else {
       refused++;
     }
   }
 
-  private void takeTurn(int turn, long beganNanos, AtomicInteger cohort) {
+  private void takeTurn(int turn, long beganNanos, AtomicInteger cohort, boolean minor) {
     loop.schedule(
         turn == TURNS_A_PAGE ? backendNanos : 0,
         () -> {
           loop.freeNanos += pageCostNanos / TURNS_A_PAGE;
           if (turn < TURNS_A_PAGE) {
-            takeTurn(turn + 1, beganNanos, cohort);
+            takeTurn(turn + 1, beganNanos, cohort, minor);
           } else {
-            cohort.decrementAndGet();
+            gate.leave(cohort, minor);
             good += loop.nanos - beganNanos < GOAL_NANOS ? 1 : 0;
           }
         });

@@ -142,7 +142,7 @@ final class AdmissionQueue {
   }
 
   private boolean admitsMinor(int rank, long nowNanos) {
-    boolean hasBacklog = behindNanos != NEVER;
+    boolean hasBacklog = behindNanos != NEVER && places.size() >= FEW;
     return service == Service.FULL
         && gate.isOpen(rank, nowNanos)
         && !(hasBacklog && nowNanos - joinedNanos > forRank(BURST_NANOS, rank));

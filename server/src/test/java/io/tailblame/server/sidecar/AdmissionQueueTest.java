@@ -344,6 +344,17 @@ class AdmissionQueueTest {
     assertThat(refused()).isZero();
   }
 
+  @Test
+  void aFewMinorPagesAreServedThoughTheLoopLosesItsCoreBetweenThem() {
+    ranksInTurn = new int[] {-1};
+    for (int i = 0; i < 5; i++) {
+      queue.join(() -> nowNanos += MILLISECONDS.toNanos(12), 0);
+      arrive(nowNanos);
+    }
+    drain();
+    assertThat(count(Service.FULL)).isEqualTo(5);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1500, 3000, 5000})
   void majorPagesAreAllServedWhileMainPagesAreRefused(int pagesPerSecond) {
