@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A hit is a future that is already complete. Misses are gathered, so that each backend gets one
  * batch, and leave at the first of: a wait on one of the page's futures, {@link #ready}, {@link
- * #send}, {@link #close}, or about 1 ms. A page may go on to further lookups at any time, from any
- * thread.
+ * #send}, {@link #close}, or about 1 ms. That is 20 ms if the page is minor, or misses at an
+ * overloaded backend. A page may go on to further lookups at any time, from any thread.
  *
  * <p>A future that has no value by its backend's deadline fails with a {@link LookupException}. Its
  * value is decoded by the thread that waits for it. Its callbacks run on the cache's callback
@@ -46,6 +46,12 @@ import org.jspecify.annotations.Nullable;
 public final class Page implements AutoCloseable {
   /** How long a round gathers lookups. */
   static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /**
+   * The same while its fetches have a price. Each round pays for itself, so one that was cut in two
+   * as its thread waited for a core could be half fetched and half refused.
+   */
+  static final long GATHER_PRICED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long NO_ROUND = Long.MAX_VALUE;
   private static final long NOT_REFUSED = Long.MIN_VALUE;
@@ -446,6 +452,9 @@ public final class Page implements AutoCloseable {
       future.whenMissEnds(() -> waits.ended(backend.name(), untilNanos - scheduler.nanos()));
     }
     misses.forEach(future::follow);
+    if (current.hasBill()) {
+      roundDueNanos = current.beganNanos() + GATHER_PRICED_NANOS;
+    }
     sendLater();
     return future;
   }

@@ -187,6 +187,28 @@ class KindsOfPageTest {
   }
 
   @Test
+  void aPageThatPaysForItsFetchesStaysWholeThoughItsThreadLosesItsCore() throws Exception {
+    cache.setPageKinds(List.of(WHOLE.priority(1), PageKind.of("crawler", ofMillis(450))));
+
+    for (int judged = 0, tries = 0; judged < 5; tries++) {
+      loads.set(0);
+      long beganNanos = System.nanoTime();
+      try (Page page = cache.openPage("crawler")) {
+        var first = page.get(tips, "first " + tries);
+        Thread.sleep(8);
+        var second = page.get(tips, "second " + tries);
+        int loadsMeanwhile = loads.get();
+        if (System.nanoTime() - beganNanos < ofMillis(20).toNanos()) {
+          assertThat(loadsMeanwhile).isZero();
+          judged++;
+        }
+        assertThat(first.join()).contains("tip first " + tries);
+        assertThat(second.join()).contains("tip second " + tries);
+      }
+    }
+  }
+
+  @Test
   void theGateLeavesAnOptionalMissOutAndRefusesItsPageOnlyAtANeededMiss() {
     declareThin(LONGEST);
     BackendCache<String> prices = cache.backend("prices", Codec.utf8()).build(key -> key);

@@ -324,6 +324,11 @@ public final class Round {
     return known;
   }
 
+  /** Returns whether it is to pay for all its fetches or get none. */
+  public boolean hasBill() {
+    return bill != null;
+  }
+
   boolean hasOneMiss() {
     return misses.size() == 1;
   }
