@@ -28,6 +28,7 @@
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [audit-commit-clears-cache](audit-commit-clears-cache.md) | An audit row's commit cleared a whole cache |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
+| [audit-takes-stand-in-for-relay](audit-takes-stand-in-for-relay.md) | The audit took a stranger's own feed for a relay's |
 | [backup-from-before-upgrade-fails-to-restore](backup-from-before-upgrade-fails-to-restore.md) | A dump from before the upgrade failed to restore, after it had dropped the app's tables |
 | [backup-role-in-two-groups-fails](backup-role-in-two-groups-fails.md) | A backup role that read the tables through two groups lost its dumps |
 | [bad-certificate-gets-host-blocked](bad-certificate-gets-host-blocked.md) | A bad certificate got the app's machine blocked by MySQL |
@@ -259,6 +260,7 @@
 | [full-restart-resets-split](full-restart-resets-split.md) | After a restart of the whole fleet, one new server reset the split |
 | [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
 | [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
+| [gate-refuses-a-few-minor-pages](gate-refuses-a-few-minor-pages.md) | A late loop refused even a single crawler |
 | [gateway-change-repeats-old-drops](gateway-change-repeats-old-drops.md) | Each change of gateway repeated old drops in a half-upgraded zone |
 | [gateway-crash-loses-drop](gateway-crash-loses-drop.md) | A drop from another zone died with its gateway |
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
@@ -593,6 +595,7 @@
 | [pooler-keeps-removed-default](pooler-keeps-removed-default.md) | A pooler's sessions kept two kinds of removed default |
 | [pooler-sessions-killed-for-unused-setting](pooler-sessions-killed-for-unused-setting.md) | A setting in the server's own file had a pooler's sessions ended |
 | [postgres-ddl-goes-unseen](postgres-ddl-goes-unseen.md) | A change table missed migrations of views, types and roles |
+| [priced-page-is-cut-in-two](priced-page-is-cut-in-two.md) | A page that lost its core was half fetched and half refused |
 | [probes-kill-streams-app](probes-kill-streams-app.md) | A feed's probes stopped a Kafka Streams app |
 | [probes-reach-other-consumers](probes-reach-other-consumers.md) | A new Kafka feed sent probes to consumers that did not expect them |
 | [proof-deadlocks-migration](proof-deadlocks-migration.md) | The replication feed's proof made PostgreSQL abort a migration |
