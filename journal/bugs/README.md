@@ -160,6 +160,7 @@
 | [deputy-discards-healthy-homes-answers](deputy-discards-healthy-homes-answers.md) | A deputy threw away what a home had just fetched |
 | [dirty-read-outlasts-rollback](dirty-read-outlasts-rollback.md) | A row that was read uncommitted stayed cached after its rollback |
 | [discarded-requests-keep-app-shedding](discarded-requests-keep-app-shedding.md) | After an overload, an idle app went on refusing every miss |
+| [disk-in-state-directory](disk-in-state-directory.md) | No server of `up` or `bench` could start with a disk |
 | [disk-outlives-a-drop](disk-outlives-a-drop.md) | A disk outlived the record of a drop |
 | [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
 | [distant-redis-loses-hits-again](distant-redis-loses-hits-again.md) | A distant Redis's feed again keeps fewer entries under a long deadline |

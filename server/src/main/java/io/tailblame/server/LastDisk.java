@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LastDisk {
   private static final Logger LOG = LoggerFactory.getLogger(LastDisk.class);
-  private static final String FILE = "disk";
+  private static final String FILE = "last-disk";
 
   private LastDisk() {}
 

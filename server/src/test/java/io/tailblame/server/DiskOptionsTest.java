@@ -81,6 +81,13 @@ class DiskOptionsTest {
   }
 
   @Test
+  void aDiskMayLieInTheStateDirectory() throws Exception {
+    try (Running server = start(KEYED, "s", "state/disk")) {
+      assertThat(call(server, "INFO")).contains("origin=new");
+    }
+  }
+
+  @Test
   void aDiskWithNoKeyWorksOnlyForOneProcess() throws Exception {
     fill(DISK);
     try (Running next = start(DISK, "s", "ssd")) {
