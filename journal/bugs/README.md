@@ -578,6 +578,7 @@
 | [paused-gateway-delays-drops](paused-gateway-delays-drops.md) | A paused gateway held drops up past their 2 s |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
+| [paused-server-serves-dropped-key](paused-server-serves-dropped-key.md) | A server that woke from a pause served a dropped key |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
 | [peers-packed-values-stall-server](peers-packed-values-stall-server.md) | An oversized `MGET` stalled a sidecar when a peer held the compressed values |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each backend's lease follows its own bound, and the deadlines of its round. */
 class LeasesTest {
@@ -85,6 +86,23 @@ class LeasesTest {
     time.pass(50 * SECOND);
 
     assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  /** The lookup's thread is the first to wake, so the drop is still unread in a socket. */
+  @Test
+  @ExpectedToFail(
+      value = "a longer bound's evidence outlasts a pause, and nothing waits for unread drops",
+      withExceptions = AssertionError.class)
+  void aServerThatWakesFromAPauseServesNoValueThatWasDroppedMeanwhile() {
+    Server dropper = start("a", 60);
+    Server home = start("b", 60);
+    home.read(origin, KEY);
+    home.host.pause();
+    origin.write(KEY);
+    dropper.drop(origin, KEY);
+    time.pass(6 * SECOND);
+
+    assertThat(home.peek(origin, KEY)).doesNotContain("v0");
   }
 
   @Test
