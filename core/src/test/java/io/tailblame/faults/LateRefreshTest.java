@@ -74,27 +74,6 @@ class LateRefreshTest {
     assertThat(readAndWrite(8 * SECOND, "a", "b")).allMatch(read -> read.hit);
   }
 
-  @ParameterizedTest(name = "granted: {0}")
-  @ValueSource(booleans = {false, true})
-  void aKeyThatIsReadSoonAfterItChangedStaysAHitIfItsBackendHasRoom(boolean granted) {
-    start(true, 2 * MS);
-    if (granted) {
-      cell.servers.values().forEach(server -> server.grant(origin, 0));
-    }
-    Server copy = cell.servers.get("a");
-    copy.send(origin, KEY);
-    time.pass(SECOND);
-    origin.write(KEY);
-    time.pass(500 * MS);
-    assertThat(copy.send(origin, KEY)).allMatch(read -> read.hit);
-
-    time.pass(3 * SECOND);
-
-    assertThat(copy.send(origin, KEY)).allMatch(read -> read.hit == granted);
-    time.pass(SECOND);
-    assertThat(total(Counter.FETCHES) - total(Counter.FIRST_SIGHTING_FETCHES)).isOne();
-  }
-
   private void startAndSlowDown() {
     start(false, 10 * MS);
     IntStream.range(0, 20).forEach(unused -> timeTheBackendAt(10 * MS));

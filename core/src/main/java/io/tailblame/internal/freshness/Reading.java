@@ -50,14 +50,6 @@ public record Reading(FeedState feed, long stamp, long evidenceNanos) {
     return present() && feed.renews(stamp);
   }
 
-  /** Returns whether there is an entry, and a feed that is believed has named its key. */
-  public boolean changed() {
-    return present()
-        && Lease.replaced(stamp)
-        && feed.first() != null
-        && feed.trust() == Trust.BELIEVED;
-  }
-
   /** Returns whether there is an entry, and the feed renewed it until it was reset. */
   public boolean lost() {
     return present() && feed.position() != null && feed.lost(stamp);

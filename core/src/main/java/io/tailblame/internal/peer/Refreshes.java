@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Replaces one backend's entries just before they end, if they are being read, so that no page
- * waits for them. Thread-safe.
+ * waits for them. It makes no difference whether an entry has changed or has no feed. Thread-safe.
  *
  * <pre>
  * evidence                 a hit from here on books a refresh     it starts     the entry ends
@@ -32,10 +32,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>The {@linkplain Headroom#leadNanos lead} is as long as a slow fetch. So a quick backend gets
  * hardly more fetches than misses alone would make, and a key is fetched about once a lease however
  * often it is written. Only a key's home fetches. A copy asks the home, which may refuse.
- *
- * <p>A changed entry's successor lasts until the next change, so its refresh only brings forward a
- * fetch that the next lookup would need. While the backend has room, any hit on it books one. See
- * journal/late-refresh.md.
  *
  * <p>A feed's reset ends every entry at the same moment, so a hit on one of those refreshes it at
  * once. So does a hit on a value that a peer has dropped, since the app expects its write to be
@@ -76,9 +72,7 @@ public final class Refreshes {
     long lifeNanos = nowNanos - oldestNanos;
     long leadNanos =
         Math.min(backend.fetcher().headroom().leadNanos(key), (long) (LONGEST_LEAD * lifeNanos));
-    boolean watched =
-        leftNanos < Math.min(WATCHED_LEADS * leadNanos, LONGEST_WATCH * lifeNanos)
-            || (entry.changed() && leadNanos > 0 && backend.fetcher().headroom().isGranted());
+    boolean watched = leftNanos < Math.min(WATCHED_LEADS * leadNanos, LONGEST_WATCH * lifeNanos);
     boolean atOnce =
         entry.lost()
             || (!entry.unchallenged()

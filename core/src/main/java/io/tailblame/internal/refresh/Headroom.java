@@ -76,7 +76,6 @@ public final class Headroom {
   // Hits read these, so they are written only once a tick.
   private volatile long leadNanos;
   private volatile int hitsNeeded = 1;
-  private volatile boolean granted;
 
   /** Takes a seed that differs from server to server. */
   public Headroom(FetchTimes times, long seed) {
@@ -113,8 +112,7 @@ public final class Headroom {
     endedBefore = ended;
     failedBefore = failed;
 
-    granted = nowNanos < grantEndsNanos && !isFailing();
-    if (granted) {
+    if (nowNanos < grantEndsNanos && !isFailing()) {
       // Rounded at random, with no fraction saved up, or every server of a large fleet would earn
       // its next refetch at the same moment.
       double seconds = Math.min(1, (nowNanos - tickedNanos) / 1e9);
@@ -133,11 +131,6 @@ public final class Headroom {
   public long leadNanos(Key key) {
     long anyKeys = leadNanos;
     return anyKeys == 0 ? 0 : anyKeys + slowKeys.tookNanos(key);
-  }
-
-  /** Returns whether the fleet leaves the backend room. */
-  public boolean isGranted() {
-    return granted;
   }
 
   /** Returns how often an entry must be hit as it nears its end, to be refreshed. */
