@@ -94,3 +94,21 @@ We did not run a half for pooled fleets. The storm of writes gains 7% with an ei
 
 The refresh's constants (3, 3, a half and 70%) are first guesses, and were not swept. Late refresh and grants were not run apart, though `lean-few-feeds` has few changes and so mostly shows the first.
 A hot key that changes is now served old for about 1.5 s, where it was about 0.3 s. That is within the promise, and is the price of the fetches saved.
+
+## Any hit on a changed entry: tried, and taken back
+
+The audit's `zones` and `groups` miss their 95% of hits. At a quick backend, only a hit in an entry's last few milliseconds books a refresh, so a key that is read once a second misses after every change.
+A changed entry's successor lasts until the next change, so its refresh should only bring a fetch forward. We let any hit on such an entry book one, while its backend had a grant.
+The commit "Refresh a changed entry at any hit while its backend has room" has that.
+
+| | as it ships | any hit |
+| --- | --- | --- |
+| `zones`, hits on their own server, one run each | 94.16% | 95.06% |
+| `groups`, the same | See [the audit](audit-of-0.9.0.md) | 91.89% |
+| `lean-sale`, simulated: slow pages; miss ratio | 0; 6.00% | 0; 6.03% |
+| `write-storm`, the same | 0; 18.9% | 0; 18.9% |
+| `lean-repricing`, seeds 1 to 3: slow pages | 0, 0, 0 | **0.021, 0.020, 0.016%** |
+| Its miss ratio | 8.17, 8.13, 8.17% | 8.07, 8.06, 8.09% |
+
+We expected no cost, since the fetches are about the same. Probably the entries of a bulk change all end together, so their refreshes make a burst where misses would have been spread out. That was not traced.
+The hits that it wins save a page a few milliseconds, and slow pages are what the cache is for. So it was taken back. A limit on the refreshes that start together might keep both, and was not tried.
