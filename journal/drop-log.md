@@ -56,4 +56,4 @@ These are worked out, and not measured.
 Either B serves the dropped value in the second history, or B loses all its hits in the first. Making A refuse the drop does not help, since the write has been made.
 
 **Everyone who heard is gone.** B is stopped, with its cache. In the first history, the other servers crash. In the second, they hear a drop or reach a verdict, and then crash. Nothing that is left differs, unless each drop is written to a disk.
-B could discard its cache in both histories, but that is the only cache which the fleet has left.
+B could discard its cache in both histories, but that is the only cache which the fleet has left. It [now does](bugs/clean-stop-skips-roll-call.md), so this remains only for a B that kept running while it was cut off.

@@ -100,6 +100,7 @@
 | [chart-status-finds-no-controller](chart-status-finds-no-controller.md) | `status` found no controller in the chart's fleet |
 | [clean-restart-after-drops-empties-cell](clean-restart-after-drops-empties-cell.md) | A clean restart after many drops refetched the cell's entries |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
+| [clean-stop-skips-roll-call](clean-stop-skips-roll-call.md) | A server that had stopped cleanly served dropped keys |
 | [clearing-caches-exhausts-heap](clearing-caches-exhausts-heap.md) | Clearing small annotated caches filled a Spring app's heap |
 | [client-certificates-share-values](client-certificates-share-values.md) | A source with another client certificate kept the old tenant's values |
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |

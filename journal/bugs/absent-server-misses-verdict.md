@@ -16,4 +16,4 @@ Nor does 0.5.0 tell or hear of a verdict that is over.
 
 **Cost.** Each such return costs the cell that backend's entries again. After its first verdict, a backend costs each server a small frame to each peer, twice a second for ten minutes and then every 5 s.
 
-**Test.** `MissedVerdictTest`, in which `aVerdictReachesAServerThoughAllThatHeardItCrashTogether` is expected to fail.
+**Test.** `MissedVerdictTest`, whose `aVerdictReachesAServerThoughAllThatHeardItCrashTogether` passes since [a clean stop has a roll call too](clean-stop-skips-roll-call.md).

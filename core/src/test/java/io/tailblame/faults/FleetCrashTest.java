@@ -97,6 +97,22 @@ class FleetCrashTest {
   }
 
   @Test
+  void aServerThatStoppedCleanlyWaitsForItsPeersToo() {
+    memories.put("c", cell.servers.remove("c").stop());
+    origin.writeUnannounced(KEY);
+    server("a").drop(origin, KEY);
+    time.pass(3 * SECOND);
+    crash(List.of("a", "b"));
+
+    restart("c");
+    assertNobodyServesTheOldValueFor(20 * SECOND);
+    restart("a", "b");
+
+    assertNobodyServesTheOldValueFor(2 * SECOND);
+    assertThat(hitsAt("c")).isEqualTo(OTHERS.length);
+  }
+
+  @Test
   void aServerTellsItsKeptDropsBeforeItsAppHasAddedTheirBackend() {
     dropAndCrashAll(KEY);
     restart("b", "c");

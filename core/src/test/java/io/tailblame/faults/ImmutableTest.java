@@ -31,7 +31,7 @@ class ImmutableTest {
     server.read(origin, KEY);
     time.pass(600 * SECOND);
     Server next = cell.start("a", 1, server.stop(), ImmutableTest::immutable);
-    time.pass(SECOND);
+    cell.join();
 
     assertThat(List.of(home, next)).allMatch(each -> each.read(origin, KEY).hit);
     assertThat(home.fetches + server.fetches + next.fetches).isOne();

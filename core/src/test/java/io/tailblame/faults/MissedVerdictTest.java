@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server is away for the whole time in which its cell does not believe a feed. */
 class MissedVerdictTest {
@@ -124,9 +123,6 @@ class MissedVerdictTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nobody is left who knows of the verdict",
-      withExceptions = AssertionError.class)
   void aVerdictReachesAServerThoughAllThatHeardItCrashTogether() {
     ArenaStore kept = server("away").stop();
     mendByHandAndPassAVerdict();

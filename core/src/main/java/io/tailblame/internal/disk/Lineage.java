@@ -125,13 +125,4 @@ public final class Lineage {
     foundRoll = roll.duplicate();
     return new MirroredNote(rollInMemory, rollOnDisk).replace(roll);
   }
-
-  /**
-   * Lets the next process go without a roll call, if it finds this one's memory. The roll on disk
-   * stays, since nothing shows how long a disk has lain unused.
-   */
-  public synchronized void dismissRoll() {
-    foundRoll = ByteBuffer.allocate(0);
-    rollInMemory.clear();
-  }
 }

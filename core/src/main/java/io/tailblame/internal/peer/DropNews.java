@@ -273,7 +273,6 @@ final class DropNews {
   void close(long nowNanos) {
     sendNew(nowNanos);
     kept.mark(nowNanos);
-    rollCall.close();
     backends = new BackendTable(List.of());
     offersDue = false;
     closed = true;

@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides, after a crash, when this server has heard the drops that its kept entries missed.
- * Guarded by the pool's lock.
+ * Decides, after a stop or a crash, when this server has heard the drops that its kept entries
+ * missed. Guarded by the pool's lock.
  *
  * <p>If every server was killed at once, or lost power, a drop may be in the notes of its own
  * server alone. So each server keeps a <em>roll</em> of its peers in a note, and its next process
@@ -240,13 +240,6 @@ final class RollCall {
     int process = (int) peer.hearing.process;
     roll.put(peer.name, new Listed(lineage, process, nowNanos));
     rollIsKept &= before != null && before.process == process && before.lineage == lineage;
-  }
-
-  /** A server that stops while it waits leaves the wait to its next process. */
-  void close() {
-    if (state != State.WAITING) {
-      own.dismissRoll();
-    }
   }
 
   private static long hashOf(String name) {
