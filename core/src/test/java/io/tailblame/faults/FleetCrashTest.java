@@ -113,6 +113,21 @@ class FleetCrashTest {
   }
 
   @Test
+  void aFleetThatStopsCleanlyKeepsItsEntries() {
+    origin.writeUnannounced(KEY);
+    server("a").drop(origin, KEY);
+    for (String name : NAMES) {
+      time.pass(3 * SECOND);
+      memories.put(name, cell.servers.remove(name).stop());
+    }
+
+    restart("a", "b", "c");
+
+    assertNobodyServesTheOldValueFor(1500 * MS);
+    assertThat(NAMES).allMatch(name -> hitsAt(name) == OTHERS.length);
+  }
+
+  @Test
   void aServerTellsItsKeptDropsBeforeItsAppHasAddedTheirBackend() {
     dropAndCrashAll(KEY);
     restart("b", "c");
