@@ -186,7 +186,11 @@ final class Bench {
     String secret = Stage.secret(layout);
     if (setup.embedded()) {
       List<Address> apps = layout.nodes(Role.SERVER).stream().map(layout::client).toList();
-      return new RemoteLoad(stage.run(), AppPlan.DIGEST, apps, null, stage.watch()::judge);
+      var load = new RemoteLoad(stage.run(), AppPlan.DIGEST, apps, null, stage.watch()::judge);
+      for (Node app : layout.nodes(Role.SERVER)) {
+        load.idleFrom(layout.client(app), plan.lostFromNanos(app, stage.run().timeline()));
+      }
+      return load;
     }
     if (plan.hosts().isEmpty()) {
       Sidecars sidecars = new Sidecars(servers, secret, stage.balancer(), disturbance::connected);

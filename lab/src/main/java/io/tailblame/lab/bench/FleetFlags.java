@@ -1,6 +1,7 @@
 package io.tailblame.lab.bench;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.cluster.link.Security;
 import io.tailblame.disk.DiskSettings;
@@ -42,6 +43,9 @@ final class FleetFlags {
   private static final int MAX_HELPERS = 100;
   private static final int BACKENDS_A_PROCESS = 10;
   private static final long LEAST_JVM_BYTES = 300 << 20;
+
+  /** How long after a run's end the driver may still wait for its apps. */
+  private static final long LAST_REPLIES_NANOS = MINUTES.toNanos(1);
 
   @Option(
       names = "--port",
@@ -148,15 +152,10 @@ final class FleetFlags {
     if (jars != null || !serverHosts.isEmpty()) {
       throw new ConfigException("--embedded: it cannot be used with --jars or --servers-on");
     }
-    if (scenario.events().stream()
-        .map(Event::effect)
-        .anyMatch(
-            effect ->
-                effect.hitsServers()
-                    || effect.hitsZones()
-                    || effect == Event.Effect.SPLIT_SERVERS)) {
+    if (scenario.events().stream().anyMatch(event -> !appsCanPlay(event, scenario))) {
       throw new ConfigException(
-          "--embedded: an app makes its own pages, so no event may stop or split servers");
+          "--embedded: an app makes its own pages, so no event may stop or split servers,"
+              + " but for a loss that lasts until a minute after the run");
     }
     if (scenario.disk() != null) {
       throw new ConfigException("--embedded: only a server of its own has a disk; add --no-disk");
@@ -164,10 +163,19 @@ final class FleetFlags {
     app = new Launch.Embedding(App.class, cache, heapShare);
   }
 
+  /** The other apps take over a lost one's pages, but it cannot join the run again. */
+  private static boolean appsCanPlay(Event event, Scenario scenario) {
+    Event.Effect effect = event.effect();
+    if (effect.playedAs() == Event.Effect.RESTART_SERVERS) {
+      return event.atNanos() + event.forNanos() >= scenario.endNanos() + LAST_REPLIES_NANOS;
+    }
+    return !effect.hitsServers() && !effect.hitsZones() && effect != Event.Effect.SPLIT_SERVERS;
+  }
+
   /** Puts a rival in each app. It has no use for controllers or relays. */
   void embedRival(Scenario scenario, String name, @Nullable Double givenNearShare) {
     Rival rival = Rival.named(name);
-    Rival.check(scenario);
+    rival.check(scenario);
     double nearShare = requireNonNullElse(givenNearShare, rival.usualNearShare());
     if (!(nearShare > 0 && nearShare < 1)) {
       throw new ConfigException("--near-share: write a number between 0 and 1");

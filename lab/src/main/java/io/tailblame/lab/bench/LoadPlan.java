@@ -57,14 +57,17 @@ record LoadPlan(Layout layout) {
   long idleFromNanos(String host, Timeline timeline) {
     return layout.nodes(Role.SERVER).stream()
         .filter(server -> sender(server).equals(host))
-        .mapToLong(
-            server ->
-                timeline.spells(Effect.RESTART_SERVERS, server.index()).stream()
-                    .filter(spell -> spell.endNanos() >= layout.scenario().endNanos())
-                    .mapToLong(Spell::startNanos)
-                    .min()
-                    .orElse(Long.MAX_VALUE))
+        .mapToLong(server -> lostFromNanos(server, timeline))
         .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns when a server goes down for the rest of the run, if it does. */
+  long lostFromNanos(Node server, Timeline timeline) {
+    return timeline.spells(Effect.RESTART_SERVERS, server.index()).stream()
+        .filter(spell -> spell.endNanos() >= layout.scenario().endNanos())
+        .mapToLong(Spell::startNanos)
+        .min()
         .orElse(Long.MAX_VALUE);
   }
 

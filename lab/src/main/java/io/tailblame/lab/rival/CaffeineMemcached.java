@@ -5,14 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.spotify.folsom.MemcacheClient;
-import com.spotify.folsom.MemcacheClientBuilder;
-import com.spotify.folsom.transcoder.ByteArrayTranscoder;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.lab.fleet.AppPlan;
-import io.tailblame.lab.fleet.Node;
-import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.load.AppCache;
 import io.tailblame.lab.traffic.PageRequest;
 import java.io.IOException;
@@ -27,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A Caffeine in the app, before a memcached beside each app. Misses of one item are one miss. The
  * rest go in one multi-get, and then to the backends.
  */
-@SuppressWarnings(
-    "FutureReturnValueIgnored") // A failed set is a later miss; a delete, stale reads.
+@SuppressWarnings("FutureReturnValueIgnored") // Its timers end with the loop.
 final class CaffeineMemcached implements AppCache {
   /** The heap that an entry takes beside its value: node, item, id, future and array header. */
   private static final int ENTRY_BYTES = 180;
@@ -36,15 +30,12 @@ final class CaffeineMemcached implements AppCache {
   /** By now another app has deleted the changed item from memcached, so it does not come back. */
   private static final long DROP_DELAY_MILLIS = Backends.POLL_MILLIS * 3 / 2;
 
-  private static final int MAX_OUTSTANDING = 100_000;
-  private static final int NO_EXPIRY = 0;
-
   private final long tickMicros = Long.getLong("rival.tickMicros");
   private final Process memcached;
   private final Backends backends;
   private final EventLoop loop;
   private final Cache<Item, byte[]> near;
-  private final MemcacheClient<byte[]> shared;
+  private final Memcacheds shared;
 
   /**
    * The misses under way. An {@code AsyncCache} would walk past all of them each time that one
@@ -65,15 +56,14 @@ final class CaffeineMemcached implements AppCache {
             .maximumWeight(nearBytes)
             .weigher((Item item, byte[] value) -> ENTRY_BYTES + value.length)
             .build();
-    shared = connect(plan);
-    CompletableFuture.anyOf(shared.fullyConnectedFuture().toCompletableFuture(), memcached.onExit())
-        .join();
+    shared = new Memcacheds(plan, backends.network());
+    CompletableFuture.anyOf(shared.connected(), memcached.onExit()).join();
     if (!memcached.isAlive()) {
       throw new IOException("memcached has ended");
     }
     for (int i = 0; i < plan.layout().backends().size(); i++) {
-      boolean deletes = backends.isInvalidator(i);
-      backends.follow(i, items -> invalidate(items, deletes));
+      int backend = i;
+      backends.follow(i, items -> invalidate(backend, items));
     }
   }
 
@@ -91,26 +81,6 @@ final class CaffeineMemcached implements AppCache {
             "--disable-cas")
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
-  }
-
-  private MemcacheClient<byte[]> connect(AppPlan plan) {
-    MemcacheClientBuilder<byte[]> builder =
-        new MemcacheClientBuilder<>(
-                Boolean.getBoolean("rival.zstd")
-                    ? new ZstdTranscoder()
-                    : ByteArrayTranscoder.INSTANCE)
-            .withEventLoopGroup(backends.network().loops())
-            .withChannelClass(backends.network().channelType())
-            .withReplyExecutor(null)
-            .withMaxOutstandingRequests(MAX_OUTSTANDING)
-            .withBackoff(attempt -> Backends.POLL_MILLIS);
-    for (Node server : plan.layout().nodes(Role.SERVER)) {
-      Address address = plan.layout().link(server);
-      builder.withAddress(address.host(), address.port());
-    }
-    return "binary".equals(System.getProperty("rival.protocol"))
-        ? builder.connectBinary()
-        : builder.connectAscii();
   }
 
   @Override
@@ -155,38 +125,35 @@ final class CaffeineMemcached implements AppCache {
   private void multiGet() {
     List<Miss> misses = waiting;
     waiting = new ArrayList<>();
-    shared
-        .get(misses.stream().map(miss -> miss.item().name()).toList())
-        .whenComplete((values, failure) -> fetchRest(misses, values));
+    shared.get(misses, this::fetch);
   }
 
-  /** Takes what memcached had for each miss, or null if it failed. */
-  private void fetchRest(List<Miss> misses, @Nullable List<byte[]> values) {
-    List<Miss> rest = new ArrayList<>();
-    for (int i = 0; i < misses.size(); i++) {
-      Miss miss = misses.get(i);
-      byte[] value = values == null ? null : values.get(i);
-      if (value != null) {
-        miss.value().complete(value);
-      } else {
-        miss.value().thenAccept(fetched -> share(miss.item(), fetched));
-        rest.add(miss);
-      }
-    }
-    backends.fetch(rest);
+  private void fetch(List<Miss> misses) {
+    misses.forEach(miss -> miss.value().thenAccept(fetched -> share(miss.item(), fetched)));
+    backends.fetch(misses);
   }
 
   private void share(Item item, byte @Nullable [] value) {
     if (value != null) {
-      shared.set(item.name(), value, NO_EXPIRY);
+      shared.set(item, value);
     }
   }
 
-  private void invalidate(List<Item> items, boolean deletes) {
-    if (deletes) {
-      items.forEach(item -> shared.delete(item.name()));
+  private void invalidate(int backend, List<Item> items) {
+    boolean deleted = shared.isInvalidator(backend);
+    if (deleted) {
+      shared.delete(items);
     }
-    loop.schedule(() -> drop(items), DROP_DELAY_MILLIS, MILLISECONDS);
+    loop.schedule(
+        () -> {
+          // The last invalidator may have died before it heard of these.
+          if (!deleted && shared.isInvalidator(backend)) {
+            shared.delete(items);
+          }
+          drop(items);
+        },
+        DROP_DELAY_MILLIS,
+        MILLISECONDS);
   }
 
   private void drop(List<Item> items) {
@@ -196,7 +163,7 @@ final class CaffeineMemcached implements AppCache {
 
   @Override
   public void close() {
-    shared.shutdown();
+    shared.close();
     backends.close();
     memcached.destroy();
   }

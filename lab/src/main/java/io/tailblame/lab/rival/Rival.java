@@ -3,6 +3,7 @@ package io.tailblame.lab.rival;
 import io.tailblame.lab.fleet.AppPlan;
 import io.tailblame.lab.load.AppCache;
 import io.tailblame.lab.scenario.BackendSpec;
+import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.PageKind;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.server.config.ConfigException;
@@ -22,6 +23,8 @@ public enum Rival {
       "-Drival.tickMicros=0",
       // Fewer misses where memory is scarce and values compress, for more processor time.
       "-Drival.zstd=false",
+      "-Drival.copyInEachZone=true",
+      "-Drival.askAnotherZone=true",
       "-XX:-UseG1GC",
       "-XX:+UseParallelGC",
       "-XX:MaxGCPauseMillis=200"),
@@ -71,8 +74,8 @@ public enum Rival {
         "--rival: cannot use '" + label + "'; write caffeine+memcached or hazelcast");
   }
 
-  /** Refuses a run that no rival can make. */
-  public static void check(Scenario scenario) {
+  /** Refuses a run that it cannot make fairly. */
+  public void check(Scenario scenario) {
     if (Rival.class.getResource("/com/hazelcast/core/Hazelcast.class") == null) {
       throw new ConfigException("--rival: the archive has no rivals; run it from a checkout");
     }
@@ -90,6 +93,12 @@ public enum Rival {
     }
     if (scenario.relays() > 0) {
       throw new ConfigException("--rival: a rival has no relays; remove the relays_down events");
+    }
+    if (this == HAZELCAST
+        && scenario.events().stream()
+            .anyMatch(event -> event.effect().playedAs() == Event.Effect.RESTART_SERVERS)) {
+      throw new ConfigException(
+          "--rival: hazelcast runs with no backups, so no server may be lost");
     }
   }
 

@@ -213,6 +213,54 @@ class RealProcessesTest {
     assertThat(scores.get("violations").get("stale").asLong()).isLessThan(reads / 5);
   }
 
+  /**
+   * Every key fits in a zone's memcached, and hardly any in an app. A fleet with one copy would
+   * fetch half of them again. The lost app was the one that deleted the changes.
+   */
+  @Test
+  void memcachedWithACopyInEachZoneOutlastsTheLossOfOne() throws IOException {
+    JsonNode scores = run(lostZone(), "--rival=caffeine+memcached", "--near-share=0.0001");
+
+    assertOutlastedTheZone(scores);
+    assertThat(scores.get("miss_ratio").asDouble()).isLessThan(0.08);
+    assertThat(scores.get("violations").get("stale").asLong())
+        .isLessThan(scores.get("checked_reads").asLong() / 20);
+  }
+
+  @Test
+  void embeddedServersTakeOverTheLostZonesPages() throws IOException {
+    assertOutlastedTheZone(run(lostZone(), "--embedded"));
+  }
+
+  private static void assertOutlastedTheZone(JsonNode scores) {
+    assertThat(scores.get("lookups_per_second").asDouble()).isBetween(800.0, 1200.0);
+  }
+
+  private String lostZone() throws IOException {
+    String scenario =
+        """
+        name: lost-zone
+        seed: 1
+        servers: 2
+        zones: 2
+        cache: 8MB
+        goal: 1s
+        deadline: 1500ms
+        window: 1s
+        warmup: 10s
+        duration: 8s
+        pages_per_second: [[0s, 50]]
+        products: {count: 100, zipf: 1}
+        backends:
+          - {name: written, lookups: 4, keys: 20, zipf: 0, value: 100B, writes_per_second: 5,
+             workers: 8, service: 1ms}
+          - {name: still, lookups: 16, keys: 2000, zipf: 0, value: 100B, workers: 32, service: 1ms}
+        events:
+          - {at: 10s, for: 1h, lose_zone: 0}
+        """;
+    return Files.writeString(directory.resolve("lost-zone.yaml"), scenario).toString();
+  }
+
   private JsonNode bench(String events, String... flags) throws IOException {
     return run(scenario(events), flags);
   }
