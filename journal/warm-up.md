@@ -198,3 +198,22 @@ The JVM now picks the number of compiler threads, since it knows a container's q
 ## After a crash
 
 When all 18 servers of a fleet crashed, none opened its port for 26 s, and 61% of pages were slow. With a limit of 2 s that was 33%, with no late page. One run each. So 2 s is the default after a crash. Asking the peers whether any is serving would be finer, but a server does not yet know them when it warms up. One crashed server among healthy peers was not measured.
+
+## Rehearsing the disk
+
+On [forty machines](disks-at-scale.md), most of `worst-friday`'s slow pages came in the first seconds of servers that had just returned. A log of one such server showed about 1,100 methods optimised after `ready`. By size, a quarter were the disk's and its cipher's. We nearly left it at that, since the rest were spread thin.
+
+So a server with a disk now gives each rehearsed engine a disk of 4 MB, in a temporary file that is deleted as soon as it is open. One fleet ran both builds side by side, on machines of 4 cores, and every server was restarted once under load.
+Each figure is the median server's, in its first 10 s or so after `ready`.
+
+| | servers | seconds to be ready | pages over 134 ms | failed pages | compiling in 5 s, core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| After a power cut, at 450 pages a second each | 12 | 9.9 | 1,240 | 372 | 3.5 |
+| **With a rehearsed disk** | 10 | 12.4 | **371** | 94 | 2.3 |
+| Six compiler threads, and no such disk | 9 | 10.7 | 1,212 | 565 | 3.8 |
+| Six compiler threads, and the disk | 9 | 11.5 | 692 | 149 | 2.9 |
+| After a crash, at 300 pages a second each | 21 | 6.0 | 289 | 64 | 4.9 |
+| **With a rehearsed disk** | 19 | 6.9 | **89** | 0 | 4.1 |
+
+That is more than a quarter. The likely reason is that the JDK's AES-GCM uses the processor's instructions only once it has been optimised. More compiler threads gained nothing.
+Servers in several cells, packing with a dictionary, and the first real scrapes are still compiled under load.

@@ -47,7 +47,8 @@ public final class EmbeddedServer implements AutoCloseable {
             new Node(id, watcher.first(), network, scheduler, resources),
             options,
             (store, noDisk) -> {
-              Rehearsal.runOnce(watcher.first(), store, scheduler, RehearsedApp::new);
+              Rehearsal.runOnce(
+                  watcher.first(), store, /* hasDisk= */ false, scheduler, RehearsedApp::new);
               Tailblame built =
                   Tailblame.builder()
                       .capacityBytes(store.capacityBytes())

@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * of traffic in that state, a server falls seconds behind and misses deadlines. So the paths of a
  * page are run here until they have been compiled: hit, miss, peer, eviction, change and timeout.
  * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
- * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
+ * Nothing here touches a real backend, peer, cache or disk, and its ports are on loopback.
  *
  * <p>The pages wait for the compiler, so few are needed. If the JVM has cores for several
  * optimisers, only the last pages wait. {@link #VARIABLE} limits that waiting. See
@@ -107,6 +107,8 @@ final class Rehearsal {
     void close();
   }
 
+  private final Resources resources;
+  private final boolean disks;
   private final Network links;
   private final Scheduler scheduler;
 
@@ -116,7 +118,9 @@ final class Rehearsal {
   private final ChangeLog changes = ChangeLog.origin(0, SMALL_BYTES).asSoleWriter();
   private final SplittableRandom random = new SplittableRandom(1);
 
-  private Rehearsal(Fleet fleet, Scheduler timers, Resources resources) {
+  private Rehearsal(Fleet fleet, boolean disks, Scheduler timers, Resources resources) {
+    this.resources = resources;
+    this.disks = disks;
     links = resources.own(new Network(fleet.security().withFleetName(BACKEND), 1));
     scheduler = new LoopScheduler(links.loops(), timers);
     if (fleet.backends().values().stream().anyMatch(backend -> backend.type().equals("redis"))) {
@@ -131,14 +135,18 @@ final class Rehearsal {
 
   /** Does nothing if this JVM has rehearsed. A failure of its sockets costs only speed. */
   static void runOnce(
-      Fleet fleet, ArenaStore store, Scheduler scheduler, Function<Rehearsal, Front> front) {
+      Fleet fleet,
+      ArenaStore store,
+      boolean hasDisk,
+      Scheduler scheduler,
+      Function<Rehearsal, Front> front) {
     if (DONE.getAndSet(true)) {
       return;
     }
     long usualNanos = store.inheritance().crashed() ? CRASH_LIMIT_NANOS : USUAL_LIMIT_NANOS;
     long endNanos = scheduler.nanos() + limitNanos(System.getenv(VARIABLE), usualNanos);
     try (Resources resources = new Resources()) {
-      new Rehearsal(fleet, scheduler, resources).run(front, endNanos);
+      new Rehearsal(fleet, hasDisk, scheduler, resources).run(front, endNanos);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Could not warm up, so the first pages will be slow: {}", e.toString());
     }
@@ -222,7 +230,8 @@ final class Rehearsal {
   }
 
   Engine newEngine(Scheduler timers) {
-    return new Engine(new ArenaStore(SMALL_BYTES), timers, random.nextLong());
+    var disk = disks ? RehearsedDisk.open(scheduler, resources) : null;
+    return new Engine(new ArenaStore(SMALL_BYTES), disk, timers, random.nextLong());
   }
 
   /** Gives a front's engine the backends {@link #BACKEND} and {@link #USUAL_BACKEND}. */

@@ -55,7 +55,8 @@ final class ServerRole implements Role {
   }
 
   private Engine newEngine(ArenaStore store, DiskOpener disk, Address listen) {
-    Rehearsal.runOnce(node.fleet(), store, node.scheduler(), RehearsedSidecar::new);
+    boolean hasDisk = disk.indexBytes() > 0;
+    Rehearsal.runOnce(node.fleet(), store, hasDisk, node.scheduler(), RehearsedSidecar::new);
     // A second start by mistake must not join the fleet under the running server's name.
     node.network().checkFree(listen);
     // The first three collections under load would each copy all that the start has left alive.
