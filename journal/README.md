@@ -126,6 +126,8 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [Black Friday](black-friday.md) | What fills the machine on Black Friday? |
 | | [own cores](own-cores.md) | Does the design hold when each server has its own cores? |
 | | [large failures at scale](large-failures-at-scale.md) | Do large failures cost the same on real processes, and at true size? |
+| | [disks at scale](disks-at-scale.md) | Do the disk and the faster restarts hold on many machines? |
+| | [where the time goes](where-the-time-goes.md) | Where does the time go in `worst-friday`? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [the audit of 0.9.0](audit-of-0.9.0.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
 | Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md), [0.5.0 and 0.6.0](earlier-results.md), [lean backends](lean-on-real-processes.md) | What did earlier releases measure? |
