@@ -361,6 +361,7 @@
 | [key-lookup-before-flush-rolls-write-back](key-lookup-before-flush-rolls-write-back.md) | A key that was worked out before JPA's flush rolled the write back |
 | [key-reshapes-header](key-reshapes-header.md) | A key could override the fixed text of a header |
 | [key-set-at-flush-is-foreseen-wrongly](key-set-at-flush-is-foreseen-wrongly.md) | A key that JPA set at the flush lost its eviction in a crash |
+| [knocks-prolong-postgres-stall](knocks-prolong-postgres-stall.md) | The check for a failover prolonged a PostgreSQL stall |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
 | [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |

@@ -10,6 +10,7 @@ import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The primary that a URL leads to now, as its {@link PrimaryWatch} finds. Thread-safe. */
 final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
@@ -39,6 +40,8 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
 
   final PrimaryWatch<Sighting> watch;
   private final Database database;
+  private final AtomicInteger knocking = new AtomicInteger();
+  private volatile boolean lastKnockWasHeard;
 
   Primary(Database database) {
     this.database = database;
@@ -89,14 +92,23 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   /**
    * A login shows where the address led six or seven round trips ago, which leaves little of a
    * lease at a distant primary. A knock on the same connection shows where it led three ago.
+   *
+   * <p>A login is also slow if the server is overloaded. A knock then comes too late, and costs
+   * that server a process and a session. So knocks overlap only while they are being heard.
    */
   private void knockAfterSlowLogin(Connection connection, Sighting found, long tookNanos) {
+    boolean overlaps = knocking.getAndIncrement() > 0;
     try {
-      var unused =
+      if (overlaps && !lastKnockWasHeard) {
+        return;
+      }
+      lastKnockWasHeard =
           new CancelKnock(connection)
               .isHeardWithin(tookNanos, beganNanos -> watch.heard(found, beganNanos));
     } catch (SQLException | CompletionException e) {
-      // What the login showed still stands.
+      lastKnockWasHeard = false; // What the login showed still stands.
+    } finally {
+      knocking.decrementAndGet();
     }
   }
 

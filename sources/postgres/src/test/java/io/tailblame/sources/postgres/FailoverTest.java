@@ -469,6 +469,27 @@ class FailoverTest {
     }
   }
 
+  /** Requests to cancel are new connections too, so each comes after its session's sleep. */
+  @Test
+  void aServerThatIsSlowToAcceptGetsOneKnockAtATime() {
+    assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+    name.delayNewConnections(Duration.ofMillis(1500));
+    var unusedWhileItLearns = mostAsleepOverSeconds(5);
+
+    assertThat(mostAsleepOverSeconds(4)).isLessThanOrEqualTo(1);
+  }
+
+  private int mostAsleepOverSeconds(int seconds) {
+    int most = 0;
+    long endNanos = Clock.SYSTEM.nanos() + Duration.ofSeconds(seconds).toNanos();
+    while (Clock.SYSTEM.nanos() < endNanos) {
+      var unused = Outcomes.of("1").from(source);
+      String asleep = old.sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+      most = Math.max(most, Integer.parseInt(asleep));
+    }
+    return most;
+  }
+
   @Test
   void aPromotedStandbyIsReadOnceOurAddressLeadsToIt() {
     try (ScratchPostgres standby = promoteAStandbyAndWriteToIt()) {
