@@ -135,7 +135,7 @@ final class FleetText {
     }
     if (fleet.blameOnPeers() + fleet.blameOutside() > 0) {
       text.line(
-          "Peers have %s of the blame, and time outside the cache or shed pages %s."
+          "Peers have %s of the blame, and time outside the cache, optional parts or shed pages %s."
               .formatted(Text.percent(fleet.blameOnPeers()), Text.percent(fleet.blameOutside())));
     }
     fleet

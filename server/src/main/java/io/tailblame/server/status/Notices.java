@@ -134,9 +134,17 @@ final class Notices {
 
   private void addIfThin(KindStatus kind) {
     if (kind.thinRatio() > NOTABLE_THIN_RATIO) {
+      List<String> leftOut =
+          fleet.backends().entrySet().stream()
+              .filter(each -> each.getValue().perSecond().containsKey(Counter.LEFT_OUT.label()))
+              .map(Map.Entry::getKey)
+              .toList();
       String text =
-          "%s of %s pages go without an optional part"
-              .formatted(Text.percent(kind.thinRatio()), kind.name());
+          "%s of %s pages go without an optional part%s"
+              .formatted(
+                  Text.percent(kind.thinRatio()),
+                  kind.name(),
+                  leftOut.isEmpty() ? "" : "; lookups are left out at " + list(leftOut));
       add(
           "thin pages " + kind.name(),
           kind.minor() ? Level.EVENT : Level.WARNING,

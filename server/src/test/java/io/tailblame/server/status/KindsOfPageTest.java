@@ -52,7 +52,8 @@ class KindsOfPageTest {
     assertThat(status.kinds().get(0).thinRatio()).isBetween(0.2, 0.9);
     assertThat(status.describe())
         .contains(
-            "ALARM: search pages have a p99 of", "of product pages go without an optional part")
+            "ALARM: search pages have a p99 of",
+            "of product pages go without an optional part; lookups are left out at stock")
         .containsPattern("checkout +2 +20 +0.0% +0.0% +2[\\d.]+ms +300ms +within its goal");
     assertThat(metrics(status))
         .contains("tailblame_fleet_kind_goal_seconds{kind=\"checkout\"} 0.3");
