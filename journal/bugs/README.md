@@ -417,6 +417,7 @@
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
 | [late-newcomer-delays-its-zone](late-newcomer-delays-its-zone.md) | A late newcomer delayed the filling of its whole zone |
+| [late-probe-stalls-roll-call](late-probe-stalls-roll-call.md) | A roll call waited until the next drop |
 | [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
 | [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |

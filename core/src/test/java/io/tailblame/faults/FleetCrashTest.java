@@ -127,6 +127,19 @@ class FleetCrashTest {
     assertThat(NAMES).allMatch(name -> hitsAt(name) == OTHERS.length);
   }
 
+  /** An offer that is not answered within a turn is followed by a probe. */
+  @Test
+  void anOfferThatWasAnsweredLateHoldsUpNoEntries() {
+    dropAndCrashAll(KEY);
+    cell.peerWire("b", "a").delay(600 * MS, 0);
+    restart("a", "b", "c");
+    time.pass(3 * SECOND);
+    cell.peerWire("b", "a").heal();
+
+    assertNobodyServesTheOldValueFor(15 * SECOND);
+    assertThat(NAMES).allMatch(name -> hitsAt(name) == OTHERS.length);
+  }
+
   @Test
   void aServerTellsItsKeptDropsBeforeItsAppHasAddedTheirBackend() {
     dropAndCrashAll(KEY);

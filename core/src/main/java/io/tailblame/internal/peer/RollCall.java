@@ -74,6 +74,9 @@ final class RollCall {
   /** The peers that have shown that they have drops, and have yet to say which. */
   private final Set<String> probing = new HashSet<>();
 
+  /** The peers that have said which. A probe may follow, if this server's answer is slow. */
+  private final Set<String> haveOffered = new HashSet<>();
+
   /** How far each stream had gone when it was first offered. */
   private final Map<Long, Long> offered = new HashMap<>();
 
@@ -138,8 +141,9 @@ final class RollCall {
       return;
     }
     if (streams.hasRemaining()) {
+      haveOffered.add(peer);
       probing.remove(peer);
-    } else {
+    } else if (!haveOffered.contains(peer)) {
       probing.add(peer);
     }
     for (ByteBuffer in = streams.duplicate(); in.hasRemaining(); ) {
