@@ -103,3 +103,6 @@ In those six, a hop took 3 to 5 ms with cores to spare, and 10 to 42 ms without.
 
 Small copies were all offered only while the fleet skipped some hop, which is rare. But they cost fetches only in fleets that are short of memory and not of processor time, and those ask peers for 500 to 1,600 keys a second.
 So each server now decides from its own rate of asks, and the directive's part in that is gone.
+
+In one cell of forty that made `peak.yaml` 1.22 times as dear as with 0.8.0. The copies filled the memory, and packing then took about three cores for half a minute, in five runs of eight.
+So the rule now holds only among cells. Two runs then took 16.6 and 18.7 µs a lookup, with no packing, beside 25.9 and 16.3 before. That is few runs, and [later ones](speed-of-0.9.0.md) have the final figure.

@@ -433,7 +433,8 @@ public final class Pool implements Pooling {
     for (PooledBackend backend : backends.all) {
       backend.redundancy.tick(
           members.peers().size() + 1, members.hasOtherCells(), backend.freshness.disk().exists());
-      backend.savingHops = client.isBusy();
+      // In one cell, so many copies fill the memory, and packing then costs more than the hops did.
+      backend.savingHops = client.isBusy() && members.hasOtherCells();
     }
     advance(nowNanos, dispatch);
   }
