@@ -46,6 +46,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [reattach](reattach.md) | How does a cache outlive its process? |
 | | [crash recovery](crash-recovery.md) | How does a cache outlive a kill at any instruction? |
 | | [disk tier](disk-tier.md) | A second tier that is provably fresh |
+| | [reserves](reserves.md) | Can a fleet lose half its servers at once, from every zone? |
 | | [disk log](disk-log.md) | The second tier's storage |
 | | [a cold store](cold-store.md) | What does the store cost with cold processor caches? |
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |

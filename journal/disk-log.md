@@ -29,7 +29,7 @@ Only the log encrypts. Times are processor microseconds for the whole process, w
 Extstore reads through the page cache, so its file was evicted before each run. At 2,000 a second, the log's median read took 0.17 to 0.20 ms for 4 KB and 0.24 to 0.30 ms for 20 KB. fio's took 0.12 to 0.17 ms.
 
 RocksDB wrote 1.9 to 2.2 bytes for each byte, or 1.10 to 1.15 with blob files. The log writes 1.01 for values of 20 KB, 1.06 for 2 KB and 1.38 for 400 B, before it carries any value forward.
-RocksDB would also need an index beside it to skip the removals of absent keys. Its Java binding has no encryption, and it cannot run on a seeded drive in virtual time. So I chose the log. The programs for this table are on the branch `disk-rivals`.
+RocksDB would also need an index beside it to skip the removals of absent keys. Its Java binding has no encryption, and it cannot run on a seeded drive in virtual time. So I chose the log. The programs for this table were on a side branch, which has been lost.
 
 ## Reads
 

@@ -44,6 +44,6 @@ One core, taking turns five times, on a machine with a load of 60 to 100. Figure
 | change | result | |
 | --- | --- | --- |
 | Checking a new JSON value in an array, with the test for no space inlined | 1.6 and 2.2 ns a byte, against 2.3 and 3.6, copy included | Kept. |
-| Writing a stream's reply as frames, past Netty's converter | 53 and 146 µs a page, against 56 and 140, side by side | Dropped. It is on the branch `http2-frames`. |
+| Writing a stream's reply as frames, past Netty's converter | 53 and 146 µs a page, against 56 and 140, side by side | Dropped. Its side branch has been lost. |
 
 HTTP/2 took 1.4 to 1.9 times `MGET`'s time. Its profile is flat too: 12% decodes frames and opens the stream, 9% takes values' fingerprints, and 5% parses the query.
