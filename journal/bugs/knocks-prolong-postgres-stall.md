@@ -6,4 +6,6 @@
 
 **Fix.** Such knocks overlap only while they are being heard.
 
+**Left.** In one more run of that fleet, the sessions peaked at 52, with 16 asleep. Every page still failed for 13 s after the stall. The logins that wait for the postmaster are not limited by this fix.
+
 **Test.** `FailoverTest.aServerThatIsSlowToAcceptGetsOneKnockAtATime`, which had five sessions asleep without the fix.
