@@ -130,4 +130,4 @@ That costs each server about 0.3 s of a core. A server with a machine of its own
 
 ## Not tried
 
-No machine's power was cut, and no run had a disk. Zones added no delay.
+No machine's power was cut, and no run had a disk. Zones added no delay. [Later runs](disks-at-scale.md) had disks and power cuts.

@@ -1,6 +1,7 @@
 # Where does the time go in `worst-friday`?
 
-The main job is to serve pages through `worst-friday.yaml` at its full size: 40 servers with disks, and a million lookups a second at the peak. This is one run of it, with seed 1. [The other runs](disks-at-scale.md) agree.
+The main job is to serve pages through `worst-friday.yaml` at its full size: 40 servers with disks, and a million lookups a second at the peak. The tables are of one run with seed 1, at about `90736820`.
+Of [eight runs](disks-at-scale.md), that one lost least to its hosts, and had our best score. [The release](#the-release) is measured again below.
 
 Each server and its pages had an EPYC virtual machine of 4 cores. Backends and controllers had nine more. The machines were joined by tunnels that use their own cores, and a ping took 1.7 ms at the median and 12 ms at p99.
 
@@ -78,12 +79,35 @@ A disk read takes a quarter of a millisecond, so nearly all of the first column 
 
 - **With no fault: a slower machine.** In the calm and in the sale, hosts withheld 1.0 and 0.7 cores from the last four machines, and 0.2 from the others. The last did no more work.
 - **While a zone is away: more work.** Each survivor takes 740 pages a second. The two last needed 32 µs for a lookup where the others needed 23, and their loops waited three times as long for a core.
-- **At the return and the crash: a new JVM.** It needs 70 to 140 µs for a lookup in its first seconds, and gets its whole load at once. It sheds pages, and its peers' pages wait for it. These 25 s have 78% of the run's slow pages.
+- **At the return and the crash: a new JVM.** With its compiling, it needs 70 to 140 µs for a lookup in its first seconds, and gets its whole load at once. It sheds pages, and its peers' pages wait for it. These 25 s have 78% of the run's slow pages.
 - **At the start: a slower machine.** The last three took 36 to 42 core-seconds, where the median took 29, and their hosts withheld 0.4 to 0.9 cores.
+
+## The release
+
+That table led to [rehearsing the disk](warm-up.md#rehearsing-the-disk). This is `2519b76b` with seed 3, the best of its three runs. Its hosts withheld twice as much around the zone's loss, and a ping took 2.3 ms.
+
+| | p50 | p90 | p99 | part of the slow pages |
+| --- | --- | --- | --- | --- |
+| The whole run, as clients saw it | 30 | | 172 | |
+| The limit, with that ping | 6.0 | | 18 | |
+| Calm | 20 | 36 | 67 | 0 |
+| The cut | 39 | 63 | 104 | 1% |
+| The sale | 31 | 52 | 90 | 0 |
+| A zone is away | 40 | 81 | 203 | 25% |
+| It returns | 50 | 113 | 261 | 52% |
+| The crash | 53 | 115 | 252 | 20% |
+
+| seconds until ready | half | 90% | the last |
+| --- | --- | --- | --- |
+| The fleet's start | 14.0 | 17.1 | 19.2 |
+| The lost zone | 15.0 | 17.2 | 17.7 |
+| The crash | 8.0 | 9.8 | 15.2, with 1.6 cores withheld |
+
+In the sale a machine spent 0.69 cores computing and 1.16 sending, lost 0.24 to its host, and had 1.87 idle. So the causes and their order are unchanged.
 
 ## What stands in the way of twice the limit
 
-1. **For p99, new JVMs.** They have 78% of the slow pages. A core that compiles for 5 s is the measurement. A start would need code that is already compiled, or a balancer that returns traffic gradually.
+1. **For p99, new JVMs.** The return and the crash have about three quarters of the slow pages. A server that has just said `ready` still compiles for 2 to 4 core-seconds in its next 5 s. A start would need code that is already compiled, or a balancer that returns traffic gradually.
 2. **For p50, the hops.** A miss makes up to three round trips: to its cell's home, its fleet home and the backend. Each leg also waits for a [tick](ticks.md) of 1 to 3 ms.
    A fetch of `ads` takes 8.0 ms in the sale, for 3.3 ms of service and a ping of 1.9. So one hop costs 4.7 ms, and three hops and one service come to 17 ms. The page waits for the slowest of its misses, which gives 24.
    Twice the limit is 11 ms, which leaves room for one hop and a half. So it needs a route in which the slowest miss of a page seldom takes more than one. [Skipping hops](reach.md) costs fetches, and these backends have few to spare.
