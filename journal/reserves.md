@@ -58,7 +58,17 @@ These are simulated at full size, with the shipped values.
 
 The last two rows are a little worse, by about twenty pages in a run, and miss their target of 0.01%. Their values do not compress, and their fleet is too small for reserves, so only the squared ratio or chance can have moved them.
 
-On forty machines, no lookup of `facets` failed at the crash, and that window went from 13 to 26% slow pages to 2.8%. It is still over the goal there, [for want of processor time](where-the-time-goes.md).
+**The allocator adds nothing here.** With the same servers, route and disks, and seed 1:
+
+| policy | windows over | slow pages | misses |
+| --- | --- | --- | --- |
+| `tail-blame` | 0 | 0.0047% | 4.22% |
+| `shared-lru` | 0 | 0.0044% | 3.87% |
+| `robinhood` | 0 | 0.019% | 3.91% |
+
+The disks hold nearly all that repeats, so no split of memory makes a backend miss.
+
+In the first run on [forty machines](disks-at-scale.md), no lookup of `facets` failed at the crash, and that window went from 13 to 26% slow pages to 2.8%. It is still over the goal there, [for want of processor time](where-the-time-goes.md), and later runs on busier hosts were worse.
 
 ## What it does not do
 
