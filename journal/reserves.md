@@ -66,7 +66,7 @@ The last two rows are a little worse, by about twenty pages in a run, and miss t
 | `shared-lru` | 0 | 0.0044% | 3.87% |
 | `robinhood` | 0 | 0.019% | 3.91% |
 
-The disks hold nearly all that repeats, so no split of memory makes a backend miss.
+The likely reason is that the disks hold nearly all that repeats, so that no split of memory makes a backend miss.
 
 In the first run on [forty machines](disks-at-scale.md), no lookup of `facets` failed at the crash, and that window went from 13 to 26% slow pages to 2.8%. It is still over the goal there, [for want of processor time](where-the-time-goes.md), and later runs on busier hosts were worse.
 
