@@ -8,6 +8,7 @@ One machine with 32 cores cannot carry any of these workloads. Each question was
 3. Does pacing the redials cure the window that 216 servers lost with each zone?
 4. What does the allocator gain in `worst-friday.yaml`, against `shared-lru`?
 5. Does `power-cuts.yaml` hold on real processes, when the machines really lose their unsynced writes?
+6. On machines of 4 cores, `worst-friday.yaml` lost 9 to 11 windows, mostly for want of processor time. Does the release hold it on forty machines of 8 cores?
 
 | question | answer |
 | --- | --- |
