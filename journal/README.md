@@ -130,5 +130,5 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [disks at scale](disks-at-scale.md) | Do the disk and the faster restarts hold on many machines? |
 | | [where the time goes](where-the-time-goes.md) | Where does the time go in `worst-friday`? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
-| | [checker](checker.md), [audit](audit.md), [the audit of 0.9.0](audit-of-0.9.0.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
+| | [checker](checker.md), [audit](audit.md), [the audit of 0.9.0](audit-of-0.9.0.md), [a record of 0.9.0](record-of-0.9.0.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
 | Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md), [0.5.0 and 0.6.0](earlier-results.md), [lean backends](lean-on-real-processes.md) | What did earlier releases measure? |
