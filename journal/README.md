@@ -99,6 +99,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [lean path](lean-path.md) | Where does a lookup's processor time go? This is still open. |
+| | [speed of 0.9.0](speed-of-0.9.0.md) | Is it faster than 0.8.0, and than Caffeine with memcached? |
 | | [sizing](sizing.md) | What would each backend fetch in a fleet of another size? |
 | | [tls cost](tls-cost.md) | Why were large pages over TLS twice as dear as memcached's? |
 | | [straight to the fleet home](straight-to-the-fleet-home.md) | Should every miss stop at its cell's home? |
@@ -131,4 +132,4 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [where the time goes](where-the-time-goes.md) | Where does the time go in `worst-friday`? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [the audit of 0.9.0](audit-of-0.9.0.md), [a record of 0.9.0](record-of-0.9.0.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
-| Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md), [0.5.0 and 0.6.0](earlier-results.md), [lean backends](lean-on-real-processes.md) | What did earlier releases measure? |
+| Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md), [0.5.0 to 0.8.0](earlier-results.md), [lean backends](lean-on-real-processes.md) | What did earlier releases measure? |

@@ -100,3 +100,11 @@ These are `peak.yaml` with JSON values, at `bc72c478`, in turns. No hop was skip
 | p50; p99 | 6.7; 127 ms | 9.4; 20 ms |
 
 The rival's load fell behind at some point in every run. Its p99 with forty servers comes from one window in which its collectors took 1.7 cores. In the other two it was 22 ms.
+
+## Zones
+
+In zones, each zone's memcacheds hold a whole copy. An app writes and deletes in every zone, reads its own, and then asks one other zone for what is missing. One app deletes each backend's changes, and the next takes over if that app's memcached goes.
+An invalidator in each zone would need no takeover. But each would delete what the others had refilled, which could fetch a hot key three times for each write. That was not built.
+
+With two apps and keys that fit, the 8 s after the loss of a zone had 0.8% misses with a copy in each zone, and 14% with one copy. [The larger runs](speed-of-0.9.0.md#the-rival-through-the-loss-of-a-zone) were short of memory.
+A lost app cannot return, since the driver has no way to let it join a run that has begun.

@@ -152,7 +152,7 @@ Sending each both ways would close the gap, for a seventh more bytes at the hub.
 
 ## The highest rate, at the end
 
-`highest-rate.yaml` with the fleet on 4 EPYC cores, at `e09d6dd`, alternately with 0.4.0. [The results](../docs/results.md#processor-time) have the rates: a median of 12,600 pages a second against 9,600. Of 24 windows, 12, 13 and 15 were within the goal, against 7, 8 and 9.
+`highest-rate.yaml` with the fleet on 4 EPYC cores, at `e09d6dd`, alternately with 0.4.0. [The results](earlier-results.md#processor-time) have the rates: a median of 12,600 pages a second against 9,600. Of 24 windows, 12, 13 and 15 were within the goal, against 7, 8 and 9.
 
 **The sidecars have more capacity than that shows.** In every run they came back within the goal at 17,000 to 18,600 pages a second, once with a p99 of 47 ms, between windows in which pages were shed. What tips them was not traced, and is the first thing to look at.
 In overload they miss less than half as often as 0.4.0, which gave up its hops, but have late pages where it has next to none.
