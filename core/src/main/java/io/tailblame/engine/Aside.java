@@ -42,7 +42,7 @@ public final class Aside {
     HitSink hit = new HitSink(sink);
     Reading entry = backend.freshness.read(key, hit);
     long untilNanos = askedNanos + backend.settings.deadlineNanos();
-    long oldestNanos = untilNanos - backend.freshness.leaseNanos();
+    long oldestNanos = untilNanos - backend.pooled.leaseNanos(askedNanos);
     return entry.satisfies(Math.max(oldestNanos, backend.scheduler.wokeNanos()), untilNanos)
             && hit.deliver(backend.packer, key, Tier.HOME)
         ? new FreshEntry(sink.value(), hit.sizeBytes, entry.evidenceNanos())

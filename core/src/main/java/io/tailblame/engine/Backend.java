@@ -135,8 +135,18 @@ public final class Backend {
     ChangeFeed feed = settings.feed();
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
-    this.catchUp = new CatchUp(pooled, scheduler, follower == null ? () -> {} : follower::poll);
+    this.catchUp = new CatchUp(pooled, scheduler, this::askFeed);
     freshness.bound(settings.maxStalenessNanos());
+  }
+
+  /** The immutable feed needs no link, so it could answer before the drops that are on theirs. */
+  private void askFeed() {
+    boolean tooSoon =
+        ChangeFeed.immutable().equals(settings.feed())
+            && pooled.mayHaveUnreadDrops(scheduler.nanos());
+    if (follower != null && !tooSoon) {
+      follower.poll();
+    }
   }
 
   private static FetchLimits limits(BackendSettings settings) {
@@ -265,7 +275,7 @@ public final class Backend {
           .ifPresentOrElse(
               reason -> recorder.begin(Condition.FEED_FAILING, reason),
               () -> recorder.end(Condition.FEED_FAILING));
-      follower.poll();
+      askFeed();
     }
   }
 

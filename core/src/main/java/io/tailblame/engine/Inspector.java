@@ -98,7 +98,8 @@ public final class Inspector {
     long nowNanos = scheduler.nanos();
     long endsNanos =
         nowNanos + engine.pageKinds().main().deadlineOr(backend.settings.deadlineNanos());
-    long oldestNanos = Math.max(endsNanos - freshness.leaseNanos(), scheduler.wokeNanos());
+    long oldestNanos =
+        Math.max(endsNanos - backend.pooled.leaseNanos(nowNanos), scheduler.wokeNanos());
     boolean feedAnswers = freshness.feed().evidenceNanos() >= nowNanos - Lease.NANOS;
     return new KeyState(
         key,

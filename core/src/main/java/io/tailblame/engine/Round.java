@@ -146,7 +146,7 @@ public final class Round {
         Standing.isOverlooked(standing)
             ? backend.freshness.peek(key, hit)
             : backend.freshness.read(key, hit);
-    long oldestNanos = Math.max(endsNanos - backend.freshness.leaseNanos(), wokeNanos);
+    long oldestNanos = Math.max(endsNanos - backend.pooled.leaseNanos(beganNanos), wokeNanos);
     if (entry.satisfies(oldestNanos, endsNanos) && hit.deliver(backend.packer, key, tier)) {
       long untilNanos = entry.evidenceNanos() + backend.freshness.leaseNanos(entry);
       hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, untilNanos);

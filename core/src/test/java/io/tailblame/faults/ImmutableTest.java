@@ -38,6 +38,28 @@ class ImmutableTest {
   }
 
   @Test
+  void aServerThatWakesFromAPauseWaitsForDropsAndThenKeepsItsOtherValues() {
+    Server dropper = cell.start("a", ImmutableTest::immutable);
+    cell.join();
+    home.read(origin, KEY);
+    home.read(origin, "other");
+    home.host.pause();
+    cell.peerWire("a", "b").hold(); // Its link has to be dialled again.
+    origin.writeUnannounced(KEY);
+    dropper.drop(origin, KEY);
+    time.pass(6 * SECOND);
+
+    home.host.resume(cell.random);
+    time.pass(SECOND / 2);
+    assertThat(home.peek(origin, KEY)).doesNotContain("v0");
+
+    cell.peerWire("a", "b").heal();
+    time.pass(2 * SECOND);
+    assertThat(home.peek(origin, KEY)).doesNotContain("v0");
+    assertThat(home.peek(origin, "other")).containsExactly("v0");
+  }
+
+  @Test
   void notFoundEndsWithin2SecondsOfTheKeysFirstWrite() {
     Server server = cell.start("a", ImmutableTest::immutable);
     origin.delete(KEY);

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each backend's lease follows its own bound, and the deadlines of its round. */
 class LeasesTest {
@@ -90,9 +89,6 @@ class LeasesTest {
 
   /** The lookup's thread is the first to wake, so the drop is still unread in a socket. */
   @Test
-  @ExpectedToFail(
-      value = "a longer bound's evidence outlasts a pause, and nothing waits for unread drops",
-      withExceptions = AssertionError.class)
   void aServerThatWakesFromAPauseServesNoValueThatWasDroppedMeanwhile() {
     Server dropper = start("a", 60);
     Server home = start("b", 60);

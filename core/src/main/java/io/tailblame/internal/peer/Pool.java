@@ -57,6 +57,7 @@ public final class Pool implements Pooling {
   private final Rebalancer rebalancer;
   private final Lifecycle lifecycle;
   private final Frame frame = new Frame();
+  private final UnreadDrops unread = new UnreadDrops();
   private BackendTable backends = new BackendTable(List.of());
 
   /** Has the unpooled backends too, which share only drops and verdicts. */
@@ -337,6 +338,7 @@ public final class Pool implements Pooling {
   public void close(Dispatch dispatch) {
     synchronized (lock) {
       closed = true;
+      unread.close();
       drops.close(scheduler.nanos());
       backends = new BackendTable(List.of());
       allBackends = backends;
@@ -402,6 +404,11 @@ public final class Pool implements Pooling {
   }
 
   @Override
+  public boolean mayHaveUnreadDrops(long nowNanos) {
+    return unread.areLikely(nowNanos);
+  }
+
+  @Override
   public void shareSpotChecks(PooledBackend backend) {
     synchronized (lock) {
       if (backends.get(backend.id) == backend) {
@@ -425,6 +432,7 @@ public final class Pool implements Pooling {
       return;
     }
     scheduler.schedule(StallHistory.TICK_NANOS, () -> owned(this::tick));
+    unread.tick(nowNanos, !members.peers().isEmpty());
     members.tick(nowNanos);
     client.tick(nowNanos);
 

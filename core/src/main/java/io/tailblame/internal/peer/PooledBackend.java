@@ -184,6 +184,18 @@ public final class PooledBackend implements KeyHomes {
     return freshness.wouldDisplaceFor(key) && overlooksUse();
   }
 
+  /** See {@link UnreadDrops}. */
+  public boolean mayHaveUnreadDrops(long nowNanos) {
+    Pooling current = cell;
+    return current != null && current.mayHaveUnreadDrops(nowNanos);
+  }
+
+  /** Returns how old the evidence may be for a lookup that begins now. */
+  public long leaseNanos(long nowNanos) {
+    long longestNanos = freshness.leaseNanos();
+    return longestNanos > Lease.NANOS && mayHaveUnreadDrops(nowNanos) ? Lease.NANOS : longestNanos;
+  }
+
   /** Forgets a key here, and soon on every server of the fleet. */
   public void drop(Key key) {
     freshness.drop(key);

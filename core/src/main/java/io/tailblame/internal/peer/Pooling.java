@@ -36,6 +36,9 @@ public interface Pooling {
   /** Tells the fleet that a key was dropped here. */
   void dropped(PooledBackend backend, Key key);
 
+  /** See {@link UnreadDrops}. It takes no lock. */
+  boolean mayHaveUnreadDrops(long nowNanos);
+
   /** Returns a backend's drops, for whichever pool it joins after this one has closed. */
   byte[] saveDrops(PooledBackend backend);
 
