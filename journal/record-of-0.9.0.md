@@ -2,7 +2,7 @@
 
 The project's own checker and audit share their authors' blind spots. So this check shares no code with them. It was written and run by a model that did not write the product, from the brief and the manual alone. Its programs are not in this repository.
 
-It checked 5.6 million answers in 13 runs. No value was wrong, no write was lost, and no value that a feed had named was served past 2 s. It found two ways to serve a dropped value. [One is fixed](bugs/clean-stop-skips-roll-call.md), and [one is open](bugs/paused-server-serves-dropped-key.md).
+It checked 5.6 million answers in 13 runs. No value was wrong, no write was lost, and no value that a feed had named was served past 2 s. It found two ways to serve a dropped value. Both are fixed: [after a clean stop](bugs/clean-stop-skips-roll-call.md), and [after a pause](bugs/paused-server-serves-dropped-key.md).
 
 ## The promises, and how each was checked
 
@@ -81,7 +81,7 @@ The oldest replaced value that a feed covered was 1.80 s old. These were counted
 
 **A server that stopped cleanly, and returned alone, served dropped values.** In run 6, the other five confirmed drops, and then stopped, crashed or lost power. The first server came back before them, and served its kept cache 30 s after those drops. A server that had crashed would have waited for its peers. [Now both wait](bugs/clean-stop-skips-roll-call.md). A reproduction with four servers gave the old value before the fix, and the new value after it and at 2519b76b. Runs 8, 10 and 11 repeat that order under load.
 
-**A server that wakes from a pause can serve a dropped value. This is [open](bugs/paused-server-serves-dropped-key.md).** It answers before it has read the drops that it missed. Runs 5 and 7 each had one such answer, 6.5 s and 4.5 s after the drop, both of `lone`. It takes `feed: immutable` or a longer `max_staleness`, and was never seen with a feed and the 2 s bound. A reproduction sends the lookup during the pause. It shows the bug in two rounds of three at 2519b76b, and in one of three on 0.8.0. The manual now names pauses beside cuts, but the checker still counts such an answer as a violation. So runs 10 to 13 were only lucky to have none.
+**A server that woke from a pause could serve a dropped value. That was [fixed](bugs/paused-server-serves-dropped-key.md) after these runs.** It answered before it has read the drops that it missed. Runs 5 and 7 each had one such answer, 6.5 s and 4.5 s after the drop, both of `lone`. It takes `feed: immutable` or a longer `max_staleness`, and was never seen with a feed and the 2 s bound. A reproduction sends the lookup during the pause. It shows the bug in two rounds of three at 2519b76b, and in one of three on 0.8.0. So runs 10 to 13 were only lucky to have none.
 
 **Four double fetches were probably the rig's fault.** Each came while a second fleet shared the cores, and the service was seconds behind. In run 9, the server had hung up on one request of each pair, as it does when a fetch's lifetime ends. The promise assumes that a fetch reaches its backend within 250 ms. Run 7 did not record hang-ups, so its two are unproved.
 
