@@ -17,7 +17,7 @@ Unless a section says otherwise, the command is `bench peak.yaml --warmup 100s -
 
 The first version has no JSON values, so it had random ones, and its time is worked out from its cores. There was no time for its third run. The host withheld cores in 0.8.0's first round.
 
-Three zones take 0.73 of the time, with 0.93 of the median. **One zone is worse than 0.8.0 in every pair:** 1.09 of the time, and 1.19 of the median. The change below removed about half of the loss in time, and the rest is not traced.
+Three zones take 0.73 of the time, with 0.93 of the median. **One zone is worse than 0.8.0 in every pair:** 1.09 of the time, and 1.19 of the median. Before the change below the time was 1.22, on another machine. What is left is not traced.
 The held loops wait longer for a core, which may be the median's cause, but it was no better with no hold.
 
 ## A slower build in one zone
