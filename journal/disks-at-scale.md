@@ -17,8 +17,9 @@ One machine with 32 cores cannot carry any of these workloads. Each question was
 | 3 | **Not quite.** That window has 3 to 5% slow pages, where it had 13 to 20%. |
 | 4 | Nothing that these machines could show: `shared-lru` scored as our best run did. |
 | 5 | A lost zone costs little or nothing. **The whole fleet's reboot costs 4 to 6 windows**, where the target allows one, since no JVM is ready for 12 s. |
+| 6 | **No, but it comes closer.** It lost [7, 8 and 3 windows](#forty-machines-of-8-cores), with 0.44, 0.91 and 0.29% slow pages. Every run lost two windows as the zone returned. |
 
-Every run is below. None of their 2.1 billion checked reads was wrong or stale. Two more starts failed before any page: one on a mistyped JVM option, and one on [a bug](bugs/disk-in-state-directory.md).
+Every run is below. None of their 2.7 billion checked reads was wrong or stale. Two more starts failed before any page: one on a mistyped JVM option, and one on [a bug](bugs/disk-in-state-directory.md).
 
 ## The machines
 
@@ -67,6 +68,49 @@ Three causes are left:
 - **A new JVM gets its whole load at once.** It sheds pages for 2 s, and its peers' pages wait for it. The zone's return and the crash have 65 to 78% of the slow pages in the last four runs of our allocator.
 - **While a zone is away, survivors have little to spare.** The loop that holds the links to peers takes 0.5 to 0.7 of a core at 740 pages a second. A machine that loses a third of its time then sheds pages.
 - **A starved machine starts slowly.** One that had lost 1.6 cores took 50 s to be ready, and not 15.
+
+## Forty machines of 8 cores
+
+This is the release again, with the same layout, faults and settings, but 8 cores for each server and its pages. The backends' machines still had 4. The three runs followed each other on the same machines.
+These machines were not chosen with the probe, and none was changed. We read only `/proc` and `/ready`, so the sampling was lighter than above.
+
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| **Windows over the goal, of 60** | **7** | **8** | **3** |
+| **Slow pages, %** | **0.44** | **0.91** | **0.29** |
+| The same two on 4 cores | 11, 1.93 | 10, 1.50 | 9, 1.35 |
+| Failed pages, % | 0.04 | 0.17 | 0.02 |
+| p50, p99 in ms | 30, 115 | 27, 144 | 26, 105 |
+| Fetches for 100 lookups | 4.14 | 4.17 | 3.99 |
+| Late pages | 0 | 0 | 0 |
+| Seconds until the lost zone is ready: median, last | 13, 23 | 12, 16 | 12, 15 |
+| The same after the crash | 7, 18 | 6, 13 | 7, 8 |
+| Cores withheld from 300 to 340 s, of 360 | 21.0 | 26.4 | 20.2 |
+| From 150 to 450 s | 22.2 | 21.5 | 19.0 |
+
+Each cell below has a window's slow pages in %, and then the most cores that any one server's machine had withheld. Bold windows were over the goal.
+
+| window | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| 300 s, the zone is lost | **1.02**; 4.4 | **4.64**; 4.3 | 0.24; 3.6 |
+| 305 s | 0.15; 3.6 | **2.45**; 4.5 | 0.21; 3.8 |
+| 310 s | 0.38; 4.5 | **3.83**; 4.6 | 0.02; 3.2 |
+| 315 s | **1.21**; 4.3 | **2.46**; 4.2 | 0.79; 2.9 |
+| 320 s | 0.25; 4.3 | **3.71**; 4.6 | 0.42; 4.4 |
+| 325 s, it starts to take pages | **3.13**; 3.4 | **9.00**; 4.9 | **3.97**; 3.8 |
+| 330 s | **2.24**; 3.5 | **1.55**; 4.6 | **1.10**; 3.9 |
+| 335 s | 0.39; 3.1 | 0.51; 4.5 | 0.64; 4.0 |
+| 400 s, the crash | **1.13**; 2.8 | 0.36; 2.6 | 0.92; 2.3 |
+| 405 s | **2.64**; 3.8 | **1.45**; 2.6 | 0.73; 1.9 |
+
+Two other windows were over. Seed 1 had 12% slow pages at 160 s, while the machine of `ads` and two other backends had 2.5 of its 4 cores withheld. Seed 3 had 1.08% at 265 s, in the cut, while three servers each had 3.5 or more withheld.
+
+- **The crash costs much less.** Its worse window had 0.9 to 2.6% slow pages, where it had 6.7 to 20%.
+- **The zone's return still costs two windows in every run.** The median server was ready in 12 to 13 s, where it took 15.
+- **More cores do not relieve a server's busiest loop.** While the zone was away it took 0.6 of a core on the median survivor, whose machine had 4.8 cores idle. So a host that withholds half the time probably still starves it. Seed 2 had two or three such survivors throughout, and lost every window.
+- **The hosts were little better.** They withheld 6 to 7% of all cores from 300 to 340 s, against 6 to 8%. In every one of those windows, some server had lost 2.9 cores or more. So these runs do not say what machines with no neighbours would score.
+
+The two sizes did not run side by side, so part of the gain may be the hosts'.
 
 ## True size
 
@@ -130,5 +174,5 @@ The disks do their job: after the last server was ready, the next window had no 
 
 ## Not tried
 
-Machines of 8 cores for `worst-friday`, or machines with no neighbours. A disk as large as the cache. Zones added no delay.
+Machines with no neighbours. Machines of 4 and 8 cores side by side, or more than 4 cores for the backends. A disk as large as the cache. Zones added no delay.
 A server whose link is full [still bypasses its peers and asks twice](large-failures-at-scale.md#true-size). No run here showed that clearly, and it was not changed.
