@@ -1,6 +1,6 @@
 # The audit of 0.9.0
 
-These are all the runs of the [audit](../docs/audit.md) on the last builds of 0.9.0. **The audit does not pass.** No run had a wrong or stale value.
+These are all the runs of the [audit](../docs/internals/audit.md) on the last builds of 0.9.0. **The audit does not pass.** No run had a wrong or stale value.
 Each had seed 1, TLS and the warm-up, on a virtual machine of 32 AMD EPYC cores whose load was 30 to 140. No limit, load or timing was changed. One check was [replaced](bugs/audit-takes-stand-in-for-relay.md).
 
 ## The released code: 2519b76b
