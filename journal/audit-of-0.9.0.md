@@ -47,6 +47,9 @@ The process that only starts a trial had a small heap.
 
 Three zones fetched a new key 1.00 times, and 2.00 or 2.01 times across a split.
 
+Two more runs came last, and are not in those totals. `kinds` alone judged 310,048 values, and kept `PART_FILLED`. It broke `WHOLE_PAGES` once in 2,141 cases, `PRIORITY` once (99.4% of crawlers lost, against 99.6% of product pages), and `DEADLINE` once, in a surge.
+`faults --upgrade-from` 0.8.0 was stopped after 14 minutes for want of time, and so has no verdict.
+
 ## Why the lines broke
 
 The audit prints only some cases of each line, and these causes come from those.
@@ -58,7 +61,7 @@ The audit prints only some cases of each line, and these causes come from those.
 | `CONTAINED`, for crawlers | A minor page is refused whole, so one jammed backend fails its misses at healthy backends too. That is by design, but the line judges each lookup alone, and the error blames the healthy backend. Crawlers were also refused at a backend that had just slowed. |
 | `CONTAINED`, in trials | `mysql`, `mysql-binlog` and `no-feed` lost lookups as a replica froze or was cut off, which is a known issue. `mysql-primary` and `postgres-primary` each lost one on a healthy server, just as another was cut off from the database. That was not traced. `grpc` lost its first page. |
 | `ONE_FETCH` | Eleven of 2.5 million fetches, in one burst, while a service took 2.3 s. The nine that were printed came from three servers, and the audit's service dated all their earlier fetches within 11 ms. The second fetches came 1.5 to 1.9 s later. So the service probably read the first ones late, where promise 5 assumes 250 ms. **That is not proved**: the audit's clients did not stall then. |
-| `PART_FILLED` | **Not found.** A key that was left out was left out again 0.5 s later, in both runs of `hubs,kinds`. The caches are full by then, so its home may have evicted it at once. That is a guess. |
+| `PART_FILLED` | **Not found.** A key that was left out was left out again 0.5 s later, in both runs of `hubs,kinds`. It did not happen in `kinds` alone, whose caches start empty. So its home may have evicted it at once. That is a guess. |
 | `ENTRIES_KEPT` | **Not found.** Across a deploy, 8 of one server's 50 hot keys of PostgreSQL expired. Peers still had them, so no fetch was made. The check counts an entry as held within a second of its first read, so those copies may never have been renewable. |
 
 ## The runs before it
@@ -75,9 +78,9 @@ The audit prints only some cases of each line, and these causes come from those.
 | 83a130db | `faults`, upgraded from 0.8.0 | | No verdict. After 12 minutes, another run was started on the same ports by mistake. |
 
 `groups` and `zones` shared eight cores with each other and with two simulations. `FLEET_FETCH` was then 1.37 fetches a key with no fault, probably because homes that wait for a core look silent. Simulations at a low priority also ran beside the next two.
-`PRIORITY` broke in a surge over HTTP that checkouts alone nearly filled: crawlers lost 99.3% of their pages, and product pages 99.4%. The last run kept it by as little. The one case of `WHOLE_PAGES` was a crawler's key that another server fetched 370 ms later.
+`PRIORITY` broke in a surge over HTTP that checkouts alone nearly filled: crawlers lost 99.3% of their pages, and product pages 99.4%. The released code's `hubs,kinds` kept it by as little. The one case of `WHOLE_PAGES` was a crawler's key that another server fetched 370 ms later.
 
 Those runs led to two fixes.
 
 - [The gate refused even a single crawler](bugs/gate-refuses-a-few-minor-pages.md). `faults`, `episodes` and `stand-ins` had 3,421 cases of `CONTAINED` before, with two cold starts, and 205 after, with one.
-- [A priced page was cut in two](bugs/priced-page-is-cut-in-two.md). The released code kept `WHOLE_PAGES`.
+- [A priced page was cut in two](bugs/priced-page-is-cut-in-two.md). The released code then broke `WHOLE_PAGES` once in 4,474 cases, at a hot key, which a refused page [still fetches](../docs/allocation.md#overload).
