@@ -100,3 +100,8 @@ Two things cost only hits or time:
 ## What it did not try
 
 TLS, embedded caches and Spring, Kafka, Redis, gRPC, MySQL itself, replicas, a database's failover or restore, a full disk, one-way cuts and wrong clocks. Double fetches were checked only at the HTTP service. To fit on four cores, the JVMs ran with no warm-up, the quick compiler only and the serial collector.
+
+## After the last fix
+
+The fix for pauses came after all those runs, so its author ran the harder orders once more, at 8fc991f5 with seed 41. None of 259,501 answers was wrong or stale, and no write was lost.
+**The run failed all the same.** One reply was over 2 s past its deadline, which the checker counts as hung. It took 2.3 s, as the fleet's JVMs started after a power cut. Another 4.5% were late. Other tests shared the four cores throughout, and the run was not repeated.
