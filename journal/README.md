@@ -118,6 +118,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [large failures](large-failures-in-the-lab.md) | How are lost relays, cuts, kinds of page and retries played? |
 | | [the allocator's fixes](allocator-fixes-measured.md) | What did mending the allocator's measurements cost? |
 | | [the checks of 0.8.0](checks-of-0.8.0.md) | What did the fault runs show after the fixes, and what did the fixes cost? |
+| | [regressions of 0.9.0](regressions-of-0.9.0.md) | Did any old bug come back, and what did chaos show? |
 | | [baselines](baselines.md) | Are the rivals as strong as they should be? |
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
 | | [bench load](bench-load.md) | How is load made cheap, and spread over machines? |
