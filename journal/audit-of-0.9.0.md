@@ -83,4 +83,4 @@ The audit prints only some cases of each line, and these causes come from those.
 Those runs led to two fixes.
 
 - [The gate refused even a single crawler](bugs/gate-refuses-a-few-minor-pages.md). `faults`, `episodes` and `stand-ins` had 3,421 cases of `CONTAINED` before, with two cold starts, and 205 after, with one.
-- [A priced page was cut in two](bugs/priced-page-is-cut-in-two.md). The released code then broke `WHOLE_PAGES` once in 4,474 cases, at a hot key, which a refused page [still fetches](../docs/allocation.md#overload).
+- [A priced page was cut in two](bugs/priced-page-is-cut-in-two.md). The released code then broke `WHOLE_PAGES` once in 4,474 cases, at a hot key, which a refused page [still fetches](../docs/overload.md).
