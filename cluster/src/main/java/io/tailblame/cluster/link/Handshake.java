@@ -126,7 +126,7 @@ final class Handshake {
     version = Math.min(hello.readUnsignedByte(), protocol.version());
     if (version < protocol.oldestVersion()) {
       throw new IllegalArgumentException(
-          "the other end knows no format that this one does; upgrade it to release 0.8.0 first");
+          "the other end knows no format that this one does; upgrade it to release 0.9.0 first");
     }
     fleet.read(hello.skipBytes(NONCE_BYTES));
   }

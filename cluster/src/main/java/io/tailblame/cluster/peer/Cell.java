@@ -58,9 +58,6 @@ public final class Cell implements AutoCloseable {
   private static final long MAX_HANDOVER_SECONDS = 20;
   private static final long GATHER_MILLIS = 10;
 
-  /** Stands for the cell of a dialler of format 3, which says only that it is not of this one. */
-  private static final String SOME_OTHER_CELL = "?";
-
   private final String self;
   private final Engine engine;
   private final Consumer<Policy> peerPolicies;
@@ -349,10 +346,6 @@ public final class Cell implements AutoCloseable {
     }
 
     private void sayHello(PeerLink link) {
-      if (link.directKind() == Records.BETWEEN_CELLS) {
-        router.send(link, Records.BETWEEN_CELLS, link.peer.inZone ? 0 : 1, Unpooled.EMPTY_BUFFER);
-        return;
-      }
       ByteBuf hello = Unpooled.buffer();
       Wire.writeAddress(hello, advertised);
       Wire.writeText(hello, seat.cell());
@@ -367,13 +360,8 @@ public final class Cell implements AutoCloseable {
     }
 
     private void handle(PeerLink link, byte kind, long number, ByteBuf frame, int length) {
-      if (kind == Records.BETWEEN_CELLS && length == 0) {
-        router.identify(link, requireNonNullElse(link.peer.cell, SOME_OTHER_CELL));
-        memberChanged(link.peer);
-        return;
-      }
       switch (kind) {
-        case Records.DIRECT, Records.TO, Records.FROM, Records.BETWEEN_CELLS -> {
+        case Records.DIRECT, Records.TO, Records.FROM -> {
           String sender = router.received(link, kind, number, frame, length);
           if (sender != null) {
             pool.receive(sender, frame.nioBuffer(frame.readerIndex(), length));
@@ -404,7 +392,7 @@ public final class Cell implements AutoCloseable {
      */
     private void welcome(PeerLink link, ByteBuf hello) {
       Address address = Wire.readAddress(hello);
-      String itsCell = link.link.format() < Records.FORMAT ? seat.cell() : Wire.readText(hello);
+      String itsCell = Wire.readText(hello);
       membership.hearFrom(link.peer.name, itsCell, address);
       router.identify(link, itsCell);
       for (PeerLink other : open.values()) {
@@ -415,9 +403,7 @@ public final class Cell implements AutoCloseable {
           introduce(link.peer.name, address, other);
         }
       }
-      if (link.link.format() >= Records.FORMAT) {
-        nameContactsTo(link);
-      }
+      nameContactsTo(link);
       link.advertised = address;
       memberChanged(link.peer);
       FleetMap known = map;

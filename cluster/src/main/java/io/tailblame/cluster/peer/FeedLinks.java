@@ -9,8 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lends a server's peer links to its feeds, whose frames travel as {@link Records#FEED}. A peer of
- * release 0.8.0 is left out. Only the links' loop may call it.
+ * Lends a server's peer links to its feeds, whose frames travel as {@link Records#FEED}. Only the
+ * links' loop may call it.
  */
 final class FeedLinks implements LinkHandler {
   private final Map<Link, Link> lent = new LinkedHashMap<>();
@@ -24,12 +24,10 @@ final class FeedLinks implements LinkHandler {
 
   @Override
   public void opened(Link link) {
-    if (link.format() >= Records.FORMAT) {
-      Link framed = new Framed(link);
-      lent.put(link, framed);
-      if (feeds != null) {
-        feeds.opened(framed);
-      }
+    Link framed = new Framed(link);
+    lent.put(link, framed);
+    if (feeds != null) {
+      feeds.opened(framed);
     }
   }
 

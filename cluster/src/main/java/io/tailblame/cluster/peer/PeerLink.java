@@ -34,11 +34,6 @@ final class PeerLink {
     this.peer = peer;
   }
 
-  /** Returns the kind of record that carries a message to its other end. */
-  byte directKind() {
-    return peer.inCell || link.format() >= Records.FORMAT ? Records.DIRECT : Records.BETWEEN_CELLS;
-  }
-
   /** Starts a record, and returns the buffer to which its {@code length} bytes must be added. */
   ByteBuf append(byte kind, long number, int length) {
     int bytes = Records.HEADER_BYTES + length;

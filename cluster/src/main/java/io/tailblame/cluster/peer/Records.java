@@ -14,8 +14,8 @@ final class Records {
   static final int HEADER_BYTES = 13;
 
   /**
-   * The dialler's first record. Its bytes say where it can be dialled in turn and, since format 4,
-   * the name of its cell.
+   * The dialler's first record. Its bytes say where it can be dialled in turn, and the name of its
+   * cell.
    */
   static final byte HELLO = 0;
 
@@ -45,30 +45,24 @@ final class Records {
   /** The policy that the sender runs. Each end sends it as a link opens. */
   static final byte POLICY = 8;
 
-  /**
-   * Takes the place of {@link #DIRECT} between two cells on a link of format 3. The dialler sends
-   * an empty one in place of a hello.
-   */
-  static final byte BETWEEN_CELLS = 9;
-
   /** The sender's map of the fleet, for a peer that hears no controller. It answers a hello. */
   static final byte MAP = 10;
 
   /**
    * Has the name, address and cell of a server of a third cell, or of the receiver's own, that has
-   * dialled in. Since format 4, a hello is answered with one for each such cell.
+   * dialled in. A hello is answered with one for each such cell.
    */
   static final byte CONTACT = 11;
 
-  /** A message between the feeds of the two ends, since format 4. */
+  /** A message between the feeds of the two ends. */
   static final byte FEED = 12;
 
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   private static final String PREFIX = "cell/";
 
-  /** That of release 0.8.0. */
-  private static final int OLDEST_FORMAT = 3;
+  /** That of release 0.9.0. */
+  private static final int OLDEST_FORMAT = 4;
 
   /** Takes a record whose bytes are next in its frame, and leaves the frame's position alone. */
   @FunctionalInterface

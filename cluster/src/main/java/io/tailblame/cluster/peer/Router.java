@@ -201,7 +201,7 @@ final class Router implements PeerNetwork {
           : soon(via, Records.TO, peer.id, length);
     }
     PeerLink direct = answer ? peer.forAnswers() : linkForRequest(peer, frame.kind());
-    return direct == null ? null : soon(direct, direct.directKind(), 0, length);
+    return direct == null ? null : soon(direct, Records.DIRECT, 0, length);
   }
 
   private @Nullable PeerLink linkForRequest(Neighbour peer, MessageKind kind) {

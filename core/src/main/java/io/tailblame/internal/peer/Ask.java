@@ -1,7 +1,6 @@
 package io.tailblame.internal.peer;
 
 import io.tailblame.data.Value;
-import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.pack.ZstdCompressor;
@@ -126,7 +125,6 @@ final class Ask {
    * Its age is the greatest that {@link #arrival} turns into evidence that the search will take.
    */
   Need needOf(Search search) {
-    boolean current = peer.format >= PeerStatus.FLEET_WIDE_FORMAT;
     return new Need(
         (sentNanos - search.oldestNanos) / 101 * 100,
         search.expiresNanos - sentNanos,
@@ -135,8 +133,8 @@ final class Ask {
         !ZstdCompressor.AVAILABLE,
         search.isAskerAiling(sentNanos),
         search.isRetry(),
-        current && search.asksPrice(),
-        current ? search.standing() : Standing.USUAL,
+        search.asksPrice(),
+        search.standing(),
         search.traceParent());
   }
 

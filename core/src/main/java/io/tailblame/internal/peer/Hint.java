@@ -22,7 +22,7 @@ import java.util.List;
  * @param uses how many uses the receiver's store should credit it with, or {@link #RESERVE}
  */
 record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
-  /** In place of the uses, marks a {@linkplain Redundancy reserve}. 0.8.0 takes it for a spare. */
+  /** In place of the uses, marks a {@linkplain Redundancy reserve}. */
   static final int RESERVE = -1;
 
   /** What a value is pulled for. */

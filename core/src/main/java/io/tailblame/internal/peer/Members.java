@@ -81,7 +81,7 @@ final class Members {
     self = new Peer(name);
     self.run = run;
     self.capacityBytes = capacityBytes;
-    self.format = PeerStatus.FLEET_WIDE_FORMAT;
+    self.format = PeerStatus.FORMAT;
     self.health.assumePrompt();
     cellRanking = new Ranking(List.of(self));
     homes = new Homes(cellRanking, null, 0);
@@ -209,6 +209,7 @@ final class Members {
     if (peer == null) {
       peer = departed.containsKey(name) ? departed.remove(name) : new Peer(name);
       peer.hearing.part(nowNanos); // Another process may now have its name.
+      peer.format = Math.min(peer.format, PeerStatus.OLDEST_FORMAT);
       ping(peer, nowNanos);
     }
     peer.inCell = inCell;

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * 1 | leg 1 bit | flags 6 bits | remaining time 16 bits, in steps of 100 µs | whether a standing follows 1 bit | whether it asks the price 1 bit | greatest age 38 bits, in µs
  * </pre>
  *
- * <p>The leg's bit and one of the flags give the {@link Leg}. Release 0.8.0 knows only the two legs
- * whose bit is 0, and no standing or price.
+ * <p>The leg's bit and one of the flags give the {@link Leg}.
  *
  * @param maxAgeNanos how old the value's evidence may be when the ask arrives
  * @param remainingNanos how long the asker would still wait as it sent the ask

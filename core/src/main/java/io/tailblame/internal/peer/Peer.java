@@ -53,12 +53,14 @@ final class Peer {
     return health.isPrompt() && phase.receives() && canBeRanked();
   }
 
-  /**
-   * Returns whether it has said enough to be ranked. To another cell, a server of release 0.8.0
-   * gives its cell's status and not its own, so it only hears drops and verdicts.
-   */
+  /** Returns whether it has given its status. */
   boolean canBeRanked() {
-    return inCell ? format > 0 : format >= PeerStatus.FLEET_WIDE_FORMAT;
+    return format > 0;
+  }
+
+  /** Returns whether it has said that it knows this release's messages, as 0.9.0 does not. */
+  boolean isCurrent() {
+    return format >= PeerStatus.FORMAT;
   }
 
   /** Returns whether it has entries yet to give this server. */

@@ -22,13 +22,11 @@ record PeerStatus(
     int format,
     boolean steady,
     long[] backendIds) {
-  /** The first in which the whole fleet is ranked, and an ask has a {@link Leg} and a standing. */
-  static final int FLEET_WIDE_FORMAT = 5;
+  /** That of this release, whose links are of format 5. */
+  static final int FORMAT = 6;
 
-  private static final int FORMAT = FLEET_WIDE_FORMAT;
-
-  /** That of release 0.8.0. */
-  private static final int OLDEST_FORMAT = 4;
+  /** That of release 0.9.0, whose links are of format 4. */
+  static final int OLDEST_FORMAT = 5;
 
   static PeerStatus of(Peer self, long filled, boolean steady) {
     return new PeerStatus(
@@ -45,7 +43,7 @@ record PeerStatus(
     long filled = in.getLong();
     int format = in.get();
     if (format < OLDEST_FORMAT) {
-      throw new IllegalArgumentException("the peer is too old: upgrade it to release 0.8.0 first");
+      throw new IllegalArgumentException("the peer is too old: upgrade it to release 0.9.0 first");
     }
     boolean steady = in.get() != 0;
     long[] ids = new long[in.remaining() / Long.BYTES];

@@ -199,9 +199,9 @@ final class RollCall {
     return hasLineage(peer) && peer.hearing.lineage == Lineage.UNKNOWN;
   }
 
-  /** Release 0.8.0 has none, and a server that keeps no notes has no use for them. */
+  /** A server that keeps no notes has no use for them. */
   private boolean hasLineage(Peer peer) {
-    return own.keepsRoll() && peer.format >= PeerStatus.FLEET_WIDE_FORMAT;
+    return own.keepsRoll() && peer.canBeRanked();
   }
 
   private void keepRoll(long nowNanos) {
