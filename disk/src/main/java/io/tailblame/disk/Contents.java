@@ -242,13 +242,6 @@ final class Contents {
     return notes.ids();
   }
 
-  /** Removes the notes of a shelf that has no values and no caller. */
-  synchronized void dropIfUnwanted(Bin bin, Notes.Id id) {
-    if (bin.claim == null && bin.bytes == 0) {
-      note(new Noting(id, true, new byte[0]));
-    }
-  }
-
   // Recovery
 
   /** Applies an entry that the device already has. */

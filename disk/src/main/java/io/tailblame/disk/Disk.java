@@ -31,8 +31,8 @@ public interface Disk {
   Set<String> names();
 
   /**
-   * Returns the shelf of that name, as the last process left it. A shelf that no caller asks for is
-   * emptied, notes and all, as its space is needed.
+   * Returns the shelf of that name, as the last process left it. A shelf that no caller asks for
+   * loses its values as their space is needed. Its notes stay until a caller clears them.
    *
    * @param keeper replaces any that the shelf had
    */

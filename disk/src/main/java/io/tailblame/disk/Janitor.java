@@ -209,7 +209,6 @@ final class Janitor {
           slot -> Slot.isPlaced(slot) && log.geometry().regionAt(Slot.position(slot)) == freed);
     }
     ring.tail++;
-    contents.noteIds().forEach(id -> contents.dropIfUnwanted(contents.bin(id.shelf()), id));
     writer.wake();
     finish();
   }

@@ -161,13 +161,15 @@ final class DiskTest {
   }
 
   @Test
-  void theNotesOfAShelfThatNobodyAsksForGoWithItsValues() {
+  void theNotesOfAShelfThatNobodyAsksForOutlastALapOfTheLog() {
     rig.start().disk.shelf("retired", rig.keeper).replaceNote(0, bytes("note"));
     rig.sync();
     rig.reboot();
     assertThat(rig.disk.names()).containsExactly("retired");
     rig.churn(SIZE);
-    assertThat(rig.disk.names()).isEmpty();
+    rig.sync();
+    rig.reboot();
+    assertThat(rig.disk.shelf("retired", rig.keeper).note(0)).isEqualTo(bytes("note"));
   }
 
   @Test
