@@ -31,10 +31,14 @@ final class LoggedStatement {
   private static final Pattern LEAD =
       words("(?:\\s++|/\\*M?!\\d*+|/\\*.*?\\*/|(?:--|#)[^\\n]*+)*+");
 
-  /** Amazon RDS writes tables of its own in this way every few minutes. */
+  /**
+   * Amazon RDS writes tables of its own in this way every few minutes. A driver may send {@code
+   * CREATE DATABASE IF NOT EXISTS} at each login, and a new database has no row.
+   */
   private static final Pattern HARMLESS =
       words(
           "(begin(?=\\s*$)|commit|rollback|savepoint|xa|grant|revoke|flush|analyze\\s+tables?|set\\s+(password|default\\s+role)"
+              + "|create\\s+(database|schema)"
               + "|(create|alter|drop|rename)\\s+(user|role)|(insert\\s+into|delete\\s+from)\\s+mysql\\.rds_\\w+)\\b");
 
   private static final Pattern DEFINITION =

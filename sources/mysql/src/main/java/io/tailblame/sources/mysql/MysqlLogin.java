@@ -32,7 +32,8 @@ final class MysqlLogin {
   /** These follow the URL's own options, and so outrank them. */
   private static final String FIXED_OPTIONS =
       "allowLocalInfile=false&useServerPrepStmts=false&pool=false&autocommit=true&defaultFetchSize=0"
-          + "&tinyInt1isBit=false&yearIsDateType=false&dumpQueriesOnException=false";
+          + "&tinyInt1isBit=false&yearIsDateType=false&dumpQueriesOnException=false"
+          + "&createDatabaseIfNotExist=false";
 
   /**
    * Whatever the server's defaults, every process reads the same values, and only committed ones.

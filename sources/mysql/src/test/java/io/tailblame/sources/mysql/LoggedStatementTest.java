@@ -24,6 +24,7 @@ class LoggedStatementTest {
           NONE    | shop  | GRANT SELECT ON products TO cache
           NONE    | other | ALTER TABLE products ADD n INT
           NONE    | other | DROP DATABASE other
+          NONE    | shop  | CREATE DATABASE IF NOT EXISTS `shop`
           NONE    | mysql | INSERT INTO mysql.rds_heartbeat2(id, value) values (1,2) ON DUPLICATE KEY UPDATE value = 2
           DEFINES | shop  | /*!40000 ALTER TABLE `Products` DISABLE KEYS */
           DEFINES | shop  | ALTER TABLE parts EXCHANGE PARTITION one WITH TABLE products
