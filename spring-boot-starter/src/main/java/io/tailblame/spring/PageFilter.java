@@ -58,13 +58,13 @@ final class PageFilter extends OncePerRequestFilter {
   protected void doFilterInternal(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws ServletException, IOException {
-    Page page =
-        request.getAttribute(ATTRIBUTE) instanceof Page open
+    RequestPage held =
+        request.getAttribute(ATTRIBUTE) instanceof RequestPage open
             ? open
-            : routes.open(request, waits.of(request));
-    request.setAttribute(ATTRIBUTE, page);
-    WebAsyncUtils.getAsyncManager(request)
-        .registerCallableInterceptor(ATTRIBUTE, new CallablePages(page));
+            : new RequestPage(routes.open(request, waits.of(request)));
+    Page page = held.page;
+    request.setAttribute(ATTRIBUTE, held);
+    WebAsyncUtils.getAsyncManager(request).registerCallableInterceptor(ATTRIBUTE, held);
     try (Page.Binding binding = page.bind()) {
       chain.doFilter(request, new StreamWatch(request, response, page));
       if (response.getStatus() >= HttpServletResponse.SC_INTERNAL_SERVER_ERROR) {
@@ -80,7 +80,7 @@ final class PageFilter extends OncePerRequestFilter {
       response.setStatus(HttpServletResponse.SC_SERVICE_UNAVAILABLE);
     } finally {
       if (request.isAsyncStarted()) {
-        request.getAsyncContext().addListener(new CloseAtEnd(page));
+        request.getAsyncContext().addListener(new CloseAtEnd(held));
       }
       // Spring's own test also covers a dispatch that has been asked for and has yet to run.
       if (request.isAsyncStarted() || isAsyncStarted(request)) {
@@ -90,7 +90,7 @@ final class PageFilter extends OncePerRequestFilter {
         }
       } else {
         request.removeAttribute(ATTRIBUTE);
-        page.close();
+        held.endRequest();
       }
     }
   }
@@ -139,10 +139,10 @@ final class PageFilter extends OncePerRequestFilter {
   }
 
   /** The container completes a request after a timeout or an error too. */
-  private record CloseAtEnd(Page page) implements AsyncListener {
+  private record CloseAtEnd(RequestPage page) implements AsyncListener {
     @Override
     public void onComplete(AsyncEvent event) {
-      page.close();
+      page.endRequest();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tailblame.spring;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,42 @@ class PageRoutesTest {
                   (in, out) -> assertDoesNotThrow(() -> async.startCallableProcessing(task)));
 
           assertThat(kind.join()).contains("checkOut");
+        });
+  }
+
+  @Test
+  void aCallableThatOutlastsItsRequestCanStillLookKeysUp() {
+    shop.run(
+        app -> {
+          Tailblame cache = app.getBean(Tailblame.class);
+          var echo = cache.backend("echo", Codec.utf8()).build(key -> key);
+          eventually().ignoreExceptions().until(() -> echo.get("a").isPresent());
+          var request = new MockHttpServletRequest("GET", "/pay");
+          request.setAsyncSupported(true);
+          var response = new MockHttpServletResponse();
+          WebAsyncManager async = WebAsyncUtils.getAsyncManager(request);
+          async.setAsyncWebRequest(WebAsyncUtils.createAsyncWebRequest(request, response));
+          var began = new CompletableFuture<Boolean>();
+          var ended = new CompletableFuture<Boolean>();
+          var lookup = new FutureTask<>(() -> ended.join() && echo.get("a").isPresent());
+          Callable<Boolean> task =
+              () -> {
+                began.complete(true);
+                lookup.run();
+                return true;
+              };
+          app.getBean(FilterRegistrationBean.class)
+              .getFilter()
+              .doFilter(
+                  request,
+                  response,
+                  (in, out) -> assertDoesNotThrow(() -> async.startCallableProcessing(task)));
+          began.join();
+
+          request.getAsyncContext().complete();
+          ended.complete(true);
+
+          assertThat(lookup.get()).isTrue();
         });
   }
 }
