@@ -2,6 +2,7 @@ package io.tailblame;
 
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.ForwardingFeed;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import java.util.Objects;
@@ -9,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A feed that the app wrote, called off the engine's threads. */
-record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed, NonBlocking {
+record AppFeed(ChangeFeed inner, AppCalls calls) implements ForwardingFeed, NonBlocking {
   /** Returns the feed itself if it never blocks. */
   static ChangeFeed around(ChangeFeed feed, AppCalls calls) {
     return feed instanceof NonBlocking ? feed : new AppFeed(feed, calls);
@@ -34,12 +35,7 @@ record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed, NonBlock
   }
 
   @Override
-  public ChangeFeed of(String dataset) {
-    return new AppFeed(inner.of(dataset), calls);
-  }
-
-  @Override
-  public boolean needsItsSource() {
-    return inner.needsItsSource();
+  public ChangeFeed rewrap(ChangeFeed other) {
+    return new AppFeed(other, calls);
   }
 }

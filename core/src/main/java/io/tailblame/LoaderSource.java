@@ -42,6 +42,7 @@ final class LoaderSource<V> implements Source {
   private final Codec<V> codec;
   private final ToLongFunction<? super V> versionOf;
   private final Concurrency concurrency;
+  private final SplitRation splits = new SplitRation();
 
   LoaderSource(
       AppCalls calls,
@@ -73,19 +74,70 @@ final class LoaderSource<V> implements Source {
       }
     }
     if (!items.isEmpty()) {
-      AppCalls.Started call = start(batch, items);
-      batch.keepKeysUntil(call.stopped());
-      batch.onExpiry(call::cancel);
+      BatchLoad loading = new BatchLoad(batch);
+      loading.start(items);
+      batch.onExpiry(loading::cancel);
     }
   }
 
-  private AppCalls.Started start(Batch batch, List<Item> items) {
-    Set<String> texts = new LinkedHashSet<>();
-    items.forEach(item -> texts.add(item.text()));
-    return calls.<Map<String, ? extends V>>start(
-        batch.inTrace(() -> load.start(Collections.unmodifiableSet(texts))),
-        values -> items.forEach(item -> answer(batch, item, values)),
-        cause -> items.forEach(item -> fail(batch, item.index(), "the loader failed", cause)));
+  @Override
+  public boolean failsWithCauses() {
+    return true;
+  }
+
+  /** The calls for one batch. One that throws is made again in halves, to find the key to blame. */
+  private final class BatchLoad {
+    private final Batch batch;
+
+    // Guarded by this object's lock.
+    private final List<AppCalls.Started> started = new ArrayList<>();
+    private boolean cancelled;
+
+    BatchLoad(Batch batch) {
+      this.batch = batch;
+    }
+
+    synchronized void start(List<Item> items) {
+      if (cancelled) {
+        return;
+      }
+      Set<String> texts = new LinkedHashSet<>();
+      items.forEach(item -> texts.add(item.text()));
+      AppCalls.Started call =
+          calls.<Map<String, ? extends V>>start(
+              batch.inTrace(() -> load.start(Collections.unmodifiableSet(texts))),
+              values -> {
+                splits.noteSuccess();
+                items.forEach(item -> answer(batch, item, values));
+              },
+              cause -> splitOrFail(items, cause));
+      started.add(call);
+      batch.keepKeysUntil(call.stopped());
+    }
+
+    private void splitOrFail(List<Item> items, Throwable cause) {
+      if (items.size() > 1 && mayBeOfOneKey(cause) && splits.take()) {
+        start(items.subList(0, items.size() / 2));
+        start(items.subList(items.size() / 2, items.size()));
+      } else {
+        items.forEach(item -> fail(batch, item.index(), "the loader failed", cause));
+      }
+    }
+
+    void cancel() {
+      List<AppCalls.Started> all;
+      synchronized (this) {
+        cancelled = true;
+        all = List.copyOf(started);
+      }
+      all.forEach(AppCalls.Started::cancel);
+    }
+  }
+
+  private static boolean mayBeOfOneKey(Throwable cause) {
+    return cause instanceof Exception
+        && !(cause instanceof NestedLookupException)
+        && faultOf(cause) == Fault.KEY;
   }
 
   private void answer(Batch batch, Item item, Map<String, ? extends V> values) {

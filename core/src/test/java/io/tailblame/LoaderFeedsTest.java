@@ -6,8 +6,12 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
 import io.tailblame.source.Wildcards;
+import io.tailblame.time.Clock;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -89,5 +93,25 @@ class LoaderFeedsTest {
     prices.invalidate("{}*");
 
     assertThat(prices.get(KEY)).contains("2");
+  }
+
+  @Test
+  void aRelayHearsWhatAFeedThatMayBlockDisowns() {
+    ChangeFeed restored =
+        new ChangeFeed() {
+          @Override
+          public CompletableFuture<Changes> changesSince(Position since) {
+            return new CompletableFuture<>();
+          }
+
+          @Override
+          public boolean disowns(Position position) {
+            return true;
+          }
+        };
+
+    try (BackendOpener opener = new BackendOpener(Clock.SYSTEM)) {
+      assertThat(opener.openFeed(restored).of("shop").disowns(new Position(1, 1))).isTrue();
+    }
   }
 }

@@ -2,7 +2,9 @@ package io.tailblame;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.source.Fault;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -17,6 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -116,5 +121,40 @@ class LoaderLoadTest {
         .isEqualTo(Fault.UNREACHED);
     assertThat(LoaderSource.faultOf(new SocketTimeoutException())).isEqualTo(Fault.OVERLOAD);
     assertThat(LoaderSource.faultOf(new IOException("a bad row"))).isEqualTo(Fault.KEY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatMakesABulkLoaderThrowFailsNoOtherKey(boolean async) {
+    Function<Set<String>, Map<String, String>> parse =
+        keys -> keys.stream().collect(toMap(key -> key, key -> "product " + Long.parseLong(key)));
+    BackendCache<String> products =
+        async
+            ? backend.buildAsync(keys -> completedFuture(parse.apply(keys)))
+            : backend.buildBulk(parse::apply);
+
+    try (Page page = cache.openPage()) {
+      var good = page.getAll(products, List.of("1", "2", "3", "4", "5", "6"));
+      var bad = page.get(products, "undefined");
+
+      assertThat(good.join()).hasSize(6);
+      assertThatThrownBy(bad::join).hasRootCauseInstanceOf(NumberFormatException.class);
+    }
+  }
+
+  @Test
+  void aBulkLoaderThatFailsForEveryKeyIsNotCalledForEach() {
+    BackendCache<String> products =
+        backend.buildBulk(
+            keys -> {
+              started.add(Set.copyOf(keys));
+              throw new IllegalStateException("down");
+            });
+
+    assertThatThrownBy(
+            () -> products.getAll(IntStream.range(0, 1000).mapToObj(i -> "k" + i).toList()))
+        .hasRootCauseMessage("down");
+
+    assertThat(started).hasSizeLessThan(500);
   }
 }

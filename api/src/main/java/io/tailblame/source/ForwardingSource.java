@@ -29,6 +29,11 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public boolean failsWithCauses() {
+    return inner.failsWithCauses();
+  }
+
+  @Override
   public void fetch(Batch batch) {
     inner.fetch(batch);
   }

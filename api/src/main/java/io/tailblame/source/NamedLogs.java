@@ -1,6 +1,7 @@
 package io.tailblame.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,18 +49,26 @@ public final class NamedLogs implements ChangeFeed, NonBlocking {
   }
 
   private final Supplier<? extends Map<String, ? extends ChangeFeed>> logs;
-  private volatile Lineup known = new Lineup(List.of(), List.of());
+
+  /** Is shared with its views for datasets. */
+  private final AtomicReference<Lineup> known;
 
   /** Takes what gives the logs by name, at each request. Neither it nor any log may block. */
   public NamedLogs(Supplier<? extends Map<String, ? extends ChangeFeed>> logs) {
+    this(logs, new AtomicReference<>(new Lineup(List.of(), List.of())));
+  }
+
+  private NamedLogs(
+      Supplier<? extends Map<String, ? extends ChangeFeed>> logs, AtomicReference<Lineup> known) {
     this.logs = logs;
+    this.known = known;
   }
 
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     SortedMap<String, ChangeFeed> byName = new TreeMap<>(logs.get());
     List<String> names = List.copyOf(byName.keySet());
-    Lineup lineup = known;
+    Lineup lineup = requireNonNull(known.get());
     Position asked =
         since != null && lineup.names().equals(names) && lineup.has(since) ? since : null;
     List<CompletableFuture<Changes>> requests = new ArrayList<>();
@@ -84,7 +94,7 @@ public final class NamedLogs implements ChangeFeed, NonBlocking {
       throw new IllegalStateException("a named log cannot itself have several logs");
     }
     Lineup lineup = new Lineup(names, answers.stream().map(answer -> answer.to().epoch()).toList());
-    known = lineup;
+    known.set(lineup);
     return Position.of(lineup.epoch(), names.size(), log -> answers.get(log).to().offset());
   }
 
@@ -118,6 +128,33 @@ public final class NamedLogs implements ChangeFeed, NonBlocking {
         "",
         answers.stream().anyMatch(Changes::provisional),
         PackedValues.join(answers.stream().map(Changes::values).toList()));
+  }
+
+  @Override
+  public ChangeFeed of(String dataset) {
+    return new NamedLogs(
+        () -> {
+          Map<String, ChangeFeed> views = new TreeMap<>(logs.get());
+          views.replaceAll((name, log) -> log.of(dataset));
+          return views;
+        },
+        known);
+  }
+
+  @Override
+  public boolean disowns(Position position) {
+    Lineup lineup = requireNonNull(known.get());
+    if (!lineup.has(position)) {
+      return false; // Its epoch already resets such a reader.
+    }
+    Map<String, ? extends ChangeFeed> byName = logs.get();
+    for (int i = 0; i < lineup.names().size(); i++) {
+      ChangeFeed log = byName.get(lineup.names().get(i));
+      if (log != null && log.disowns(lineup.partOf(position, i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -88,6 +88,14 @@ public interface Source {
     return false;
   }
 
+  /**
+   * Returns whether callers act on the exceptions with which it fails keys. No exception crosses
+   * the network, so a server whose peer's fetch has failed with one then fetches the key itself.
+   */
+  default boolean failsWithCauses() {
+    return false;
+  }
+
   /** Returns whether it comes from {@link #pairedWith}. */
   default boolean isPaired() {
     return false;

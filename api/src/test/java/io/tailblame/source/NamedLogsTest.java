@@ -83,4 +83,36 @@ class NamedLogsTest {
     assertThat(one.isAfter(other) && other.isAfter(one)).isTrue();
     assertThat(one.furthest(other)).isEqualTo(new Position(1, 9, List.of(3L)));
   }
+
+  @Test
+  void aPositionIsDisownedIfAnyLogDisownsItsPart() {
+    west.append(4, List.of(Key.of("b")));
+    Position undone = new Position(start.epoch(), 0, List.of(2L));
+    assertThat(feed.disowns(undone)).isFalse();
+
+    west.screenReaders(offset -> offset != 2);
+
+    assertThat(feed.disowns(undone)).isTrue();
+    assertThat(feed.of("shop").disowns(undone)).isTrue();
+    assertThat(feed.disowns(start)).isFalse();
+  }
+
+  @Test
+  void aLogThatRefusesADatasetFailsTheFeedForIt() {
+    logs.put(
+        "west",
+        new ChangeFeed() {
+          @Override
+          public CompletableFuture<Changes> changesSince(Position since) {
+            return west.changesSince(since);
+          }
+
+          @Override
+          public ChangeFeed of(String dataset) {
+            return since -> CompletableFuture.failedFuture(new IllegalStateException(dataset));
+          }
+        });
+
+    assertThat(feed.of("other").changesSince(start)).isCompletedExceptionally();
+  }
 }

@@ -88,6 +88,9 @@ public final class Engine implements AutoCloseable {
   /** Those whose own setting explains why the policy does not pool them, and so may overrule it. */
   private final Set<String> unpooledHere = new HashSet<>();
 
+  /** Whether any backend may be pooled. Guarded by this engine's lock. */
+  private boolean mayPool = true;
+
   private volatile @Nullable Pool pool;
   private volatile Scheduler sendTimers;
   private volatile boolean closed;
@@ -249,11 +252,11 @@ public final class Engine implements AutoCloseable {
     for (Backend backend : next.values()) {
       longestNanos = Math.max(longestNanos, backend.settings.deadlineNanos());
       Share share = policy.allocation().shares().get(backend.name());
-      if (!backend.settings.pooled()) {
+      if (!wantsPool(backend)) {
         unpooledHere.add(backend.name());
       }
       boolean vetoed = share != null && !share.pooled() && !unpooledHere.contains(backend.name());
-      boolean pooled = backend.settings.pooled() && !vetoed;
+      boolean pooled = wantsPool(backend) && !vetoed;
       backend.pooled.poolThrough(pooled ? current : null);
       backend.packer.describe(
           backend.settings.feed() != null || backend.settings.hasLongerBound(),
@@ -269,8 +272,18 @@ public final class Engine implements AutoCloseable {
     if (current != null) {
       current.setBackends(
           listed.stream().map(it -> it.pooled).toList(),
-          next.values().stream().filter(it -> it.settings.pooled()).map(it -> it.pooled).toList());
+          next.values().stream().filter(this::wantsPool).map(it -> it.pooled).toList());
     }
+  }
+
+  private boolean wantsPool(Backend backend) {
+    return mayPool && backend.settings.pooled();
+  }
+
+  /** With false, keeps every backend's keys and values on this server, whatever its settings. */
+  public synchronized void allowPooling(boolean allowed) {
+    mayPool = allowed;
+    publish(backends);
   }
 
   public @Nullable Backend backend(String name) {

@@ -59,6 +59,7 @@ final class FleetServer {
             CacheMemory.open(options.sharedMemory(), owner, storeBytes, disk.indexBytes() > 0));
     engine = newEngine.apply(memory.store(), disk);
     engine.setPageKinds(fleet.pages());
+    engine.allowPooling(fleet.pool());
     membership.identify(node.network());
     BackendOpener opener = node.own(new BackendOpener(engine.scheduler()));
     RelayedFeeds relays = fleet.relays().isEmpty() ? null : new RelayedFeeds(node, opener);
@@ -100,6 +101,7 @@ final class FleetServer {
 
   /** Puts an edit of the file in force. Backends that an app has added are left as they are. */
   void apply(Fleet fleet) {
+    engine.allowPooling(fleet.pool());
     backends.match(OpenBackends.plan(node, fleet));
     for (BackendConfig config : fleet.backends().values()) {
       Backend backend = engine.backend(config.name());

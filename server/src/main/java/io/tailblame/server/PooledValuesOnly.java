@@ -2,6 +2,7 @@ package io.tailblame.server;
 
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.ForwardingFeed;
 import io.tailblame.source.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A feed that leaves out the values that its changes carry, while its backend has {@code pool:
  * false}.
  */
-record PooledValuesOnly(ChangeFeed inner, BooleanSupplier pooled) implements ChangeFeed {
+record PooledValuesOnly(ChangeFeed inner, BooleanSupplier pooled) implements ForwardingFeed {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     return ChangeFeed.askThen(
@@ -20,17 +21,7 @@ record PooledValuesOnly(ChangeFeed inner, BooleanSupplier pooled) implements Cha
   }
 
   @Override
-  public ChangeFeed of(String dataset) {
-    return new PooledValuesOnly(inner.of(dataset), pooled);
-  }
-
-  @Override
-  public boolean disowns(Position position) {
-    return inner.disowns(position);
-  }
-
-  @Override
-  public boolean needsItsSource() {
-    return inner.needsItsSource();
+  public ChangeFeed rewrap(ChangeFeed other) {
+    return new PooledValuesOnly(other, pooled);
   }
 }

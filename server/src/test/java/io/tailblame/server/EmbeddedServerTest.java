@@ -19,8 +19,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +135,52 @@ class EmbeddedServerTest {
 
     try (Page page = cache.openPage("product")) {
       assertThat(page.getPart(hung, "17").join().isLeftOut()).isTrue();
+    }
+  }
+
+  /** Returns two apps' backends once they pool. Each loads its app's name, or throws for "bad". */
+  private List<BackendCache<String>> twoAppsThatPool() throws IOException {
+    ShelfType.shelf(directory + "a");
+    write(backend("a"));
+    Running controller = start(new ControllerCommand(), "controller", "--http=0");
+    write(backend("a") + "controllers: [%s]\n".formatted(controller.address()));
+    List<BackendCache<String>> apps = Stream.of("first", "second").map(this::openApp).toList();
+    eventually(() -> loadersOfNewKeys(apps.get(0)).contains("second"));
+    controller.close(); // No policy may stand in for the file.
+    return apps;
+  }
+
+  private BackendCache<String> openApp(String name) {
+    return running
+        .own(EmbeddedServer.builder(file(), name).open())
+        .cache()
+        .backend("own", Codec.utf8())
+        .version("1")
+        .deadline(Duration.ofMillis(1500))
+        .build(key -> key.startsWith("bad") ? "" + Long.parseLong(key) : name);
+  }
+
+  private static Set<String> loadersOfNewKeys(BackendCache<String> own) {
+    return Set.copyOf(
+        own.getAll(Stream.generate(() -> "k" + UUID.randomUUID()).limit(40).toList()).values());
+  }
+
+  @Test
+  void turningPoolingOffInTheFileKeepsTheAppsOwnValuesOnTheirServer() throws Exception {
+    BackendCache<String> first = twoAppsThatPool().get(0);
+
+    Files.writeString(file(), Files.readString(file()) + "pool: false\n");
+
+    eventually(() -> loadersOfNewKeys(first).equals(Set.of("first")));
+  }
+
+  @Test
+  void aLoadersExceptionIsTheCauseWhicheverServerIsTheKeysHome() throws Exception {
+    BackendCache<String> first = twoAppsThatPool().get(0);
+
+    for (int i = 0; i < 90; i++) {
+      String key = "bad " + i;
+      assertThatThrownBy(() -> first.get(key)).hasCauseInstanceOf(NumberFormatException.class);
     }
   }
 

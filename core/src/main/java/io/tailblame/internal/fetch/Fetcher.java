@@ -40,6 +40,7 @@ public final class Fetcher {
   final KeyHomes homes;
   final Clock clock;
   final boolean hasFallback;
+  final boolean failsWithCauses;
 
   final SentFetches sent;
 
@@ -67,6 +68,7 @@ public final class Fetcher {
       long seed) {
     this.source = source;
     this.hasFallback = source.hasFallback();
+    this.failsWithCauses = source.failsWithCauses();
     this.limits = limits;
     this.freshness = freshness;
     this.homes = homes;

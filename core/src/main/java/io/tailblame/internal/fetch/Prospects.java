@@ -34,6 +34,11 @@ public final class Prospects {
     return !fetcher.health().isAiling(nowNanos) || fetcher.hasFallback;
   }
 
+  /** See {@link io.tailblame.source.Source#failsWithCauses}. */
+  public boolean failsWithCauses() {
+    return fetcher.failsWithCauses;
+  }
+
   /** Returns whether the key has a fetch in flight whose value would be new enough. */
   public boolean isFetchingFor(Waiter waiter) {
     synchronized (fetcher) {

@@ -181,7 +181,8 @@ final class Route implements Setback.Listener {
       }
       case FAILED -> {
         Failure error = requireNonNull(search.firstError);
-        if (!retry(Retry.here(search), nowNanos, dispatch)) {
+        Retry retry = Retry.here(search);
+        if (!retry(retry, nowNanos, dispatch) && !retryForCause(retry, error, dispatch)) {
           dispatch.fail(search, error);
         }
       }
@@ -229,6 +230,21 @@ final class Route implements Setback.Listener {
     }
     lookup.retried = true;
     lookup.bypassed();
+    return true;
+  }
+
+  /** The caller needs its loader's exception, so this retry takes no ticket. */
+  private static boolean retryForCause(Retry retry, Failure error, Dispatch dispatch) {
+    Search lookup = retry.lookup;
+    if (error.kind() != Failure.Kind.BACKEND
+        || !lookup.pooled.fetcher().prospects().failsWithCauses()
+        || lookup.cameBy() != Leg.START
+        || lookup.isRetry()
+        || lookup.retried) {
+      return false;
+    }
+    lookup.retried = true;
+    dispatch.later(() -> retry.start(dispatch));
     return true;
   }
 }
