@@ -15,6 +15,7 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.time.Tasks;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -26,6 +27,8 @@ import org.springframework.beans.factory.SmartInitializingSingleton;
 public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
   private static final int EVENT_LOOPS = 2;
 
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final Engine engine;
   private final Network network;
   private final FleetMember member;
   private final @Nullable FeedClient relays;
@@ -37,6 +40,7 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
             addresses(properties.controllers()),
             properties.stateDirectory(),
             cell(properties.cell(), requireNonNullElse(properties.zone(), "").strip()));
+    this.engine = engine;
     List<Address> relayAddresses = addresses(properties.relays());
     network = new Network(security(properties), EVENT_LOOPS);
     try {
@@ -102,9 +106,19 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
     return texts.stream().map(Address::parse).toList();
   }
 
+  void handOver() {
+    Tasks.runOnOwnThread(member::handOver);
+  }
+
+  boolean isOf(Engine other) {
+    return engine == other;
+  }
+
   @Override
   public void close() {
-    Tasks.runOnOwnThread(this::leave);
+    if (!closed.getAndSet(true)) {
+      Tasks.runOnOwnThread(this::leave);
+    }
   }
 
   private void leave() {

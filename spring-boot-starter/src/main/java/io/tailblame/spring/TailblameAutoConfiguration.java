@@ -73,7 +73,10 @@ public class TailblameAutoConfiguration {
     return properties.pages().stream().map(Kind::toKind).toList();
   }
 
-  @Bean
+  /**
+   * Spring destroys it before the app's beans, so it only hands over then: see {@link FleetExit}.
+   */
+  @Bean(destroyMethod = "handOver")
   @ConditionalOnProperty("tailblame.name")
   @ConditionalOnMissingBean(type = "io.tailblame.server.EmbeddedServer")
   Fleet tailblameFleet(Tailblame cache, TailblameProperties properties, ServerMemory memory) {
@@ -84,6 +87,11 @@ public class TailblameAutoConfiguration {
                 requireNonNull(properties.name()),
                 properties,
                 memory.policyFile()));
+  }
+
+  @Bean
+  static FleetExit tailblameFleetExit() {
+    return new FleetExit();
   }
 
   @Bean

@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
@@ -89,6 +91,55 @@ class StopOrderTest {
               });
 
       assertThat(polledWhileLeaving.join()).isTrue();
+    }
+  }
+
+  @Test
+  void whatABeanInvalidatesAsItIsDestroyedReachesThePeers() throws InterruptedException {
+    try (Network peers = new Network(FLEET, 1);
+        Tailblame peer = Tailblame.builder().capacityBytes(16 << 20).build();
+        FleetMember member =
+            FleetMember.join(
+                peer.engine(),
+                peers,
+                FleetSettings.of("b", List.of())
+                    .withCell(CellSettings.of("", Address.loopback(0))))) {
+      AtomicReference<String> row = new AtomicReference<>("old");
+      BackendCache<String> read = Editor.addPrices(peer, row);
+      assertThat(read.get("1")).contains("old");
+
+      app.withPropertyValues(
+              "tailblame.fleet-name=test",
+              "tailblame.cell.listen=127.0.0.1:0",
+              "tailblame.cell.seeds=" + member.cell().advertised())
+          .withUserConfiguration(Editor.class)
+          .run(context -> row.set("new"));
+
+      for (int tries = 0; tries < 300 && read.get("1").orElse("").equals("old"); tries++) {
+        Thread.sleep(100);
+      }
+      assertThat(read.get("1")).contains("new");
+    }
+  }
+
+  static class Editor implements DisposableBean {
+    private final BackendCache<String> prices;
+
+    Editor(Tailblame cache) {
+      prices = addPrices(cache, new AtomicReference<>("new"));
+    }
+
+    static BackendCache<String> addPrices(Tailblame cache, AtomicReference<String> row) {
+      return cache
+          .backend("prices", Codec.utf8())
+          .deadline(Duration.ofSeconds(1))
+          .maxStaleness(Duration.ofHours(1))
+          .build(key -> row.get());
+    }
+
+    @Override
+    public void destroy() {
+      prices.invalidate("1");
     }
   }
 
