@@ -183,23 +183,29 @@ final class ControlLink implements AutoCloseable {
     }
   }
 
-  /** Controllers that only observe have no leader and may differ, so it keeps to one of them. */
+  /**
+   * Every controller's contacts are dialled, since a zone may reach only a standby. But only one
+   * says how zones are cut into cells: the leader, or else the last that did.
+   */
   private void followMap(Directive directive) {
     FleetMap map = directive.map();
+    if (cell == null || map == null) {
+      return;
+    }
     long nowNanos = Clock.SYSTEM.nanos();
-    boolean followed =
-        directive.leads() > 0
-            || mapper == null
-            || mapper.equals(directive.controller())
-            || nowNanos - mappedNanos > MAPPER_SILENT_NANOS;
-    if (cell != null && map != null && followed) {
+    if (directive.leads() > 0
+        || mapper == null
+        || mapper.equals(directive.controller())
+        || nowNanos - mappedNanos > MAPPER_SILENT_NANOS) {
       mapper = directive.controller();
       mappedNanos = nowNanos;
       cell.follow(map);
-      map.cells().stream()
-          .filter(other -> other.servers() > 0)
-          .forEach(other -> other.contacts().forEach(this::noteHeard));
+    } else {
+      cell.dialContactsOn(map);
     }
+    map.cells().stream()
+        .filter(other -> other.servers() > 0)
+        .forEach(other -> other.contacts().forEach(this::noteHeard));
   }
 
   private void noteHeard(ServerId server) {

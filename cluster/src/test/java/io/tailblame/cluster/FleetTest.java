@@ -286,6 +286,24 @@ class FleetTest {
   }
 
   @Test
+  void aZoneThatReachesOnlyTheStandbyFindsTheOtherZones() {
+    ControllerNode leader = controller("c", 0.5);
+    ControllerNode standby = controller("d", 0.5);
+    List<Address> both = List.of(leader.address(), standby.address());
+    Server p = new Server("p", both, EAST.inZone("1a"));
+    Server q = new Server("q", both, EAST.inZone("1a"));
+    Await.until(
+        "one leads",
+        () -> leader.status().role() == Role.LEADING && standby.status().role() == Role.STANDBY);
+
+    Server r = new Server("r", List.of(standby.address()), EAST.inZone("1b"));
+
+    Await.until(
+        "the zones meet", () -> p.member.cell().reaches("r") && q.member.cell().reaches("r"));
+    assertThat(r.member.controllers()).containsExactly("d");
+  }
+
+  @Test
   void cellsFindEachOtherByTheirSeedsWithNoController() {
     Server p = new Server("p", List.of(), EAST.inZone("1a"));
     Map<String, List<Address>> seeds = Map.of("east@1a", List.of(p.member.cell().advertised()));

@@ -136,27 +136,32 @@ final class CellPlan {
     return all.subList(0, Math.min(all.size(), Roster.MAX_CELL_LISTED));
   }
 
-  /** Returns a server's map, or null if it does not pool. */
-  @Nullable FleetMap mapFor(ServerId server) {
+  /**
+   * Returns a server's map, or null if it does not pool. If the other cells do not fit in one map,
+   * each turn names the next of them.
+   */
+  @Nullable FleetMap mapFor(ServerId server, long turn) {
     Seat seat = seats.get(server.name());
     if (seat == null) {
       return null;
     }
-    int first = seat.cell - seat.cell % FleetMap.MAX_CELLS;
-    List<Planned> group = cells.subList(first, Math.min(cells.size(), first + FleetMap.MAX_CELLS));
     Planned own = cells.get(seat.cell);
     List<Listing> listings = new ArrayList<>();
     listings.add(new Listing(own.name, own.servers.size(), List.of()));
-    for (Planned other : group) {
-      if (!other.name.equals(own.name)) {
-        listings.add(
-            new Listing(other.name, other.servers.size(), contacts(other, seat, group.size() - 1)));
-      }
+    int others = cells.size() - 1 + silent.size();
+    int room = Math.min(others, FleetMap.MAX_CELLS - 1);
+    long first = room < others ? seat.cell + turn * room : 0;
+    for (int nth = 0; nth < room; nth++) {
+      int other = (int) ((first + nth) % others);
+      int index = other < seat.cell ? other : other + 1;
+      boolean isHeard = index < cells.size();
+      Planned cell = isHeard ? cells.get(index) : silent.get(index - cells.size());
+      listings.add(
+          new Listing(
+              cell.name,
+              isHeard ? cell.servers.size() : 0,
+              contacts(cell, seat, cells.size() - 1)));
     }
-    silent.stream()
-        .limit(FleetMap.MAX_CELLS - group.size())
-        .forEach(
-            other -> listings.add(new Listing(other.name, 0, contacts(other, seat, group.size()))));
     return new FleetMap(own.parts, listings);
   }
 

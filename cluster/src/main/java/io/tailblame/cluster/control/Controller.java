@@ -64,6 +64,10 @@ public final class Controller {
   private boolean wasLed;
   private long inheritedSteps;
   private long rounds;
+
+  /** How many times it has sent every server a map. */
+  private long maps;
+
   private long roundNanos;
   private @Nullable Address http;
   private Status status;
@@ -259,6 +263,7 @@ public final class Controller {
             .map(Roster.Entry::id)
             .orElse(null);
     CellPlan cells = listCells ? planCells(nowNanos) : CellPlan.EMPTY;
+    maps += listCells ? 1 : 0;
     for (Roster.Entry entry : roster.all()) {
       Learned learned =
           entry.id().equals(keeper)
@@ -302,7 +307,7 @@ public final class Controller {
             learned,
             wantsLearned,
             cells.cellOf(server),
-            role == Role.LEADING || role == Role.OBSERVING ? cells.mapFor(server) : null,
+            role == Role.LISTENING ? null : cells.mapFor(server, maps),
             role == Role.LEADING ? http : null,
             informed,
             role == Role.LEADING ? status.decision().grants() : Map.of(),

@@ -12,7 +12,7 @@ import java.util.List;
  * @param cells the server's own cell, which has no contacts, and then the others
  */
 public record FleetMap(int parts, List<Listing> cells) {
-  /** The most cells that fetch as one. It bounds a server's links. */
+  /** The most cells in one map. A larger fleet's are named in turn. */
   public static final int MAX_CELLS = 32;
 
   static final int MAX_CONTACTS = 4;

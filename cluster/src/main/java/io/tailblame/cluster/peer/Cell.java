@@ -218,6 +218,20 @@ public final class Cell implements AutoCloseable {
   private synchronized void followIfLost(FleetMap peers) {
     if (map == null) {
       follow(peers);
+    } else {
+      dialContactsOn(peers);
+    }
+  }
+
+  /** Dials the other cells that a map names, and leaves this server's own cell as it is. */
+  public void dialContactsOn(FleetMap other) {
+    for (FleetMap.Listing cell : other.cells()) {
+      for (ServerId contact : cell.contacts()) {
+        Address address = contact.peerAddress();
+        if (address != null) {
+          membership.hearOf(contact.name(), contact.cell(), address);
+        }
+      }
     }
   }
 
@@ -434,15 +448,10 @@ public final class Cell implements AutoCloseable {
       }
     }
 
-    /** A full map means that the controllers are keeping this server to a group of cells. */
     private void hearOfContact(ByteBuf contact) {
       String name = Wire.readText(contact);
       Address address = Wire.readAddress(contact);
-      String itsCell = Wire.readText(contact);
-      FleetMap known = map;
-      if (known == null || known.cells().size() < FleetMap.MAX_CELLS) {
-        membership.hearOf(name, itsCell, address);
-      }
+      membership.hearOf(name, Wire.readText(contact), address);
     }
 
     private void introduce(String name, Address address, PeerLink to) {

@@ -40,23 +40,37 @@ class CellPlanTest {
           .contains(server)
           .hasSizeBetween(13, 90)
           .allMatch(peer -> peer.cell().equals(server.cell()));
-      assertThat(contacts(plan.mapFor(server))).hasSizeBetween(4, 62);
+      assertThat(contacts(plan.mapFor(server, 0))).hasSizeBetween(4, 62);
     }
     Map<ServerId, Long> visitors =
         fleet.stream()
-            .flatMap(server -> contacts(plan.mapFor(server)).stream())
+            .flatMap(server -> contacts(plan.mapFor(server, 0)).stream())
             .collect(groupingBy(contact -> contact, counting()));
     assertThat(visitors.values()).hasSize(servers).allMatch(count -> count <= 2 * 62);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {32, 33, 63})
+  void twoMapsNameEveryCellThoughOneCannot(int cells) {
+    List<ServerId> fleet = inZones(cells, cells);
+    CellPlan plan = CellPlan.EMPTY.next(fleet, 0);
+    for (ServerId server : fleet) {
+      List<FleetMap> maps = List.of(plan.mapFor(server, 7), plan.mapFor(server, 8));
+      assertThat(maps).allMatch(map -> map.cells().size() <= FleetMap.MAX_CELLS);
+      assertThat(maps.stream().flatMap(map -> contacts(map).stream()).distinct())
+          .hasSize(cells - 1)
+          .doesNotContain(server);
+    }
   }
 
   @Test
   void aDeployOfAZoneThatWasJustCutDoesNotJoinItAgain() {
     ServerId server = inZones(1, 1).get(0);
     CellPlan cut = CellPlan.EMPTY.next(inZones(65, 1), 0);
-    assertThat(CellPlan.EMPTY.next(inZones(64, 1), 0).mapFor(server).parts()).isOne();
-    assertThat(cut.mapFor(server).parts()).isEqualTo(2);
-    assertThat(cut.next(inZones(40, 1), 0).mapFor(server).parts()).isEqualTo(2);
-    assertThat(cut.next(inZones(30, 1), 0).mapFor(server).parts()).isOne();
+    assertThat(CellPlan.EMPTY.next(inZones(64, 1), 0).mapFor(server, 0).parts()).isOne();
+    assertThat(cut.mapFor(server, 0).parts()).isEqualTo(2);
+    assertThat(cut.next(inZones(40, 1), 0).mapFor(server, 0).parts()).isEqualTo(2);
+    assertThat(cut.next(inZones(30, 1), 0).mapFor(server, 0).parts()).isOne();
   }
 
   @Test
@@ -73,7 +87,7 @@ class CellPlanTest {
     List<ServerId> all = inZones(3, 2);
     CellPlan lost = CellPlan.EMPTY.next(all.subList(0, 2), 0).next(all.subList(0, 1), 1);
     CellPlan joined = lost.next(List.of(all.get(0), all.get(2)), SECONDS.toNanos(seconds));
-    return joined.mapFor(all.get(2)).cells().stream().map(Listing::servers).toList();
+    return joined.mapFor(all.get(2), 0).cells().stream().map(Listing::servers).toList();
   }
 
   @Test
