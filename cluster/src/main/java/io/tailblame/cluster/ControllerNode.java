@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.cluster.ask.Answers;
 import io.tailblame.cluster.ask.Asker;
 import io.tailblame.cluster.ask.GoalNotice;
 import io.tailblame.cluster.ask.QuestionFrames;
+import io.tailblame.cluster.ask.Unlinked;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerId;
@@ -50,6 +52,7 @@ public final class ControllerNode implements AutoCloseable {
   private final Map<ServerId, Arrival> arrivals = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Asker asker = new Asker();
+  private final Unlinked unlinked = new Unlinked();
   private final Listener listener;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -91,6 +94,11 @@ public final class ControllerNode implements AutoCloseable {
     return asker;
   }
 
+  /** See {@link Unlinked#servers}. Even an event loop may call this. */
+  public Map<String, Answers.Silence> unlinked() {
+    return unlinked.servers();
+  }
+
   /** Says where this controller serves HTTP, so that the others can link to it while it leads. */
   public void advertise(Address http) {
     synchronized (controller) {
@@ -112,6 +120,7 @@ public final class ControllerNode implements AutoCloseable {
       controller.tick(Clock.SYSTEM.nanos());
       status = controller.status();
     }
+    unlinked.forgetOld(Clock.SYSTEM.nanos());
     log(before, status);
   }
 
@@ -166,10 +175,16 @@ public final class ControllerNode implements AutoCloseable {
         return;
       }
       Report report = ControlCodec.readReport(frame);
+      unlinked.reported(report.server(), Clock.SYSTEM.nanos());
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),
           (one, other) -> one.report().sequence() > other.report().sequence() ? one : other);
+    }
+
+    @Override
+    public void turnedAway(String name) {
+      unlinked.refused(name, Clock.SYSTEM.nanos());
     }
 
     @Override

@@ -26,6 +26,7 @@ final class LeaderSearch {
   private final PrintWriter complaints;
   private final Iterator<Address> addresses;
   private final Deque<InetAddress> machines = new ArrayDeque<>();
+  private final List<Address> mismatched = new ArrayList<>();
   private @Nullable Address address;
   private @Nullable InetAddress answered;
 
@@ -86,7 +87,15 @@ final class LeaderSearch {
     }
   }
 
+  /** Returns the processes so far that run with another name, secret or TLS than the file's. */
+  List<Address> mismatched() {
+    return List.copyOf(mismatched);
+  }
+
   private void complain(Address at, IOException failure) {
+    if (failure.getCause() instanceof StatusClient.Mismatch) {
+      mismatched.add(at);
+    }
     complaints.println("tailblame: no status from " + at + ": " + failure.getMessage());
   }
 }

@@ -50,18 +50,33 @@ abstract class QuestionCommand implements Callable<Integer> {
           file + " lists no controllers, and this command asks the servers through a controller");
     }
     LeaderSearch search = new LeaderSearch(fleet, http, spec.commandLine().getErr());
+    Finding finding = find(search, controller -> ask(fleet, controller, request));
+    if (finding == null) {
+      return 1;
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    out.print(json ? Json.write(finding) : finding.describe());
+    out.flush();
+    return finding.succeeded() ? 0 : 1;
+  }
+
+  /** Puts the question to one controller, and gives null if that does not answer. */
+  @FunctionalInterface
+  interface Asking {
+    @Nullable Finding through(LeaderSearch.Found controller);
+  }
+
+  /** Returns the first answer, which is the leader's if that answers. */
+  @Nullable Finding find(LeaderSearch search, Asking asking) {
     for (var found = search.find(); !found.isEmpty(); found = search.find()) {
       for (LeaderSearch.Found controller : found) {
-        Finding finding = ask(fleet, controller, request);
+        Finding finding = asking.through(controller);
         if (finding != null) {
-          PrintWriter out = spec.commandLine().getOut();
-          out.print(json ? Json.write(finding) : finding.describe());
-          out.flush();
-          return finding.succeeded() ? 0 : 1;
+          return finding;
         }
       }
     }
-    return 1;
+    return null;
   }
 
   private @Nullable Finding ask(Fleet fleet, LeaderSearch.Found process, Request request) {

@@ -34,6 +34,7 @@ import io.netty.util.concurrent.Promise;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
+import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Json;
 import io.tailblame.server.status.Status;
 import java.io.IOException;
@@ -60,6 +61,15 @@ public final class StatusClient {
   private static final String WRONG_PORT =
       "that is not a tailblame process's --http port, which on a controller is its own port + 1";
   private static final String NO_ANSWER = WRONG_PORT + ", or it and this file disagree on tls";
+
+  /** A process is running there, but its settings are not those of the file. */
+  static final class Mismatch extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Mismatch(String message) {
+      super(message);
+    }
+  }
 
   private final Fleet fleet;
 
@@ -144,6 +154,7 @@ public final class StatusClient {
   private FullHttpRequest request(Address address, HttpMethod method, String path) {
     FullHttpRequest request = new DefaultFullHttpRequest(HTTP_1_1, method, path);
     request.headers().set(HttpHeaderNames.HOST, address.toString());
+    request.headers().set(HttpPort.FLEET_HEADER, HttpPort.fleetHeaderOf(fleet.security()));
     if (fleet.secret() != null) {
       String credentials =
           Base64.getEncoder().encodeToString((":" + fleet.secret()).getBytes(UTF_8));
@@ -187,7 +198,10 @@ public final class StatusClient {
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response)
         throws IOException {
       if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
-        throw new IOException("its secret is not the one in this file");
+        throw new Mismatch("its secret is not the one in this file");
+      }
+      if (response.status().equals(HttpResponseStatus.CONFLICT)) {
+        throw new Mismatch("its fleet's name is not the one in this file");
       }
       if (request.method().equals(HttpMethod.POST)
           && response.status().equals(HttpResponseStatus.BAD_REQUEST)) {
@@ -216,7 +230,7 @@ public final class StatusClient {
       Throwable inner = cause instanceof DecoderException ? cause.getCause() : null;
       status.tryFailure(
           inner instanceof NotSslRecordException
-              ? new IOException(NO_ANSWER)
+              ? new Mismatch(NO_ANSWER)
               : requireNonNullElse(inner, cause));
     }
   }

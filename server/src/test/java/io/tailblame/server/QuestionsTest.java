@@ -47,6 +47,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
@@ -134,6 +136,86 @@ class QuestionsTest {
             "1 of 3 servers heard",
             "No word from old: an older release",
             "No word from hung: no answer in 3 s");
+  }
+
+  @Test
+  void aDropFailsWhileAServerWithNoPeersIsAway() throws Exception {
+    startFleet("pool: false\n");
+    sidecar("one", "");
+    Running two = start(new ServerCommand(), "fleet.yaml", "two", "");
+    awaitServers(2);
+    two.close();
+    awaitServers(1);
+
+    Run drop = run("drop", "a:1");
+
+    assertThat(drop.code()).isOne();
+    assertThat(drop.text()).contains("1 of 2 servers heard", "No word from two: stopped");
+    sidecar("two", "");
+    awaitServers(2);
+    assertThat(run("drop", "a:1").code()).isZero();
+  }
+
+  @Test
+  void aDropFailsWhileAServerRunsUnderTheFleetsOldName() throws Exception {
+    startFleet("fleet: new\n");
+    sidecar("one", "");
+    awaitServers(1);
+    write("fleet: old\n", "old.yaml");
+    start(new ServerCommand(), "old.yaml", "two", "");
+
+    eventually(() -> run("drop", "a:1").text().contains("No word from two: running, but with"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "slow", "drop a:1"})
+  void aCommandIsRefusedByAControllerOfAnotherFleet(String command) throws Exception {
+    startFleet("fleet: staging\n");
+    sidecar("one", "");
+    awaitServers(1);
+    Path production = directory.resolve("production.yaml");
+    write("fleet: production\n", "production.yaml");
+
+    Run refused =
+        runWith(List.of(production.toString(), "--http=" + controller.http()), command.split(" "));
+
+    assertThat(refused.code()).isOne();
+    assertThat(refused.text())
+        .contains("name is not the one in this file")
+        .doesNotContain("1 of 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shop", "other"})
+  void aDropGoesThroughEveryControllerThatLeadsOrFails(String secondName) throws Exception {
+    startFleet("fleet: shop\n");
+    sidecar("one", "");
+    awaitServers(1);
+    int firstPort = controller.http().port();
+    controller = null;
+    startFleet("fleet: " + secondName + "\n");
+    sidecar("two", "");
+    awaitServers(1);
+    eventually(() -> run("status", "--json").json().at("/role").asText().equals("LEADING"));
+    RawClient two = sidecar("three", "");
+    awaitServers(2);
+    String listed =
+        "controllers: [%d, %d]\n".formatted(firstPort - 1, controller.http().port() - 1);
+    controller = null;
+    write("fleet: shop\n" + listed, "both.yaml");
+    a.putUnannounced(Key.of("1"), "old".getBytes(UTF_8));
+    eventually(() -> "old".equals(get(two, "a:1")));
+    a.putUnannounced(Key.of("1"), "new".getBytes(UTF_8));
+
+    Run drop = runWith(List.of(directory.resolve("both.yaml").toString()), "drop", "a:1");
+
+    if (secondName.equals("shop")) {
+      assertThat(drop).isEqualTo(new Run(0, "2 of 2 servers heard the drop in a.\n"));
+      eventually(() -> "new".equals(get(two, "a:1")));
+    } else {
+      assertThat(drop.code()).isOne();
+      assertThat(drop.text()).contains("1 of 1 servers heard", "The drop did not go through");
+    }
   }
 
   @Test
@@ -512,9 +594,14 @@ class QuestionsTest {
   }
 
   private Run run(String... arguments) {
+    return runWith(
+        List.of(directory.resolve("fleet.yaml").toString(), "--http=" + controller.http()),
+        arguments);
+  }
+
+  private static Run runWith(List<String> target, String... arguments) {
     List<String> all = new ArrayList<>(List.of(arguments));
-    all.addAll(
-        1, List.of(directory.resolve("fleet.yaml").toString(), "--http=" + controller.http()));
+    all.addAll(1, target);
     StringWriter text = new StringWriter();
     PrintWriter out = new PrintWriter(text);
     int code =

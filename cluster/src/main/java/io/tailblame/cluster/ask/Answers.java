@@ -8,6 +8,8 @@ public record Answers<A>(Map<String, A> given, Map<String, Silence> missing) {
   public enum Silence {
     OLDER_RELEASE,
     NO_LINK,
-    TIMED_OUT
+    TIMED_OUT,
+    AWAY_WITH_NO_PEERS,
+    REFUSED
   }
 }

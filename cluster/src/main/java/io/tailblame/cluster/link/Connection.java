@@ -247,6 +247,13 @@ final class Connection extends ByteToMessageDecoder implements Link {
     if (opened && !broken && !(cause instanceof IOException)) {
       LOG.warn("Closing the {} link with {}", protocol.name(), remoteName(), cause);
     }
+    if (!opened
+        && !broken
+        && !dialling
+        && !remoteName().isEmpty()
+        && !(cause instanceof IOException)) {
+      handler.turnedAway(remoteName());
+    }
     broken = true;
     fail(reasonFor(cause));
   }

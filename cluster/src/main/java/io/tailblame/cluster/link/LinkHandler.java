@@ -14,6 +14,9 @@ public interface LinkHandler {
   /** Takes a frame, which is valid only during this call. Throwing closes the link. */
   void received(Link link, ByteBuf frame);
 
+  /** A listener has refused a dialler, which gave this name and need not have proved it. */
+  default void turnedAway(String name) {}
+
   /** An opened link has closed. */
   default void closed(Link link) {}
 }

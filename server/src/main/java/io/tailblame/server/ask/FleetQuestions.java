@@ -44,12 +44,18 @@ public final class FleetQuestions {
   private static final int CANDIDATES_A_ROW = 3;
 
   private final Asker asker;
+  private final Supplier<Map<String, Answers.Silence>> unlinked;
   private final Supplier<Status> status;
   private final Supplier<Sizing> sizing;
 
-  public FleetQuestions(Asker asker, Supplier<Status> status, Supplier<Sizing> sizing) {
+  public FleetQuestions(
+      Asker asker,
+      Supplier<Map<String, Answers.Silence>> unlinked,
+      Supplier<Status> status,
+      Supplier<Sizing> sizing) {
     this.sizing = sizing;
     this.asker = asker;
+    this.unlinked = unlinked;
     this.status = status;
   }
 
@@ -101,7 +107,7 @@ public final class FleetQuestions {
             done -> {
               Map<String, DropFinding.Outcome> outcomes = new TreeMap<>();
               drops.forEach((backend, drop) -> outcomes.put(backend, drop.join()));
-              return new DropFinding(outcomes);
+              return new DropFinding(outcomes, List.of());
             });
   }
 
@@ -110,7 +116,10 @@ public final class FleetQuestions {
    * older releases too. Only the servers that it cannot vouch for are then told themselves.
    */
   private CompletableFuture<DropFinding.Outcome> drop(DropQuestion question) {
+    Map<String, Answers.Silence> away = unlinked.get();
     Set<String> known = servers();
+    away.keySet().removeAll(known);
+    known.addAll(away.keySet());
     List<String> first =
         status.get().servers().stream()
             .sorted(comparingLong(Status.Server::ageNanos))
@@ -129,7 +138,7 @@ public final class FleetQuestions {
                   .forEach(it -> it.ifPresent(drop -> drop.heardBy().forEach(rest::remove)));
               return asker
                   .ask(question, rest)
-                  .thenApply(two -> DropFinding.outcome(question, known, List.of(one, two)));
+                  .thenApply(two -> DropFinding.outcome(question, known, away, List.of(one, two)));
             });
   }
 

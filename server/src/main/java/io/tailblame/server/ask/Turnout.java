@@ -6,6 +6,7 @@ import io.tailblame.cluster.ask.Answers;
 import io.tailblame.server.status.Text;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Which servers a finding rests on.
@@ -17,6 +18,13 @@ public record Turnout(int answered, Map<String, Answers.Silence> missing) {
 
   static Turnout of(Answers<?> answers) {
     return new Turnout(answers.given().size(), answers.missing());
+  }
+
+  /** Joins what two controllers found, which may have asked the same servers. */
+  Turnout and(Turnout other) {
+    Map<String, Answers.Silence> either = new TreeMap<>(other.missing);
+    either.putAll(missing);
+    return new Turnout(Math.max(answered, other.answered), either);
   }
 
   /** Adds a line such as "2 of 3 servers answered.", and lines that name the others. */
@@ -37,6 +45,9 @@ public record Turnout(int answered, Map<String, Answers.Silence> missing) {
       case OLDER_RELEASE -> "an older release cannot answer";
       case NO_LINK -> "no link to this controller";
       case TIMED_OUT -> "no answer in 3 s";
+      case AWAY_WITH_NO_PEERS ->
+          "stopped within the hour, and with no --peer-listen nobody will tell it on its return";
+      case REFUSED -> "running, but with another fleet's name or another secret";
     };
   }
 

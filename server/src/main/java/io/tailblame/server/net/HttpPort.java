@@ -30,6 +30,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
@@ -57,6 +58,9 @@ import org.slf4j.LoggerFactory;
  * hold. When there are too many, the oldest goes, so that idle ones keep no probe out.
  */
 public final class HttpPort implements AutoCloseable {
+  /** Names the fleet that a request is meant for. A process of another fleet refuses it. */
+  public static final String FLEET_HEADER = "tailblame-fleet";
+
   private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final int MAX_CONNECTIONS = 256;
@@ -143,6 +147,10 @@ public final class HttpPort implements AutoCloseable {
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"tailblame\"");
       return refusal;
     }
+    String meant = request.headers().get(FLEET_HEADER);
+    if (meant != null && !meant.equals(fleetHeaderOf(security))) {
+      return response(HttpResponseStatus.CONFLICT, TEXT, "this process is of another fleet\n");
+    }
     if (isAction) {
       return AsciiString.contentEqualsIgnoreCase(JSON, HttpUtil.getMimeType(request))
           ? null
@@ -152,6 +160,11 @@ public final class HttpPort implements AutoCloseable {
     return page == null
         ? response(HttpResponseStatus.NOT_FOUND, TEXT, "try one of " + pages.keySet() + "\n")
         : response(HttpResponseStatus.OK, page.contentType(), page.body().get());
+  }
+
+  /** Returns the value of {@link #FLEET_HEADER} for a fleet. */
+  public static String fleetHeaderOf(Security fleet) {
+    return '"' + URLEncoder.encode(fleet.fleetName(), UTF_8) + '"';
   }
 
   private static String pathOf(HttpRequest request) {
