@@ -134,6 +134,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <reuseForks>false</reuseForks>
+          <!-- The sidecar's tests track every buffer, and a stack trace for each use would slow them. -->
+          <systemPropertyVariables>
+            <io.netty.leakDetection.targetRecords>0</io.netty.leakDetection.targetRecords>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

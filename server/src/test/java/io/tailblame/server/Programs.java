@@ -3,6 +3,7 @@ package io.tailblame.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.cluster.link.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -25,5 +26,12 @@ public final class Programs {
         "cd \"$0\" && openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem"
             + " -subj /CN=test -addext subjectAltName=IP:127.0.0.1";
     run("sh", "-c", script, directory.toString());
+  }
+
+  /** Does the same, and returns the settings that use them. */
+  public static Tls certifiedTls(Path directory) throws IOException, InterruptedException {
+    certify(directory);
+    Path certificate = directory.resolve("cert.pem");
+    return Tls.fromPem(certificate, directory.resolve("key.pem"), certificate);
   }
 }

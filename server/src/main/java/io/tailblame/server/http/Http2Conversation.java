@@ -50,7 +50,6 @@ final class Http2Conversation implements Conversation {
   /** Puts the handlers of HTTP/2 in a connection's pipeline, after a given one. */
   static Http2Conversation after(ChannelHandlerContext context, Connection connection) {
     Http2Conversation conversation = new Http2Conversation(connection);
-    connection.stayOnLoop();
     Http2FrameCodec codec =
         Http2FrameCodecBuilder.forServer()
             .initialSettings(

@@ -28,7 +28,6 @@ final class Arrivals {
     long unreadNanos =
         hasRead && queue.isTurningQuickly(nowNanos) ? 0 : sidecar.unreadNanos(socket);
     hasRead = true;
-    sidecar.placement().requested(nowNanos);
     readyNanos = Math.max(readyNanos, nowNanos - unreadNanos);
     deadlinesFromNanos = Math.max(deadlinesFromNanos, nowNanos - sidecar.lostNanos(unreadNanos));
   }

@@ -1,8 +1,10 @@
 package io.tailblame.server.sidecar;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -12,8 +14,10 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.ScheduledFuture;
 import io.tailblame.server.sidecar.Conversation.Refusal;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +47,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final ReplyBuffer out;
   private final Outbox outbox;
   private final Pages pages;
-  private final Seat seat;
+  private final Loop loop;
   private final Sender sender;
   private final Starter starter;
   private final Tenure tenure;
@@ -54,7 +58,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean ending;
 
   private boolean refusing;
-  private boolean halfClosed;
   private boolean closed;
   private int tasksUnderWay;
 
@@ -73,10 +76,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.out = new ReplyBuffer(channel.alloc(), this::willHold);
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages = new Pages(sidecar, out);
-    this.seat = new Seat(this);
-    this.sender = new Sender(this, seat, outbox);
-    this.starter = new Starter(this, seat, outbox, sender);
-    this.tenure = new Tenure(this, seat);
+    this.loop = sidecar.loopOf(channel);
+    this.sender = new Sender(this, loop, outbox);
+    this.starter = new Starter(this, loop, outbox, sender);
+    this.tenure = new Tenure(this);
     this.conversation = protocol.apply(this);
   }
 
@@ -95,8 +98,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void start() {
     channel.pipeline().addLast(this);
     tenure.apply();
-    // Netty tells no handler of a channel that closes between two loops.
-    channel.closeFuture().addListener(done -> seat.execute(this::onClosed));
+    channel.closeFuture().addListener(done -> execute(this::onClosed));
     if (channel.pipeline().get(SslHandler.class) == null) {
       tenure.begin();
     }
@@ -126,11 +128,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Changes its protocol, before it has been given any input. */
   public void switchTo(Conversation other) {
     conversation = other;
-  }
-
-  /** Keeps it on its own event loop, as its streams must be. */
-  public void stayOnLoop() {
-    seat.fix();
   }
 
   /** Queues what a task writes, after the replies so far. No reply may be a waiting stream. */
@@ -178,26 +175,23 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (channel.eventLoop().inEventLoop()) {
       drop("it held the most memory when clients held too much");
     } else {
-      seat.execute(this::evict);
+      execute(this::evict);
     }
   }
 
   void drain() {
-    seat.execute(() -> tenure.drain(starter.hasReceived()));
+    execute(() -> tenure.drain(starter.hasReceived()));
   }
 
   @Override
   public void channelRegistered(ChannelHandlerContext unused) {
-    seat.arrived();
-    if (halfClosed) {
-      HalfClose.keepWritable(channel); // A move clears the socket's flags.
-    }
     guarded(pump);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext unused, Object message) {
     try {
+      loop.checkThread();
       if (isAdmitted() && !ending && conversation.receive(message)) {
         starter.received();
       }
@@ -210,7 +204,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext unused, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      halfClosed = true;
       HalfClose.keepWritable(channel);
       inputEnded();
     } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
@@ -237,6 +230,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void release() {
+    loop.checkThread();
     sender.stopTimer();
     outbox.discard();
     conversation.clear();
@@ -260,12 +254,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Hears, on any thread, that all that a reply waits for has ended. */
   void answered(Reply reply) {
-    channel.eventLoop().execute(() -> fill(reply));
+    execute(() -> fill(reply));
   }
 
   /** Hears, on any thread, that a streamed reply has more to send. */
   void progressed(Reply reply) {
-    seat.execute(
+    execute(
         () -> {
           if (!closed && reply.waiting()) {
             guarded(
@@ -296,8 +290,22 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     pump();
   }
 
+  private void execute(Runnable task) {
+    channel.eventLoop().execute(task);
+  }
+
+  /** Runs a task later, unless the connection has closed by then. */
+  void after(Duration delay, Runnable task) {
+    ScheduledFuture<?> timer =
+        channel.eventLoop().schedule(() -> guarded(task), delay.toNanos(), NANOSECONDS);
+    ChannelFutureListener cancel = done -> timer.cancel(false);
+    channel.closeFuture().addListener(cancel);
+    timer.addListener(done -> channel.closeFuture().removeListener(cancel));
+  }
+
   /** Gives a task the treatment that Netty gives a handler: a fault ends this connection alone. */
   void guarded(Runnable task) {
+    loop.checkThread();
     tasksUnderWay++;
     try {
       task.run();
@@ -319,14 +327,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void pump() {
+    loop.checkThread();
     if (closed) {
       return;
     }
     sender.sendWhatIsReady();
     starter.stopIfOver();
-    if (seat.isMisplaced() && isAtRest()) {
-      seat.move();
-    }
     starter.queueUp();
     out.rest();
     account.setBuffered(conversation.heldBytes() + outbox.heldBytes());
@@ -339,14 +345,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       closed = true;
       channel.eventLoop().schedule(this::close, refusing ? LINGER_MILLIS : 0, MILLISECONDS);
     }
-  }
-
-  private boolean isAtRest() {
-    return !starter.isQueued()
-        && !sender.isSuspended()
-        && !ending
-        && outbox.isEmpty()
-        && conversation.authenticated();
   }
 
   /** Queues its last words, and takes no more input. */

@@ -16,7 +16,7 @@ final class Sender {
   private final Connection connection;
   private final Sidecar sidecar;
   private final Channel channel;
-  private final Seat seat;
+  private final Loop loop;
   private final Outbox outbox;
 
   /** A batch is with Netty, or is waiting in the loop's {@link SendQueue}. */
@@ -25,8 +25,8 @@ final class Sender {
   /** Closes a client that takes too long over a batch, or over all the batches of one reply. */
   private @Nullable Future<?> readTimer;
 
-  Sender(Connection connection, Seat seat, Outbox outbox) {
-    this.seat = seat;
+  Sender(Connection connection, Loop loop, Outbox outbox) {
+    this.loop = loop;
     this.connection = connection;
     this.sidecar = connection.sidecar();
     this.channel = connection.channel();
@@ -41,7 +41,7 @@ final class Sender {
     while (!suspended && outbox.canSend()) {
       if (outbox.nextIsSmall()) {
         send();
-      } else if (outbox.nextIsLarge() || !seat.sendQueue().skip(this::send)) {
+      } else if (outbox.nextIsLarge() || !loop.sends().skip(this::send)) {
         awaitTurn();
       }
     }
@@ -57,7 +57,7 @@ final class Sender {
   private void awaitTurn() {
     suspended = true;
     long joinedNanos = sidecar.now();
-    seat.sendQueue().join(() -> connection.guarded(() -> resume(joinedNanos)), outbox.midReply());
+    loop.sends().join(() -> connection.guarded(() -> resume(joinedNanos)), outbox.midReply());
   }
 
   private void resume(long joinedNanos) {

@@ -1,7 +1,5 @@
 package io.tailblame.server.sidecar;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Network;
@@ -35,9 +33,7 @@ public final class Sidecar {
   private final Balancing balancing;
   private final Clients clients;
   private final ToLongFunction<Channel> sinceDataNanos;
-  private final Map<EventLoop, AdmissionQueue> queues = new ConcurrentHashMap<>();
-  private final Map<EventLoop, SendQueue> sendQueues = new ConcurrentHashMap<>();
-  private final LoopPlacement placement;
+  private final Map<EventLoop, Loop> loops = new ConcurrentHashMap<>();
   private volatile BackendTable backends;
   private volatile long fleetGoalNanos = Long.MAX_VALUE;
   private volatile long drainedNanos = NEVER;
@@ -48,19 +44,17 @@ public final class Sidecar {
       Security security,
       Limits limits,
       Balancing balancing,
-      LoopPlacement placement,
       ToLongFunction<Channel> sinceDataNanos) {
     this.engine = engine;
     this.security = security;
     this.limits = limits;
     this.balancing = balancing;
     this.clients = new Clients(limits);
-    this.placement = placement;
     this.sinceDataNanos = sinceDataNanos;
     this.backends = new BackendTable(engine.backends());
   }
 
-  /** Returns one with the usual limits, for a network's event loops. */
+  /** Returns one with the usual limits. */
   public static Sidecar of(
       Network network, Engine engine, int maxConnections, Balancing balancing) {
     return new Sidecar(
@@ -68,7 +62,6 @@ public final class Sidecar {
         network.security(),
         Limits.standard(maxConnections),
         balancing,
-        LoopPlacement.of(network, engine.scheduler().nanos()),
         Port::sinceDataNanos);
   }
 
@@ -80,31 +73,8 @@ public final class Sidecar {
     return engine.scheduler().nanos();
   }
 
-  /**
-   * A later turn goes behind the timers that are due, and then behind the tasks that they leave. So
-   * the replies of misses that have timed out do not wait for it.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
-  AdmissionQueue queueOf(EventLoop loop) {
-    return queues.computeIfAbsent(
-        loop,
-        unused ->
-            new AdmissionQueue(
-                engine.scheduler(),
-                engine.gate(),
-                loop,
-                (turn, nanos) -> loop.schedule(() -> loop.execute(turn), nanos, NANOSECONDS)));
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
-  SendQueue sendQueueOf(EventLoop loop) {
-    return sendQueues.computeIfAbsent(
-        loop,
-        unused -> new SendQueue(engine.scheduler(), turn -> loop.schedule(turn, 0, NANOSECONDS)));
-  }
-
-  public LoopPlacement placement() {
-    return placement;
+  Loop loopOf(Channel channel) {
+    return loops.computeIfAbsent(channel.eventLoop(), thread -> new Loop(thread, engine));
   }
 
   /** Returns how long the data that has just been read lay unread. It costs a system call. */

@@ -9,7 +9,7 @@ import io.tailblame.server.sidecar.Conversation.Refusal;
 final class Starter implements AdmissionQueue.Member {
   private final Connection connection;
   private final Sidecar sidecar;
-  private final Seat seat;
+  private final Loop loop;
   private final Outbox outbox;
   private final Sender sender;
   private final Arrivals arrivals;
@@ -23,10 +23,10 @@ final class Starter implements AdmissionQueue.Member {
   /** Requests are waiting for their own connection, which is no fault of the server's. */
   private boolean blocked;
 
-  Starter(Connection connection, Seat seat, Outbox outbox, Sender sender) {
+  Starter(Connection connection, Loop loop, Outbox outbox, Sender sender) {
     this.connection = connection;
     this.sidecar = connection.sidecar();
-    this.seat = seat;
+    this.loop = loop;
     this.outbox = outbox;
     this.sender = sender;
     boolean stream = connection.isStream();
@@ -38,7 +38,7 @@ final class Starter implements AdmissionQueue.Member {
   /** Notes input that may have made a request whole. */
   void received() {
     starved = false;
-    arrivals.read(seat.queue());
+    arrivals.read(loop.admissions());
   }
 
   boolean hasReceived() {
@@ -47,10 +47,6 @@ final class Starter implements AdmissionQueue.Member {
 
   boolean isStarved() {
     return starved;
-  }
-
-  boolean isQueued() {
-    return queued;
   }
 
   /** Drops the input of a conversation that takes no more requests, and ends its connection. */
@@ -64,7 +60,7 @@ final class Starter implements AdmissionQueue.Member {
 
   /** Joins the queue, if it has a request that may start. */
   void queueUp() {
-    if (starved || queued || seat.isMoving()) {
+    if (starved || queued) {
       return;
     }
     if (blocked) {
@@ -73,7 +69,7 @@ final class Starter implements AdmissionQueue.Member {
     blocked = !mayStart();
     if (!blocked) {
       queued = true;
-      AdmissionQueue queue = seat.queue();
+      AdmissionQueue queue = loop.admissions();
       queue.join(this, queue.hasBacklog() ? nextRank() : 0);
     }
   }
@@ -85,7 +81,6 @@ final class Starter implements AdmissionQueue.Member {
   @Override
   public void takeTurn() {
     queued = false;
-    sidecar.placement().waited(sidecar.now() - seat.queue().joinedNanos());
     connection.guarded(startRequests);
   }
 
@@ -97,7 +92,7 @@ final class Starter implements AdmissionQueue.Member {
   }
 
   private void startRequests() {
-    AdmissionQueue queue = seat.queue();
+    AdmissionQueue queue = loop.admissions();
     Conversation conversation = connection.conversation();
     for (boolean first = true;
         !starved && mayStart() && (first || queue.hasTime());
@@ -128,13 +123,10 @@ final class Starter implements AdmissionQueue.Member {
     if (!conversation.next()) {
       return false;
     }
-    if (outbox.anyWaiting()) {
-      seat.fix();
-    }
     Reply reply = new Reply(connection);
     try {
       conversation.run(reply);
-      seat.queue().started(reply.waiting() && reply.lookups != null);
+      loop.admissions().started(reply.waiting() && reply.lookups != null);
     } finally {
       outbox.add(reply);
     }

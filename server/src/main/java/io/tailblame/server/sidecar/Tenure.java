@@ -14,13 +14,11 @@ final class Tenure {
 
   private final Connection connection;
   private final Sidecar sidecar;
-  private final Seat seat;
   private boolean admitted;
 
-  Tenure(Connection connection, Seat seat) {
+  Tenure(Connection connection) {
     this.connection = connection;
     this.sidecar = connection.sidecar();
-    this.seat = seat;
   }
 
   void apply() {
@@ -34,10 +32,10 @@ final class Tenure {
   /** Runs once the client can be spoken to, which is after any TLS handshake. */
   void begin() {
     if (!admitted) {
-      seat.after(FIRST_BYTES, this::turnAway);
+      connection.after(FIRST_BYTES, this::turnAway);
     } else if (!connection.isStream()) {
       if (!connection.conversation().authenticated()) {
-        seat.after(sidecar.limits().patience(), this::refuseIfUnauthenticated);
+        connection.after(sidecar.limits().patience(), this::refuseIfUnauthenticated);
       }
       retireLater();
       if (sidecar.isDraining()) {
@@ -51,14 +49,14 @@ final class Tenure {
     if (hasSpoken) {
       connection.guarded(this::leave);
     } else {
-      seat.after(FIRST_BYTES, this::leave);
+      connection.after(FIRST_BYTES, this::leave);
     }
   }
 
   /** A client that can be asked to leave is served until it has, or until the time is up. */
   private void leave() {
     if (!connection.isEnding() && connection.conversation().askToLeave(true)) {
-      seat.after(sidecar.leftToFetch(), connection::end);
+      connection.after(sidecar.leftToFetch(), connection::end);
       connection.pump();
     } else {
       connection.end();
@@ -66,7 +64,7 @@ final class Tenure {
   }
 
   private void retireLater() {
-    seat.after(sidecar.balancing().drawAge(sidecar.clients().connections()), this::retire);
+    connection.after(sidecar.balancing().drawAge(sidecar.clients().connections()), this::retire);
   }
 
   /** A client that cannot leave now is asked again. */

@@ -28,6 +28,7 @@ import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2ResetFrame;
 import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.SslContext;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import java.util.List;
@@ -89,6 +90,11 @@ final class PageClient implements AutoCloseable {
   private final Queue<Answer> inOrder = new ConcurrentLinkedQueue<>();
 
   PageClient(Version version, int port) {
+    this(version, port, null);
+  }
+
+  /** Takes null for no TLS. */
+  PageClient(Version version, int port, SslContext tls) {
     this.version = version;
     socket =
         new Bootstrap()
@@ -98,6 +104,9 @@ final class PageClient implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
                     setUp(channel);
                   }
                 })

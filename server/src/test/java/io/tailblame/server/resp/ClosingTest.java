@@ -51,6 +51,25 @@ class ClosingTest {
   }
 
   @Test
+  void clientsThatResetBeforeTheyAreReadFreeTheirSlots() throws IOException {
+    try (Rig rig = new Rig(Security.NONE, Rig.LIMITS, 4)) {
+      List<RawClient> clients = List.of(rig.connect(), rig.connect(), rig.connect(), rig.connect());
+      await().until(() -> rig.server.clients().connections() == clients.size());
+
+      try (var unused = rig.holdLoops()) {
+        for (RawClient client : clients) {
+          client.send(frame("GET", "reviews:1"));
+          client.socket.setSoLinger(true, 0);
+          client.close();
+        }
+      }
+
+      await().until(() -> rig.server.clients().connections() == 0);
+      await().until(() -> rig.server.clients().heldBytes() == 0);
+    }
+  }
+
+  @Test
   void aTlsClientThatSaysGoodbyeIsAnsweredAndClosed() throws Exception {
     String script =
         """
@@ -153,10 +172,7 @@ class ClosingTest {
   }
 
   private Security tls() throws IOException, InterruptedException {
-    Programs.certify(directory);
-    Path certificate = directory.resolve("cert.pem");
-    return Security.NONE.withTls(
-        Tls.fromPem(certificate, directory.resolve("key.pem"), certificate));
+    return Security.NONE.withTls(Programs.certifiedTls(directory));
   }
 
   private RawClient connectOverTls(Rig rig) throws Exception {

@@ -106,7 +106,7 @@ class DeadlineTest {
       EventLoop loop = network.firstLoop();
       List<String> done = new CopyOnWriteArrayList<>();
 
-      AdmissionQueue queue = rig.sidecar.queueOf(loop);
+      AdmissionQueue queue = loop.submit(new Loop(loop, rig.engine)::admissions).get();
       AdmissionQueue.Member usingUpItsTurn =
           () -> {
             var unused = loop.schedule(() -> loop.execute(() -> done.add("timeout")), 0, SECONDS);

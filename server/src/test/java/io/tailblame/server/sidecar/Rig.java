@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
+import io.netty.util.ResourceLeakDetector;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
@@ -36,6 +37,10 @@ import java.util.function.Function;
 public final class Rig implements AutoCloseable {
   public static final Limits LIMITS = new Limits(100, 64 << 20, 256 << 20, Duration.ofMinutes(10));
 
+  static {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.PARANOID);
+  }
+
   public final Shelf reviews = new Shelf();
   public final Shelf slow = new Shelf();
   public final Time time = new Time();
@@ -46,12 +51,8 @@ public final class Rig implements AutoCloseable {
   /** How long the kernel says that each request lay unread. */
   public volatile Duration unread = Duration.ZERO;
 
-  /** How many cores the event loops seem to be using. */
-  public volatile double busyCores;
-
   private final Network network;
   private final Function<Connection, Conversation> protocol;
-  private long cpuNanos;
   private final List<RawClient> clients = new ArrayList<>();
 
   public Rig() {
@@ -106,14 +107,7 @@ public final class Rig implements AutoCloseable {
     stock.accept(this);
     time.advance(Duration.ofSeconds(1));
     network = new Network(security, loops);
-    sidecar =
-        new Sidecar(
-            engine,
-            security,
-            limits,
-            balancing,
-            new LoopPlacement(network.firstLoop(), this::cpuAfterASample, time.nanos()),
-            unused -> unread.toNanos());
+    sidecar = new Sidecar(engine, security, limits, balancing, unused -> unread.toNanos());
     sidecar.setGoalNanos(150_000_000);
     protocol =
         HttpOpening.orElse(
@@ -123,11 +117,6 @@ public final class Rig implements AutoCloseable {
 
   public void serve(Channel channel) {
     Connection.serve(sidecar, channel, protocol);
-  }
-
-  private long cpuAfterASample() {
-    cpuNanos += (long) (busyCores * LoopPlacement.SAMPLE_NANOS);
-    return cpuNanos;
   }
 
   public int port() {
