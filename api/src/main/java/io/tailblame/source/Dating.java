@@ -48,9 +48,8 @@ public record Dating(
 
   /**
    * Returns the same, for a value that a passing fault could have given, such as a 404 from a
-   * service that is being deployed. No feed announces the end of a fault. So the value is renewed
-   * only once fetches have agreed on it for two minutes, and then for no longer than they have
-   * agreed.
+   * service that is being deployed. No feed announces the end of a fault. So the value lasts under
+   * 2 s, whatever its backend's feed or bound.
    */
   public Dating doubted() {
     return new Dating(ageNanos, goodAt, validForNanos, /* doubtful= */ true);

@@ -23,7 +23,6 @@ final class Admission {
   private static final int COPIES_AN_OFFER = 8;
 
   private final Source source;
-  private final boolean hasFeed;
   private final Partition partition;
   private final Packer packer;
   private final SecondTier disk;
@@ -47,7 +46,6 @@ final class Admission {
 
   Admission(
       Source source,
-      boolean hasFeed,
       Partition partition,
       SecondTier disk,
       Packer packer,
@@ -60,7 +58,6 @@ final class Admission {
       EntryListener listener,
       Clock clock) {
     this.source = source;
-    this.hasFeed = hasFeed;
     this.partition = partition;
     this.packer = packer;
     this.disk = disk;
@@ -109,7 +106,7 @@ final class Admission {
       goodAt = notBefore;
     }
     return Evidenced.fetched(value, Math.min(asOfNanos, beganNanos), goodAt)
-        .doubtedIf(dating.doubtful());
+        .doubtedIf(dating.doubtful() || dating.validForNanos() <= 0);
   }
 
   /**
@@ -153,15 +150,13 @@ final class Admission {
     boolean current = !dropped && missedNoChange(key, arrival, before);
     boolean overtaken = dropped || (!current && arrival.goodAt() != null && before.first() != null);
     Reading held = new Reading(before, notices.underGroups(key, before, partition.stamp(key)));
-    // With no feed there is no probation, and a longer bound must not cover a likely error.
-    boolean likelyError = !hasFeed && arrival.doubtful() && arrival.value().found();
     long stamp;
-    if (overtaken || spanNanos == 0 || likelyError) {
+    if (overtaken || spanNanos == 0) {
       stamp =
           Lease.replacedAfter(
               Math.min(arrival.evidenceNanos(), dropped ? droppedNanos : Long.MAX_VALUE));
-    } else if (current && !mayHaveEnded && arrival.doubtful()) {
-      stamp = probationStamp(key, arrival, held, spanNanos);
+    } else if (arrival.doubtful()) {
+      stamp = Lease.doubtful(arrival.evidenceNanos());
     } else {
       stamp = Lease.stamp(arrival.evidenceNanos(), current && !mayHaveEnded ? spanNanos : 0);
     }
@@ -197,7 +192,8 @@ final class Admission {
       FeedState before = run.state();
       long safeNanos = arrival.evidenceNanos() - notices.unheardNanos;
       long stamp = Lease.stamp(arrival.evidenceNanos(), Lease.FOREVER);
-      if (!notices.heardOfDropSince(key, safeNanos + 1)
+      if (!arrival.doubtful()
+          && !notices.heardOfDropSince(key, safeNanos + 1)
           && missedNoChange(key, arrival, before)
           && notices.underGroups(key, before, stamp) == stamp) {
         tookPeersValue = true;
@@ -229,12 +225,6 @@ final class Admission {
         ? vouchedForLonger
             && (arrival.isFromCache() || values.haveHigherVersion(key, arrival.value()))
         : vouchedForLonger || values.differFrom(key, arrival.value());
-  }
-
-  private long probationStamp(Key key, Evidenced arrival, Reading held, long spanNanos) {
-    return values.agreeWith(key, arrival.value())
-        ? Probation.afterAgreeing(held, arrival.evidenceNanos(), spanNanos)
-        : Probation.begin(arrival.evidenceNanos());
   }
 
   /**
@@ -276,9 +266,8 @@ final class Admission {
     if (position != null && held.renewed() && checks.hasRoom()) {
       HeapSink sink = new HeapSink();
       long nowNanos = clock.nanos();
-      // A time to live, or a fault, may end with no word from the feed.
+      // A time to live may end with no word from the feed.
       if (Lease.renewalLimitNanos(held.stamp()) > nowNanos
-          && !Lease.isOnProbation(held.stamp())
           && partition.peek(key, sink) == held.stamp()
           && !values.same(key, sink.value(), arrival.value())) {
         Value before = packer.plain(key, sink.value());

@@ -119,7 +119,7 @@ final class EntryReader {
     if (stamp == Partition.ABSENT) {
       return partition.remembers(key) ? FetchCause.EVICTION : FetchCause.FIRST_SIGHTING;
     }
-    return run.state().position() == null || Lease.renewable(stamp) || Lease.isOnProbation(stamp)
+    return run.state().position() == null || Lease.renewable(stamp) || Lease.isDoubtful(stamp)
         ? FetchCause.EXPIRY
         : FetchCause.CHANGE;
   }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     only on a feed's word
  * @param goodAt it reflects every change up to this feed position, if one is known
  * @param fetchedNanos its fetch began no earlier than this, whatever any feed says
- * @param doubtful whether its source wants it put on {@link Probation}
+ * @param doubtful whether it may end with no word from any feed, as a fault's answer does. Wherever
+ *     it goes, it is not renewed, and no longer bound covers it.
  */
 public record Evidenced(
     Value value,
@@ -31,7 +32,7 @@ public record Evidenced(
     return new Evidenced(value, beganNanos, goodAt, beganNanos, /* doubtful= */ false);
   }
 
-  Evidenced doubtedIf(boolean doubt) {
+  public Evidenced doubtedIf(boolean doubt) {
     return doubt ? new Evidenced(value, evidenceNanos, goodAt, fetchedNanos, doubt) : this;
   }
 

@@ -93,6 +93,6 @@ public record FeedState(
   Evidenced vouchFor(Value value, long stamp, long bestNanos) {
     boolean everyChangeAnnounced = renews(stamp) && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
     Position goodAt = everyChangeAnnounced && trust == Trust.BELIEVED ? position : null;
-    return new Evidenced(value, bestNanos, goodAt);
+    return new Evidenced(value, bestNanos, goodAt).doubtedIf(Lease.hasUsualLeaseOnly(stamp));
   }
 }

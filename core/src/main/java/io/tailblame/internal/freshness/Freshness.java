@@ -105,8 +105,8 @@ public final class Freshness {
     reader = new EntryReader(source, partition, notices, run, checks, clock);
     admission =
         new Admission(
-            source, hasFeed, partition, disk, packer, notices, run, reader, checks, refill,
-            recorder, listener, clock);
+            source, partition, disk, packer, notices, run, reader, checks, refill, recorder,
+            listener, clock);
     changes =
         new ChangeApplier(
             partition,
@@ -190,6 +190,7 @@ public final class Freshness {
     long longestNanos = leaseNanos;
     long evidenceNanos = answer.evidenceNanos();
     return longestNanos == Lease.NANOS
+            || answer.doubtful()
             || notices.unchallengedFrom(key, feed(), evidenceNanos) > evidenceNanos
         ? Lease.NANOS
         : longestNanos;

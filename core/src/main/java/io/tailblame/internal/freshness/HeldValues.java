@@ -27,11 +27,6 @@ final class HeldValues {
     return plain != null && otherPlain != null && SpotChecks.same(plain, otherPlain);
   }
 
-  boolean agreeWith(Key key, Value arrival) {
-    Value held = peek(key);
-    return held != null && same(key, held, arrival);
-  }
-
   boolean differFrom(Key key, Value arrival) {
     Value held = peek(key);
     return held != null && !same(key, held, arrival);

@@ -13,8 +13,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * <p>An entry's stamp in the store packs its own evidence (56 bits, in steps of 16 ns: 36 years)
  * and how far past that a feed may renew it (7 bits, as a small floating-point number). Both round
  * down, which errs on the safe side. One code of the span marks a value as <em>replaced</em>: this
- * server has heard that it may have changed, so no longer bound applies to it. The thirty codes
- * below that one are the levels of {@link Probation}.
+ * server has heard that it may have changed, so no longer bound applies to it. Another marks it as
+ * <em>doubtful</em>: a fault could have given it, and no feed names the end of a fault. Neither
+ * kind of value is renewed.
  */
 public final class Lease {
   /** The bound on staleness of a backend that sets none, and the shortest. */
@@ -37,7 +38,7 @@ public final class Lease {
   private static final int SPAN_BITS = 7;
   private static final int FOREVER_CODE = (1 << SPAN_BITS) - 1;
   private static final int REPLACED_CODE = FOREVER_CODE - 1;
-  private static final int PROBATION_CODE = REPLACED_CODE - Probation.LEVELS;
+  private static final int DOUBTFUL_CODE = 96;
   private static final int SPAN_UNIT_SHIFT = 24;
 
   private Lease() {}
@@ -58,17 +59,19 @@ public final class Lease {
     return stamp(evidenceNanos, 0) | REPLACED_CODE;
   }
 
-  /** Packs the stamp of a value on probation, whose level decides its span. */
-  static long onProbation(long evidenceNanos, int level) {
-    return stamp(evidenceNanos, 0) | (PROBATION_CODE + level);
+  /** Packs the stamp of a doubtful value. */
+  static long doubtful(long evidenceNanos) {
+    return stamp(evidenceNanos, 0) | DOUBTFUL_CODE;
   }
 
-  static boolean isOnProbation(long stamp) {
-    return probationLevel(stamp) >= 0 && probationLevel(stamp) < Probation.LEVELS;
+  static boolean isDoubtful(long stamp) {
+    return (stamp & FOREVER_CODE) == DOUBTFUL_CODE;
   }
 
-  static int probationLevel(long stamp) {
-    return ((int) stamp & FOREVER_CODE) - PROBATION_CODE;
+  /** Returns whether the value is replaced or doubtful, so that no longer bound covers it. */
+  static boolean hasUsualLeaseOnly(long stamp) {
+    int code = (int) stamp & FOREVER_CODE;
+    return code >= DOUBTFUL_CODE && code != FOREVER_CODE;
   }
 
   static boolean replaced(long stamp) {
@@ -81,9 +84,7 @@ public final class Lease {
 
   static boolean renewable(long stamp) {
     int code = (int) stamp & FOREVER_CODE;
-    return code < PROBATION_CODE
-        ? code != 0
-        : code != REPLACED_CODE && code >= PROBATION_CODE + Probation.WAITING_LEVELS;
+    return code != 0 && !hasUsualLeaseOnly(stamp);
   }
 
   /** Returns the latest evidence that a feed may give a renewable entry, or {@link #FOREVER}. */
@@ -91,9 +92,6 @@ public final class Lease {
     int code = (int) stamp & FOREVER_CODE;
     if (code == FOREVER_CODE) {
       return FOREVER;
-    }
-    if (isOnProbation(stamp)) {
-      return evidenceNanos(stamp) + Probation.spanNanos(probationLevel(stamp));
     }
     long units = (4L + (code & 3)) << (code >>> 2);
     return evidenceNanos(stamp) + (units << SPAN_UNIT_SHIFT);
@@ -109,6 +107,6 @@ public final class Lease {
       return 0;
     }
     int exponent = Long.SIZE - 3 - Long.numberOfLeadingZeros(units);
-    return Math.min(PROBATION_CODE - 1, exponent << 2 | ((int) (units >>> exponent) & 3));
+    return Math.min(DOUBTFUL_CODE - 1, exponent << 2 | ((int) (units >>> exponent) & 3));
   }
 }

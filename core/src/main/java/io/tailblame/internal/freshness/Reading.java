@@ -42,7 +42,7 @@ public record Reading(FeedState feed, long stamp, long evidenceNanos) {
    */
   public boolean unchallenged() {
     return feed.trust() == Trust.BELIEVED
-        && (feed.first() == null ? !Lease.replaced(stamp) : feed.renews(stamp));
+        && (feed.first() == null ? !Lease.hasUsualLeaseOnly(stamp) : feed.renews(stamp));
   }
 
   /** Returns whether there is an entry, and the feed's next answer would renew it. */
@@ -53,6 +53,11 @@ public record Reading(FeedState feed, long stamp, long evidenceNanos) {
   /** Returns whether there is an entry, and the feed renewed it until it was reset. */
   public boolean lost() {
     return present() && feed.position() != null && feed.lost(stamp);
+  }
+
+  /** Returns whether no server may renew the entry's value, or give it a longer bound. */
+  public boolean doubtful() {
+    return Lease.hasUsualLeaseOnly(stamp);
   }
 
   /** Attaches that evidence to the entry's value. */

@@ -147,8 +147,11 @@ final class Ask {
     long ageNanos = Math.max(Lease.NO_EVIDENCE, Math.min(outcome.ageNanos(), -Lease.NO_EVIDENCE));
     long evidenceNanos = sentNanos - ageNanos - Math.abs(ageNanos) / 100;
     long knownNanos = Math.min(latestNanos, evidenceNanos);
-    return kind == MessageKind.SECOND_ASK
-        ? Evidenced.fetched(value, knownNanos, outcome.goodAt())
-        : new Evidenced(value, knownNanos, outcome.goodAt());
+    Evidenced arrival =
+        kind == MessageKind.SECOND_ASK
+            ? Evidenced.fetched(value, knownNanos, outcome.goodAt())
+            : new Evidenced(value, knownNanos, outcome.goodAt());
+    // An older release may have cached a value through a bug that this one has fixed.
+    return arrival.doubtedIf(outcome.doubtful() || !peer.isCurrent());
   }
 }

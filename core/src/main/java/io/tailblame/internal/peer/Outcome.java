@@ -6,6 +6,7 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.store.ValueTag;
 import io.tailblame.source.Position;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The code says whether there is a tag, and the kind whether there is a position and a count of
- * logs. An age is odd if its evidence {@link #mayRestOnFeed}.
+ * logs. The two lowest bits of an age are marks: {@link #mayRestOnFeed} and {@link #doubtful}.
  *
  * @param value null if the peer has none to give
  * @param ageNanos how old the value's evidence was when the ask arrived: negative if it came later
@@ -59,6 +60,11 @@ record Outcome(
   private static final byte NO_POSITION = 0;
   private static final byte ONE_LOG = 1;
   private static final byte SEVERAL_LOGS = 2;
+
+  // The marks in an age.
+  private static final int ON_FEED = 1;
+  private static final int DOUBTFUL = 2;
+  private static final int MARKS = ON_FEED | DOUBTFUL;
 
   private static final int FIELDS_BYTES = 36;
   private static final int MAX_REASON_CHARS = 1024;
@@ -109,12 +115,18 @@ record Outcome(
 
   /** Returns false only if the peer had its evidence from a fetch, and not from a feed. */
   boolean mayRestOnFeed() {
-    return (ageNanos & 1) != 0;
+    return (ageNanos & ON_FEED) != 0;
   }
 
-  /** Rounds an age up to one that says so. */
-  static long markedAge(long ageNanos, boolean mayRestOnFeed) {
-    return mayRestOnFeed ? ageNanos | 1 : ageNanos + (ageNanos & 1);
+  /** See {@link Evidenced#doubtful}. */
+  boolean doubtful() {
+    return (ageNanos & DOUBTFUL) != 0;
+  }
+
+  /** Rounds an age up to one that has these marks. */
+  static long markedAge(long ageNanos, boolean mayRestOnFeed, boolean doubtful) {
+    int marks = (mayRestOnFeed ? ON_FEED : 0) | (doubtful ? DOUBTFUL : 0);
+    return ageNanos + ((marks - ageNanos) & MARKS);
   }
 
   private static Value readTagged(ByteBuffer in, int length, int sizeBytes) {

@@ -213,7 +213,14 @@ final class PeerServer {
   }
 
   private void found(Request request, PooledBackend backend, Key key, Reading entry) {
-    found(request, backend, key, entry.evidenceNanos(), /* ofFetch= */ false, entry.goodAt());
+    found(
+        request,
+        backend,
+        key,
+        entry.evidenceNanos(),
+        /* ofFetch= */ false,
+        entry.goodAt(),
+        entry.doubtful());
   }
 
   private void found(
@@ -222,13 +229,14 @@ final class PeerServer {
       Key key,
       long evidenceNanos,
       boolean ofFetch,
-      @Nullable Position goodAt) {
+      @Nullable Position goodAt,
+      boolean doubtful) {
     if (out.sizeBytes() > LARGE_BYTES && network.backlogBytes(request.from()) > MAX_BACKLOG_BYTES) {
       out.declined();
     } else {
       boolean mayRestOnFeed = !ofFetch && backend.freshness.mayRestOnFeed(evidenceNanos);
       out.found(
-          Outcome.markedAge(request.ageOf(evidenceNanos), mayRestOnFeed),
+          Outcome.markedAge(request.ageOf(evidenceNanos), mayRestOnFeed, doubtful),
           goodAt,
           packed -> backend.freshness.packer().plain(key, packed));
     }
@@ -341,7 +349,8 @@ final class PeerServer {
             key,
             ofFetch ? ownNanos : answer.evidenceNanos(),
             ofFetch,
-            answer.goodAt());
+            answer.goodAt(),
+            answer.doubtful());
         network.send(request.from(), frame);
       }
     }

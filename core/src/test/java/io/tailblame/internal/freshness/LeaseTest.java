@@ -23,12 +23,12 @@ class LeaseTest {
   }
 
   @Property(seed = "1")
-  void aLongerSpanIsCutToOverElevenDaysAndIsNoProbation(
+  void aLongerSpanIsCutToOverElevenDaysAndIsNotDoubtful(
       @ForAll @LongRange(min = 12 * 86_400_000_000_000L, max = Lease.FOREVER - 1) long spanNanos) {
     long stamp = Lease.stamp(0, spanNanos);
 
     assertThat(Lease.renewalLimitNanos(stamp)).isBetween(11 * 86_400_000_000_000L, spanNanos);
-    assertThat(Lease.isOnProbation(stamp)).isFalse();
+    assertThat(Lease.hasUsualLeaseOnly(stamp)).isFalse();
   }
 
   @Example

@@ -7,22 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.stats.Condition;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault hides a key from its source, and then ends with no word from the separate feed. */
-class ProbationTest {
+class DoubtfulAnswersTest {
   private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
   private static final long MINUTE = 60 * SECOND;
 
   private final Cell cell = new Cell(1);
   private final Time time = cell.time;
   private final Origin origin = cell.addOrigin("catalog");
-  private final Server home = cell.start("b", ProbationTest::withSeparateFeed);
+  private final Server home = cell.start("b", DoubtfulAnswersTest::withSeparateFeed);
 
-  ProbationTest() {
+  DoubtfulAnswersTest() {
     origin.delete(KEY);
     time.pass(SECOND);
   }
@@ -45,23 +45,13 @@ class ProbationTest {
   }
 
   @ParameterizedTest(name = "{0} s")
-  @ValueSource(ints = {1, 10, 110})
-  void notFoundEndsWithin2SecondsOfAFaultOfUnderTwoMinutesOnEveryServer(int seconds) {
-    Server peer = cell.start("a", ProbationTest::withSeparateFeed);
+  @ValueSource(ints = {1, 10, 110, 180, 2400})
+  void notFoundEndsWithin2SecondsOfAFaultOfAnyLengthOnEveryServer(int seconds) {
+    Server peer = cell.start("a", DoubtfulAnswersTest::withSeparateFeed);
     cell.join();
     readFor(seconds * SECOND, 200 * MS, peer, home);
 
     assertThatTheFaultEndsWithin(2 * SECOND, peer, home);
-  }
-
-  @ParameterizedTest(name = "{0} minutes")
-  @ValueSource(ints = {3, 5, 11, 40})
-  void notFoundOutlivesALongerFaultByLessThanItsLength(int minutes) {
-    Server peer = cell.start("a", ProbationTest::withSeparateFeed);
-    cell.join();
-    readFor(minutes * MINUTE, SECOND, peer, home);
-
-    assertThatTheFaultEndsWithin(minutes * MINUTE, peer, home);
   }
 
   @Test
@@ -69,24 +59,6 @@ class ProbationTest {
     home.read(origin, KEY);
     time.pass(30 * MINUTE);
     home.read(origin, KEY);
-
-    assertThatTheFaultEndsWithin(2 * SECOND, home);
-  }
-
-  @Test
-  void aResetOfTheFeedEndsTheTrustThatNotFoundHadEarned() {
-    readFor(10 * MINUTE, SECOND, home);
-    origin.restart();
-    readFor(10 * SECOND, SECOND, home);
-
-    assertThatTheFaultEndsWithin(2 * SECOND, home);
-  }
-
-  @Test
-  void aChangeThatTheFeedNamesEndsTheTrustThatNotFoundHadEarned() {
-    readFor(10 * MINUTE, SECOND, home);
-    origin.announce(KEY);
-    readFor(10 * SECOND, SECOND, home);
 
     assertThatTheFaultEndsWithin(2 * SECOND, home);
   }
@@ -104,12 +76,18 @@ class ProbationTest {
         .doesNotContainKey(Condition.FEED_NOT_BELIEVED);
   }
 
-  @ParameterizedTest(name = "read every {0} ms")
-  @CsvSource({"200, 180", "10000, 25", "300000, 7"})
-  void aKeyThatDoesNotExistCostsFewFetchesInItsFirstHour(int apartMillis, int mostFetches) {
-    readFor(60 * MINUTE, apartMillis * MS, home);
+  @ParameterizedTest(name = "the peer asks {0}")
+  @ValueSource(strings = {"first", "second"})
+  void noLongerBoundCoversADoubtfulAnswerOnAnyServer(String turn) {
+    UnaryOperator<BackendSettings> withNoFeed =
+        settings -> withSeparateFeed(settings).withFeed(null).withMaxStalenessNanos(MINUTE);
+    Server owner = cell.start("b", withNoFeed);
+    Server peer = cell.start("a", withNoFeed);
+    cell.join();
+    time.pass(5 * SECOND);
+    readFor(SECOND, 200 * MS, turn.equals("first") ? peer : owner, peer);
 
-    assertThat(home.fetches).isLessThanOrEqualTo(mostFetches);
+    assertThatTheFaultEndsWithin(2 * SECOND, peer, owner);
   }
 
   @Test
