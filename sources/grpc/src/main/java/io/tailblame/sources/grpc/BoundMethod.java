@@ -55,7 +55,7 @@ final class BoundMethod {
     Descriptor valueType = splitter == null ? method.getOutputType() : splitter.itemType();
     printer = shape.format() == ValueFormat.JSON ? new JsonPrinter(valueType, files.types()) : null;
     replyType = method.getOutputType();
-    rules = shape.rules();
+    rules = RpcStatuses.addTo(shape.rules(), replyType);
     newMembers = rules.forItems(List.of());
     rules.forEachDeclaredPath(
         (path, atTop) -> FieldPath.of(atTop ? replyType : valueType, String.join(".", path)));

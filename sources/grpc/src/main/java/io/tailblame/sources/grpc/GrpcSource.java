@@ -172,7 +172,7 @@ final class GrpcSource implements OpenSource {
       } else if (!(failure instanceof UnaryCall.NoSuchKey)) {
         open.noteLoss(String.valueOf(failure.getMessage()));
       } else if (bound.splitter() == null) {
-        list.keys().get(0).item().answer(Value.NOT_FOUND);
+        give(list.keys().get(0), Value.NOT_FOUND, Dating.CURRENT.doubted());
       } else {
         readNotFound(list);
       }
@@ -183,7 +183,9 @@ final class GrpcSource implements OpenSource {
       String reason =
           "the service answered NOT_FOUND for a whole batch; use a method that leaves missing items out";
       try {
-        matcher.match(list, Reply.withNoBody(reason), this::give).forEach(this::send);
+        matcher
+            .match(list, Reply.withNoBody(reason, /* mayLeaveKeysOut= */ true), this::give)
+            .forEach(this::send);
       } catch (Refusal e) {
         fail(list, e);
       }

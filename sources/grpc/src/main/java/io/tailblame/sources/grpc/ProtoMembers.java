@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 
 /** Reads a message's fields into {@link Members}. A field that was not sent has its default. */
 final class ProtoMembers {
-  private static final List<String> STATUS = List.of("status");
+  private static final int OK = 0;
+  private static final int NOT_FOUND = 5;
 
   /** A longer list is not read, since its elements take far more heap than wire. */
   private static final int MAX_LIST_BYTES = 256 << 10;
@@ -33,11 +34,11 @@ final class ProtoMembers {
   static void read(
       ByteString message, Descriptor type, List<String> path, int passedOver, Members into)
       throws IOException, Refusal {
-    Map<Integer, List<String>> wanted = new HashMap<>();
+    Map<Integer, List<List<String>>> wanted = new HashMap<>();
     for (FieldDescriptor field : type.getFields()) {
-      List<String> inner = pathOf(field, path, into);
-      if (field.getNumber() != passedOver && into.wants(inner)) {
-        wanted.put(field.getNumber(), inner);
+      List<List<String>> paths = pathsOf(field, path, into);
+      if (field.getNumber() != passedOver && !paths.isEmpty()) {
+        wanted.put(field.getNumber(), paths);
       }
     }
     if (wanted.isEmpty()) {
@@ -45,23 +46,21 @@ final class ProtoMembers {
     }
     UnknownFieldSet sent = FieldPath.fieldsOf(message, wanted::containsKey);
     for (var each : wanted.entrySet()) {
-      readField(sent, type.findFieldByNumber(each.getKey()), each.getValue(), into);
+      for (List<String> inner : each.getValue()) {
+        readField(sent, type.findFieldByNumber(each.getKey()), inner, into);
+      }
     }
   }
 
-  /** A {@code google.rpc.Status} that no rule names goes by its usual name. */
-  private static List<String> pathOf(FieldDescriptor field, List<String> parent, Members into) {
+  /** Rules may name a field as the schema does, as its JSON does, or both ways. */
+  private static List<List<String>> pathsOf(
+      FieldDescriptor field, List<String> parent, Members into) {
     List<String> path = Members.inside(parent, field.getName());
     List<String> inJson = Members.inside(parent, field.getJsonName());
-    if (into.isNamed(path) || into.isNamed(inJson)) {
-      return into.isNamed(path) ? path : inJson;
+    if (inJson.equals(path) || !into.isNamed(inJson)) {
+      return into.wants(path) ? List.of(path) : List.of();
     }
-    boolean isStatus =
-        !field.isRepeated()
-            && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-            && field.getMessageType().getFullName().equals("google.rpc.Status")
-            && field.getContainingType().findFieldByName("status") == null;
-    return isStatus && parent.isEmpty() ? STATUS : path;
+    return into.isNamed(path) ? List.of(path, inJson) : List.of(inJson);
   }
 
   private static void readField(
@@ -74,6 +73,9 @@ final class ProtoMembers {
     long varint = FieldPath.lastOf(sent.getVarintList(), 0L);
     if (field.isRepeated()) {
       into.put(path, null, message.hasField(field.getNumber()));
+      if (RpcStatuses.isStatus(field)) {
+        into.putScalar(Members.inside(path, "code"), Long.toString(worstCode(sent)));
+      }
       Consumer<String> listed = into.listAt(path);
       int sizeBytes = sent.getSerializedSize(field.getNumber());
       if (listed != null && sizeBytes > 0 && sizeBytes <= MAX_LIST_BYTES) {
@@ -94,6 +96,20 @@ final class ProtoMembers {
     } else {
       into.putScalar(path, FieldPath.textOf(sent, field));
     }
+  }
+
+  /** Returns the code of a list's first error, unless that error only says "not found". */
+  private static long worstCode(UnknownFieldSet.Field statuses) throws IOException, Refusal {
+    long worst = OK;
+    for (ByteString status : statuses.getLengthDelimitedList()) {
+      var codes = FieldPath.fieldsOf(status, number -> number == 1).getField(1).getVarintList();
+      long code = FieldPath.lastOf(codes, 0L);
+      if (code != OK && code != NOT_FOUND) {
+        return code;
+      }
+      worst = Math.max(worst, code);
+    }
+    return worst;
   }
 
   /** Gives each scalar within a message, but not the {@code true} that makes a map a set. */

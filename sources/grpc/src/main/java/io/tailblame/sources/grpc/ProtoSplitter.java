@@ -16,7 +16,9 @@ import io.tailblame.sources.templates.ReplyRules;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts the reply to a batch into its items. Safe to share among threads. */
@@ -27,7 +29,9 @@ final class ProtoSplitter {
   /** Where an entry has its item, if the items are a map. */
   private final @Nullable FieldDescriptor mapValue;
 
-  private final ReplyRules rules;
+  private final List<String> names;
+  private final ReplyRules itemRules;
+  private final ReplyRules envelopeRules;
   private final Supplier<Members> newItem;
   private final Supplier<Members> newEnvelope;
 
@@ -51,9 +55,17 @@ final class ProtoSplitter {
     }
     List<String> paths = field.isMapField() ? List.of("key") : keyPaths;
     keyFields = paths.stream().map(path -> FieldPath.toKey(field.getMessageType(), path)).toList();
-    this.rules = rules;
-    newItem = rules.forItems(List.of());
-    newEnvelope = rules.forEnvelopes(items.parents().size() + 1);
+    List<FieldDescriptor> way = Stream.concat(items.parents().stream(), Stream.of(field)).toList();
+    names = way.stream().map(FieldDescriptor::getName).toList();
+    itemRules = RpcStatuses.addTo(rules, itemType());
+    envelopeRules =
+        rules.withStatusesAt(
+            way.stream()
+                .flatMap(
+                    step -> RpcStatuses.atDepth(step.getContainingType(), 1, Set.of()).stream())
+                .toList());
+    newItem = itemRules.forItems(List.of());
+    newEnvelope = envelopeRules.forEnvelopes(names.size());
   }
 
   Descriptor itemType() {
@@ -61,17 +73,19 @@ final class ProtoSplitter {
   }
 
   Reply split(byte[] bytes) throws Refusal {
-    Reply reply = new Reply(newEnvelope.get(), items.parents().size() + 1);
+    Reply reply = new Reply(envelopeRules, names, newEnvelope.get());
+    Members around = newEnvelope.get();
     try {
       ByteString message = UnsafeByteOperations.unsafeWrap(bytes);
       List<String> path = List.of();
       for (FieldDescriptor parent : items.parents()) {
-        message = ByteString.copyFrom(readAround(parent, message, path, reply));
+        message = ByteString.copyFrom(readAround(parent, message, path, around, reply));
         path = Members.inside(path, parent.getName());
       }
-      for (ByteString item : readAround(items.last(), message, path, reply)) {
+      for (ByteString item : readAround(items.last(), message, path, around, reply)) {
         reply.items.add(read(item, reply.items.size()));
       }
+      reply.envelope.add(around, /* errorsArePlaced= */ false);
       return reply;
     } catch (IOException e) {
       throw misfit();
@@ -80,7 +94,7 @@ final class ProtoSplitter {
 
   /** Returns what one field of a message holds, and notes the other fields in the envelope. */
   private List<ByteString> readAround(
-      FieldDescriptor own, ByteString message, List<String> path, Reply reply)
+      FieldDescriptor own, ByteString message, List<String> path, Members around, Reply reply)
       throws Refusal, IOException {
     Descriptor type = own.getContainingType();
     UnknownFieldSet fields = allOf(message);
@@ -92,10 +106,10 @@ final class ProtoSplitter {
         reply.missingList = Refusal.reasonFor(misfit());
       }
     }
-    if (rules.marksSuccess() && !content.isEmpty()) {
-      reply.envelope.put(Members.inside(path, own.getName()), null, /* isSet= */ true);
+    if (envelopeRules.marksSuccess() && !content.isEmpty()) {
+      around.put(Members.inside(path, own.getName()), null, /* isSet= */ true);
     }
-    ProtoMembers.read(message, type, path, own.getNumber(), reply.envelope);
+    ProtoMembers.read(message, type, path, own.getNumber(), around);
     return content;
   }
 
@@ -114,7 +128,7 @@ final class ProtoSplitter {
     return new Reply.Item(
         id.isEmpty() ? List.of(Integer.toString(index)) : id,
         Value.wrap(value.toByteArray()),
-        rules.ofItem(members));
+        itemRules.ofItem(members));
   }
 
   static Refusal misfit() {

@@ -86,7 +86,8 @@ class GrpcOauthTest {
   @Test
   void callsShareOneTokenAndARevokedTokenFailsNone() {
     try (OpenSource source = backendOf("shop").openSource()) {
-      assertThat(fetch(source, "a", "b", "gone")).containsExactly("v", "v", Outcomes.NOT_FOUND);
+      assertThat(fetch(source, "a", "b", "gone"))
+          .containsExactly("v", "v", Outcomes.DOUBTED_ABSENCE);
       assertThat(issued).hasValue(1);
       letTheBoundPass();
       issued.incrementAndGet();

@@ -6,11 +6,19 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.tailblame.sources.support.Refusal;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
 
-/** The content codings that a request asks for. A body is kept as it comes, and never decoded. */
+/**
+ * The content codings that a request asks for. A body is kept as it comes, and is decoded only to
+ * be judged.
+ */
 record Codings(Set<String> names) {
   static final String IDENTITY = "identity";
 
@@ -36,6 +44,22 @@ record Codings(Set<String> names) {
           "the service encoded its answer unasked; have it send no Content-Encoding but one that"
               + " the request's Accept-Encoding lists");
     }
+  }
+
+  /** Returns the coding of a response's body. */
+  static String of(HttpResponse response) {
+    String name = String.join(",", response.headers().getAll(HttpHeaderNames.CONTENT_ENCODING));
+    return name.isEmpty() ? IDENTITY : name.toLowerCase(Locale.ROOT);
+  }
+
+  /** Throws for a coding that it does not know. */
+  static InputStream decoded(byte[] body, String coding) throws IOException {
+    InputStream bytes = new ByteArrayInputStream(body);
+    return switch (coding) {
+      case "gzip", "x-gzip" -> new GZIPInputStream(bytes);
+      case "deflate" -> new InflaterInputStream(bytes);
+      default -> throw new IOException("unknown content coding");
+    };
   }
 
   private boolean cover(HttpHeaders headers, CharSequence header) {

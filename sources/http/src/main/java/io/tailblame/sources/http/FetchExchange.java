@@ -200,7 +200,7 @@ abstract class FetchExchange extends Exchange {
   final void answer(Item item, Value value, Dating limits) {
     Dating dating = position == null ? Dating.CURRENT : date(item, position);
     dating = isRenewable() && limits.validForNanos() > 0 ? dating : dating.validFor(0);
-    boolean mayBeFalse404 = !value.found() && position != null && !source.trustsNotFound;
+    boolean mayBeFalse404 = !value.found() && !source.trustsNotFound;
     fetch.batch.answer(
         item.index(), value, limits.doubtful() || mayBeFalse404 ? dating.doubted() : dating);
   }

@@ -12,13 +12,14 @@ import java.util.Set;
  * The items into which the {@code path} of a reply's {@code errors} leads, as GraphQL writes it.
  *
  * @param places each such item's index, or its name in an object
- * @param areAllPlaced whether every error leads into an item
+ * @param allHavePlaces whether every error names such a place, though the reply may have no item
+ *     there
  */
-record GraphqlErrors(Set<String> places, boolean areAllPlaced) {
+record GraphqlErrors(Set<String> places, boolean allHavePlaces) {
   /** Takes a parser before a reply that is an object, and the names that lead to its items. */
   static GraphqlErrors in(JsonParser in, List<String> items) throws IOException {
     Set<String> places = new HashSet<>();
-    boolean areAllPlaced = true;
+    boolean allHavePlaces = true;
     in.nextToken();
     for (String name; (name = in.nextFieldName()) != null; ) {
       if (in.nextToken() != JsonToken.START_ARRAY || !name.equals("errors")) {
@@ -30,11 +31,11 @@ record GraphqlErrors(Set<String> places, boolean areAllPlaced) {
         if (path.size() > items.size() && path.subList(0, items.size()).equals(items)) {
           places.add(path.get(items.size()));
         } else {
-          areAllPlaced = false;
+          allHavePlaces = false;
         }
       }
     }
-    return new GraphqlErrors(places, areAllPlaced && !places.isEmpty());
+    return new GraphqlErrors(places, allHavePlaces && !places.isEmpty());
   }
 
   /** Returns the start of one error's path, from the top of the reply. */

@@ -84,6 +84,7 @@ public final class HttpBackend {
   private CacheBuster buster = CacheBuster.AUTO;
   private boolean etags;
   private boolean trustsNotFound;
+  private @Nullable Boolean readsPrimary;
 
   private HttpBackend(String url, @Nullable BodyTemplate body) {
     this.url = url;
@@ -293,15 +294,25 @@ public final class HttpBackend {
   }
 
   /**
-   * Declares that a service with a {@link #feedUrl} sends 404 only for a key that does not exist.
-   * The feed then renews that answer at once, with no probation.
+   * Declares that the service sends 404 only for a key that does not exist. Its {@link #feedUrl} or
+   * a longer bound then keeps that answer, as it does any value.
    *
-   * <p>That saves about 170 fetches of a hot absent key. It is off by default, since a 404 that a
-   * fault gave would stay until its key is next written. Turn it on if most lookups are of absent
-   * keys, and the service fails whenever it cannot read. See journal/probation.md.
+   * <p>That saves a fetch of each hot absent key every second or two. It is off by default, since a
+   * 404 that a fault gave would outlast the fault. Turn it on if many lookups are of absent keys,
+   * and the service fails whenever it cannot read. See journal/doubtful-answers.md.
    */
   public HttpBackend trust404(boolean onlyForAbsentKeys) {
     trustsNotFound = onlyForAbsentKeys;
+    return this;
+  }
+
+  /**
+   * Says whether a service with a {@link #feedUrl} answers fetches from its primary. If it may not,
+   * its lookups fail while that URL does, since nothing then shows how far behind an answer is. By
+   * default a service is taken to do so only if its fetches and its feed have one host and port.
+   */
+  public HttpBackend readsPrimary(boolean always) {
+    readsPrimary = always;
     return this;
   }
 
@@ -350,6 +361,7 @@ public final class HttpBackend {
             + (buster == CacheBuster.AUTO ? "" : " cache_buster=" + buster)
             + (etags ? " etags" : "")
             + (trustsNotFound ? " trust_404" : "")
+            + (readsPrimary == null ? "" : " reads_primary=" + readsPrimary)
             + (layout == Layout.KEYED ? "" : " " + layout)
             + rules;
     return Arrays.asList(request(), batchUrl, feedUrl, headers.credential(tls)) + cures;
@@ -393,14 +405,13 @@ public final class HttpBackend {
     if (etags && (lists || body != null)) {
       throw new IllegalArgumentException("etags works only for a GET of one key; remove it");
     }
-    if (trustsNotFound && (feedUrl == null || lists)) {
+    if (trustsNotFound && lists) {
       throw new IllegalArgumentException(
-          "trust_404 needs feed_url, and a request of one key or batch_url; remove it");
+          "trust_404 needs a request of one key or batch_url; remove it");
     }
-    if (!rules.isEmpty()
-        && (batchUrl != null || (!lists && headers.constant(ACCEPT_ENCODING) != null))) {
+    if (!rules.isEmpty() && batchUrl != null) {
       throw new IllegalArgumentException(
-          "standard, success, failed and absent need plain JSON; remove batch_url or Accept-Encoding");
+          "standard, success, failed and absent need JSON; remove batch_url");
     }
     // A batch's values come plain, and a key must have the same bytes however it is fetched.
     boolean single = !lists && batchUrl == null;
@@ -417,12 +428,18 @@ public final class HttpBackend {
         buster,
         etags,
         trustsNotFound,
+        feedUrl == null || requireNonNullElse(readsPrimary, sharesOriginWith(feedUrl)),
         single
             ? Codings.listedIn(
                 requireNonNullElse(headers.constant(ACCEPT_ENCODING), Codings.IDENTITY))
             : Codings.NONE,
         dataset(),
         feedDataset());
+  }
+
+  private boolean sharesOriginWith(URI feed) {
+    return Stream.of(urlTemplate.example(), batchUrl)
+        .allMatch(each -> each == null || Origin.of(each).equals(Origin.of(feed)));
   }
 
   private boolean usesTls() {

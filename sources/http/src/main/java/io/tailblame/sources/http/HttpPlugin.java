@@ -31,6 +31,7 @@ public final class HttpPlugin implements SourcePlugin {
     backend.cacheBuster(source.get("cache_buster").or("auto").choice(CacheBuster.class));
     backend.etags(source.get("etags").or("false").flag());
     backend.trust404(source.get("trust_404").or("false").flag());
+    source.find("reads_primary").ifPresent(flag -> backend.readsPrimary(flag.flag()));
     check(source, backend);
     return new ConfiguredSource(
         context ->

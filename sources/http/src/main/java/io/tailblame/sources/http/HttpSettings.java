@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param splitter how to cut up a reply, if the requests list their keys
  * @param batchUrl an endpoint in tailblame's own batch format
  * @param maxKeys the most keys in one request
+ * @param readsPrimary false if answers may come from a copy that is behind the feed
  * @param codings those that a fetch asks for
  * @param feedDataset what a relay must agree on
  */
@@ -28,6 +29,7 @@ record HttpSettings(
     CacheBuster buster,
     boolean etags,
     boolean trustsNotFound,
+    boolean readsPrimary,
     Codings codings,
     String dataset,
     String feedDataset) {}

@@ -69,7 +69,7 @@ final class HttpSource implements OpenSource {
 
     ChangeFeed direct =
         settings.feedUrl() == null ? null : new FeedUrl(client, settings)::pollAndClose;
-    this.log = new ServiceLog(direct, Clock.SYSTEM);
+    this.log = new ServiceLog(direct, settings.readsPrimary(), Clock.SYSTEM);
   }
 
   private boolean fitOneRequest(List<WantedKey> keys) {

@@ -122,7 +122,7 @@ final class JsonBatchExchange extends FetchExchange {
     Reply reply =
         hasContent(status)
             ? replies.splitter().split(body.array(), body.length())
-            : Reply.withNoBody(Refusal.reasonFor(unexpected(status)));
+            : replies.splitter().withNoBody(Refusal.reasonFor(unexpected(status)));
     reply.linksToMore = linksToMore;
     boolean foundAny = reply.hasValue();
     looksWell = replies.matcher().looksWell(asked, reply);

@@ -1,10 +1,14 @@
 package io.tailblame.sources.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.tailblame.data.Value;
 import io.tailblame.sources.templates.Members;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class JsonMembers {
   private JsonMembers() {}
 
-  static JsonParser parser(byte[] json, int length) throws IOException {
-    // A factory remembers members' names, which here can be keys, so each reply has its own.
-    return JsonFactory.builder()
-        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-        .build()
-        .createParser(json, 0, length);
+  static JsonParser parser(byte[] json, int from, int to) throws IOException {
+    return newFactory().build().createParser(json, from, to - from);
+  }
+
+  /** Returns a parser that reads no more than the largest value, and closes the stream. */
+  static JsonParser parser(InputStream json) throws IOException {
+    var limits = StreamReadConstraints.builder().maxDocumentLength(Value.MAX_BYTES).build();
+    return newFactory().streamReadConstraints(limits).build().createParser(json);
+  }
+
+  /** A factory remembers members' names, which here can be keys, so each reply has its own. */
+  private static JsonFactoryBuilder newFactory() {
+    return new JsonFactoryBuilder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES);
   }
 
   /** Reads what is wanted of the value at a path, and returns whether that value is set. */

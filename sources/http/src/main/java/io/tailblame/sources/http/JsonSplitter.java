@@ -15,7 +15,9 @@ import io.tailblame.sources.templates.Verdict;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  * configured. No message quotes the reply.
  */
 final class JsonSplitter {
-  private static final String ERRORS = "errors";
+  /** For a place that holds a null, or an error with no key. */
+  private static final int NO_ITEM = -1;
 
   final Layout layout;
 
   private final List<String> items;
   private final List<List<String>> keyFields;
   private final ReplyRules rules;
+  private final boolean areResponses;
   private final Supplier<Members> newItem;
   private final Supplier<Members> newEnvelope;
 
@@ -43,24 +47,24 @@ final class JsonSplitter {
     this.keyFields = keyFields;
     this.layout = layout;
     this.rules = rules;
+    areResponses = rules.areResponses(items);
     newItem = rules.forItems(keyFields);
     newEnvelope = rules.forEnvelopes(items.size());
   }
 
+  /** Returns a reply that is only a status, such as 404. */
+  Reply withNoBody(String reason) {
+    return Reply.withNoBody(reason, rules.mayLeaveKeysOut(items));
+  }
+
   Reply split(byte[] json, int length) throws Refusal {
-    try (JsonParser in = JsonMembers.parser(json, length)) {
+    try (JsonParser in = JsonMembers.parser(json, 0, length)) {
       Walk walk = new Walk(in, json);
       while (in.nextToken() != null) {
         if (in.currentTokenLocation().getByteOffset() < 0) {
           throw notJson();
         }
-        walk.descend(0);
-      }
-      Member errors = walk.reply.envelope.at(List.of(ERRORS));
-      if (errors != null && errors.isSet() && !rules.marksSuccess()) {
-        try (JsonParser again = JsonMembers.parser(json, length)) {
-          walk.blame(GraphqlErrors.in(again, items));
-        }
+        walk.readLine();
       }
       return walk.result();
     } catch (IOException e) {
@@ -76,10 +80,15 @@ final class JsonSplitter {
   private final class Walk {
     private final JsonParser in;
     private final byte[] json;
-    private final Reply reply = new Reply(newEnvelope.get(), items.size());
+    private final Reply reply = new Reply(rules, items, newEnvelope.get());
 
-    /** Each item's index in its array, or name in its object. */
-    private final List<String> places = new ArrayList<>();
+    /** The members around this line's items. */
+    private Members around = newEnvelope.get();
+
+    /** This line's items by their index in its array, or name in its object. */
+    private final Map<String, Integer> places = new HashMap<>();
+
+    private int count;
 
     private boolean reachedItems;
 
@@ -97,21 +106,39 @@ final class JsonSplitter {
       return reply;
     }
 
-    void blame(GraphqlErrors errors) {
-      for (int i = 0; i < places.size(); i++) {
-        if (errors.places().contains(places.get(i))) {
-          Item item = reply.items.get(i);
-          reply.items.set(i, new Item(item.id(), item.value(), Verdict.FAILED));
+    /** Reads one of the reply's JSON values. */
+    void readLine() throws IOException, Refusal {
+      int from = start();
+      // Nothing says what a line of bare text means.
+      reply.hidesItems |= in.hasToken(JsonToken.VALUE_STRING);
+      descend(0);
+      boolean arePlaced = false;
+      if (reply.envelope.hasErrorsToPlace(around)) {
+        try (JsonParser again = reread(from)) {
+          arePlaced = blame(GraphqlErrors.in(again, items));
         }
       }
-      if (errors.areAllPlaced()) {
-        reply.envelope.remove(ERRORS);
-        reply.hidesItems = true;
+      reply.envelope.add(around, arePlaced);
+      around = newEnvelope.get();
+      places.clear();
+    }
+
+    /** Fails the items that errors lead into, and returns whether every error has its place. */
+    private boolean blame(GraphqlErrors errors) {
+      for (String place : errors.places()) {
+        int index = places.getOrDefault(place, NO_ITEM);
+        if (index != NO_ITEM) {
+          Item item = reply.items.get(index);
+          reply.items.set(index, new Item(item.id(), item.value(), Verdict.FAILED));
+        }
       }
+      boolean arePlaced = errors.allHavePlaces() && places.keySet().containsAll(errors.places());
+      reply.hidesItems |= arePlaced;
+      return arePlaced;
     }
 
     /** Reads a value that is this many names along the way to the items. */
-    void descend(int depth) throws IOException, Refusal {
+    private void descend(int depth) throws IOException, Refusal {
       if (!in.currentToken().isStructStart()) {
         // Go's empty list is a null.
         reachedItems |= depth == items.size() && in.hasToken(JsonToken.VALUE_NULL);
@@ -132,14 +159,11 @@ final class JsonSplitter {
         if (name.equals(items.get(depth))) {
           says = true;
           if (rules.marksSuccess() && in.currentToken().isStructStart()) {
-            reply.envelope.put(path, null, /* isSet= */ true);
+            around.put(path, null, /* isSet= */ true);
           }
           descend(depth + 1);
         } else {
-          says |=
-              reply.envelope.wants(path)
-                  ? JsonMembers.read(in, path, reply.envelope)
-                  : JsonMembers.skip(in);
+          says |= around.wants(path) ? JsonMembers.read(in, path, around) : JsonMembers.skip(in);
         }
       }
       // Protobuf's JSON leaves an empty list out, so an object that says nothing has no items.
@@ -172,18 +196,27 @@ final class JsonSplitter {
       }
     }
 
-    /** Some services put no list around one item, and NDJSON puts none around any. */
+    /**
+     * Some services put no list around one item, and NDJSON puts none around any. A line with no
+     * key is about the reply.
+     */
     private void readLoneItem() throws IOException, Refusal {
       int from = start();
       int before = reply.items.size();
       var unused = readItem("");
       boolean isEmpty = start() == from + 1;
       reachedItems |= reply.items.size() > before || isEmpty;
+      if (items.isEmpty() && reply.items.size() == before) {
+        try (JsonParser again = reread(from)) {
+          again.nextToken();
+          JsonMembers.read(again, List.of(), around);
+        }
+      }
     }
 
     /** Returns false for an item that should have a key, and has none. */
     private boolean readItem(String place) throws IOException, Refusal {
-      if (places.size() == ItemMatcher.MAX_ITEMS) {
+      if (count++ == ItemMatcher.MAX_ITEMS) {
         throw ItemMatcher.tooManyItems();
       }
       int from = start();
@@ -191,13 +224,15 @@ final class JsonSplitter {
       Members members = newItem.get();
       JsonMembers.read(in, List.of(), members);
       in.finishToken();
-      Verdict verdict = isNull ? Verdict.GOOD : rules.ofItem(members);
+      Verdict verdict =
+          isNull ? Verdict.GOOD : areResponses ? rules.ofResponse(members) : rules.ofItem(members);
       List<String> id = keyFields.isEmpty() ? List.of(place) : keyOf(members);
       if (id == null) {
         reply.hidesItems |= verdict == Verdict.FAILED || verdict == Verdict.DOUBTFUL;
+        places.put(place, NO_ITEM);
         return isNull || verdict != Verdict.GOOD;
       }
-      places.add(place);
+      places.put(place, reply.items.size());
       reply.items.add(new Item(id, isNull ? Value.NOT_FOUND : Value.wrap(since(from)), verdict));
       return true;
     }
@@ -217,13 +252,22 @@ final class JsonSplitter {
       return id;
     }
 
+    /** Returns a parser of the bytes from there to the end of the current token. */
+    private JsonParser reread(int from) throws IOException {
+      return JsonMembers.parser(json, from, end());
+    }
+
+    private int end() {
+      return (int) in.currentLocation().getByteOffset();
+    }
+
     private int start() {
       return (int) in.currentTokenLocation().getByteOffset();
     }
 
     /** Returns the bytes from there to the end of the current token. */
     private byte[] since(int from) {
-      return Arrays.copyOfRange(json, from, (int) in.currentLocation().getByteOffset());
+      return Arrays.copyOfRange(json, from, end());
     }
   }
 }

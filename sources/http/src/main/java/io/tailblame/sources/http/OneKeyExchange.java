@@ -30,6 +30,7 @@ final class OneKeyExchange extends FetchExchange {
   private final WantedKey key;
   private final @Nullable Tagged sentTag;
   private int status;
+  private String coding = Codings.IDENTITY;
   private @Nullable String newTag;
   private @Nullable String version;
   private boolean isStrayPage;
@@ -68,6 +69,7 @@ final class OneKeyExchange extends FetchExchange {
       return;
     }
     requireFresh(response);
+    coding = Codings.of(response);
     if (fetch.hasFeed()) {
       requireOurSpelling(response);
     }
@@ -126,7 +128,7 @@ final class OneKeyExchange extends FetchExchange {
       answerWith(body.bytes());
     } else if (!hasBody()) {
       answer(key.item(), Value.NOT_FOUND);
-    } else if (source.wholeReplies.confirmsNotFound(body.bytes())) {
+    } else if (source.wholeReplies.confirmsNotFound(body.bytes(), coding)) {
       answer(key.item(), Value.NOT_FOUND, Dating.CURRENT.doubted());
     } else {
       throw new Refusal("the service answered with status 404, but absent does not hold");
@@ -134,7 +136,7 @@ final class OneKeyExchange extends FetchExchange {
   }
 
   private void answerWith(byte[] bytes) throws Refusal {
-    verdict = source.wholeReplies.judge(bytes);
+    verdict = source.wholeReplies.judge(bytes, coding);
     if (newTag != null && verdict == Verdict.GOOD) {
       source.tags.remember(key.item().key(), newTag, bytes);
     }

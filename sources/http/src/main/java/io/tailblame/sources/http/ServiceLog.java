@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only the log's head shows that a copy of the data has fallen behind. So while the feed is
  * silent, as when the relays are down, the source asks the service for the head itself. If that
- * fails too, a service that has been seen to answer from such a copy is not believed.
+ * fails too, a service that may answer from such a copy is not believed. That is one which has been
+ * seen to, or which is not known to read its primary.
  */
 final class ServiceLog {
   private static final Logger LOG = LoggerFactory.getLogger(ServiceLog.class);
@@ -40,6 +41,7 @@ final class ServiceLog {
   private static final long NOT_YET = Long.MAX_VALUE;
 
   private final @Nullable ChangeFeed direct;
+  private final boolean readsPrimary;
   private final Clock clock;
   private final Positions positions = new Positions();
   private final Heads heads = new Heads();
@@ -62,12 +64,14 @@ final class ServiceLog {
   /** When the service first said that it may announce a write before it commits. */
   private final AtomicLong provisionalNanos = new AtomicLong(NOT_YET);
 
-  /** Whether a copy that lags has lately answered, as of the last answer. */
+  /** Whether a copy that lags may answer, as of the last answer. */
   private volatile boolean lags;
 
   /** Takes the service's own feed, if it has one. */
-  ServiceLog(@Nullable ChangeFeed direct, Clock clock) {
+  ServiceLog(@Nullable ChangeFeed direct, boolean readsPrimary, Clock clock) {
     this.direct = direct;
+    this.readsPrimary = readsPrimary;
+    lags = !readsPrimary;
     this.clock = clock;
     settling = new SettlingKeys(clock);
   }
@@ -189,14 +193,14 @@ final class ServiceLog {
     if (!answer.covers(floor.in(answer.epoch()))) {
       positions.noteLag(answer.epoch(), nowNanos);
     }
-    boolean hasLagged = positions.hasLagged(answer.epoch(), nowNanos);
-    lags = hasLagged;
+    boolean mayLag = !readsPrimary || positions.hasLagged(answer.epoch(), nowNanos);
+    lags = mayLag;
     floor.check(answer, feed);
     positions.note(answer);
-    if (hasLagged && headNanos.get() < sentNanos - UNKNOWN_HEAD_NANOS) {
+    if (mayLag && headNanos.get() < sentNanos - UNKNOWN_HEAD_NANOS) {
       throw new Refusal(
-          "the service has answered from a copy that lags, and its feed is silent, so nothing shows"
-              + " that this answer is current; read from the primary");
+          "the service may answer from a copy that lags, and its feed is silent, so nothing shows"
+              + " that this answer is current; read from the primary, and set reads_primary");
     }
   }
 

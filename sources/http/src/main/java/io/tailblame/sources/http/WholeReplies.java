@@ -1,6 +1,8 @@
 package io.tailblame.sources.http;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.sources.support.Refusal;
@@ -10,6 +12,7 @@ import io.tailblame.sources.templates.Verdict;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Judges the replies that are each one key's value. Any thread may call it. */
@@ -37,27 +40,56 @@ final class WholeReplies {
     return servesJson && type.equals("text/html");
   }
 
-  Verdict judge(byte[] body) throws Refusal {
-    return rules.isEmpty() && !mayBeObject(body) ? Verdict.GOOD : rules.ofWhole(read(body));
+  /** Takes a body, and its content coding. */
+  Verdict judge(byte[] body, String coding) throws Refusal {
+    boolean isPlain = coding.equals(Codings.IDENTITY);
+    return rules.isEmpty() && isPlain && !mayBeObject(body)
+        ? Verdict.GOOD
+        : read(body, coding, rules::ofWhole);
   }
 
   /** Returns whether the body of a 404 is the service's own word that the key does not exist. */
-  boolean confirmsNotFound(byte[] body) throws Refusal {
-    return rules.ofNotFound(read(body)) == Verdict.ABSENT;
+  boolean confirmsNotFound(byte[] body, String coding) throws Refusal {
+    return read(body, coding, rules::ofNotFound) == Verdict.ABSENT;
   }
 
-  private Members read(byte[] body) throws Refusal {
-    Members members = newMembers.get();
-    try (JsonParser in = JsonMembers.parser(body, body.length)) {
+  /**
+   * A reply may be several lines of JSON, and a service that fails part-way says so in the last.
+   */
+  private Verdict read(byte[] body, String coding, Function<Members, Verdict> judgeFirst)
+      throws Refusal {
+    Members first = newMembers.get();
+    Verdict rest = Verdict.GOOD;
+    boolean isFirstWhole = false;
+    try (JsonParser in =
+        coding.equals(Codings.IDENTITY)
+            ? JsonMembers.parser(body, 0, body.length)
+            : JsonMembers.parser(Codings.decoded(body, coding))) {
       if (in.nextToken() != null) {
-        JsonMembers.read(in, List.of(), members);
+        if (rules.isEmpty() && !in.hasToken(JsonToken.START_OBJECT)) {
+          return Verdict.GOOD;
+        }
+        JsonMembers.read(in, List.of(), first);
+      }
+      isFirstWhole = true;
+      while (in.nextToken() != null) {
+        Members line = newMembers.get();
+        JsonMembers.read(in, List.of(), line);
+        rest = rest.orWorse(rules.ofFurtherLine(line));
       }
     } catch (IOException e) {
-      if (!rules.isEmpty()) {
-        throw new Refusal("the reply is not JSON, so the source's conditions cannot be tested");
+      if (!rules.isEmpty() && !rules.trustsEveryValue()) {
+        throw new Refusal(
+            "the reply is not JSON, plain or in gzip or deflate, so the source's conditions cannot be tested");
       }
+      // Text that is no JSON is a value like any other, unless it follows JSON.
+      boolean isOtherText = !isFirstWhole && e instanceof JsonProcessingException;
+      rest = isOtherText || rules.marksAreData() ? Verdict.GOOD : Verdict.DOUBTFUL;
     }
-    return members;
+    Verdict verdict = judgeFirst.apply(first);
+    return verdict == Verdict.ABSENT && rest != Verdict.GOOD
+        ? Verdict.FAILED
+        : verdict.orWorse(rest);
   }
 
   /** Looks past spaces, and the bytes of a byte order mark, which are negative. */

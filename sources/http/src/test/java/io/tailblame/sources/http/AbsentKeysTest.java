@@ -33,7 +33,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** When a key that a batch's reply lacks is "not found", and how many requests that takes. */
 class AbsentKeysTest {
   private static final String ABSENT = "doubtful: " + Outcomes.NOT_FOUND;
-  private static final String UNPROVED = "expiring: " + Outcomes.NOT_FOUND;
 
   private final Set<String> existing = ConcurrentHashMap.newKeySet();
   private final List<String> asked = new CopyOnWriteArrayList<>();
@@ -122,18 +121,65 @@ class AbsentKeysTest {
     fetch("a");
     existing.clear();
 
-    assertThat(fetch("b")).containsExactly(UNPROVED);
+    assertThat(fetch("b")).containsExactly(ABSENT);
   }
 
   @Test
-  void aKeyThatStaysAbsentEarnsRenewalOnlyBesideAWitness() {
+  void aKeyThatStaysAbsentTakesOneRequest() {
     fetch("a", "b");
     asked.clear();
-    assertThat(refetchAbsent("b")).containsExactly(ABSENT);
-    assertThat(asked).containsExactly("b", "a,b");
 
-    existing.clear();
-    assertThat(refetchAbsent("b")).containsExactly(UNPROVED);
+    assertThat(refetchAbsent("b")).containsExactly(ABSENT);
+    assertThat(asked).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'shards_down':0,  | 'shards_down':1,
+          'shards_up':2,    | 'shards_up':1,
+          'complete':true,  | 'complete':false,
+          'health':'green', | 'health':'yellow',
+          ``                | 'note':'shard 2 is down',
+          """)
+  void fullRepliesFromAHealthyShardDoNotMakeItsAlarmUsual(String well, String partly) {
+    for (int fault = 0; fault < 2; fault++) {
+      replies = ids -> "{" + well + rows(ids) + "}";
+      fetch("a");
+      assertThat(fetch("a", "b")).containsExactly("1", ABSENT);
+      replies = ids -> "{" + partly + rows(ids) + "}";
+      fetch("a");
+      fetch("a");
+
+      assertThat(fetch("b").get(0)).startsWith("failed: ");
+      assertThat(fetch("a", "c").get(1)).startsWith("failed: ");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17,18", "v1.2,v1.3", "50000,49999"})
+  void aVersionOrATotalThatChangesFailsNoKey(String before, String after) {
+    for (String content : List.of(before, after)) {
+      replies = ids -> "{'version':'" + content + "'," + rows(ids) + "}";
+      fetch("a");
+
+      assertThat(fetch("a", "b")).containsExactly("1", ABSENT);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a shard that is lost with no sign looks just like keys that do not exist",
+      withExceptions = AssertionError.class)
+  void aShardThatIsLostInSilenceMakesNoKeyNotFound() {
+    existing.add("b");
+    fetch("a", "b");
+    existing.remove("b");
+
+    assertThat(fetch("a", "b").get(1)).startsWith("failed: ");
   }
 
   @Test
@@ -169,7 +215,7 @@ class AbsentKeysTest {
                 .holding("b", Value.NOT_FOUND)
                 .allowing(Duration.ofSeconds(1))
                 .from(source))
-        .containsExactly(UNPROVED);
+        .containsExactly(ABSENT);
     assertThat(asked).containsExactly("a", "b");
   }
 
@@ -206,7 +252,7 @@ class AbsentKeysTest {
         .untilAsserted(
             () -> {
               asked.clear();
-              assertThat(fetch(numbered(100, 120))).containsOnly(UNPROVED);
+              assertThat(fetch(numbered(100, 120))).containsOnly(ABSENT);
               assertThat(asked).hasSize(1);
             });
   }
@@ -226,7 +272,6 @@ class AbsentKeysTest {
       try (OpenSource cold = backend.openSource()) {
         for (int again = 0; again < 2; again++) {
           assertThat(Outcomes.of(numbered(0, 20)).renewable().from(cold))
-              .extracting(outcome -> outcome.replace(UNPROVED, ABSENT))
               .isEqualTo(
                   Stream.of(numbered(0, 20))
                       .map(id -> existing.contains(id) ? "1" : ABSENT)
@@ -311,7 +356,7 @@ class AbsentKeysTest {
             .openSource()) {
       Outcomes.of("a:us").from(regional);
 
-      assertThat(Outcomes.of("a:ca").from(regional).get(0)).isEqualTo(UNPROVED);
+      assertThat(Outcomes.of("a:ca").from(regional).get(0)).isEqualTo(ABSENT);
     }
   }
 
@@ -418,7 +463,7 @@ class AbsentKeysTest {
   void aUsualReplyWithNoItemsSettlesAKeyInOneRequest() {
     fetch("a");
 
-    assertThat(fetch("b")).containsExactly(UNPROVED);
+    assertThat(fetch("b")).containsExactly(ABSENT);
     assertThat(asked).containsExactly("a", "b");
   }
 
@@ -548,12 +593,12 @@ class AbsentKeysTest {
   }
 
   @Test
-  void noAbsenceIsRenewedBesideAMemberThatOnlyLaterFullRepliesHave() {
+  void noKeyIsAbsentBesideAMemberThatOnlyLaterFullRepliesHave() {
     fetch("a");
     replies = ids -> "{'skipping':true," + rows(ids) + "}";
     fetch("a");
 
-    assertThat(fetch("b")).containsExactly(UNPROVED);
+    assertThat(fetch("b").get(0)).startsWith("failed: ");
   }
 
   @Test

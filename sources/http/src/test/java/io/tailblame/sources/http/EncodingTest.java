@@ -1,38 +1,92 @@
 package io.tailblame.sources.http;
 
 import static io.tailblame.sources.http.Service.reply;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The service calls its answer gzip unless it was asked for the bytes themselves. */
+/** The service compresses its answer unless it was asked for the bytes themselves. */
 class EncodingTest {
+  private static final String GZIP_MAGIC = "\u001f";
+
   @AutoClose private final Service service = new Service();
   private final HttpBackend backend = HttpBackend.at(service.on("/v/", answering("v")) + "{key}");
 
   private static HttpHandler answering(String body) {
     return exchange -> {
-      if (!exchange.getRequestHeaders().getFirst("Accept-Encoding").equals("identity")) {
-        exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+      if (exchange.getRequestHeaders().getFirst("Accept-Encoding").equals("identity")) {
+        reply(exchange, 200, body);
+      } else {
+        replyInGzip(exchange, "gzip", body);
       }
-      reply(exchange, 200, body);
     };
+  }
+
+  private static void replyInGzip(HttpExchange exchange, String label, String body)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Encoding", label);
+    exchange.sendResponseHeaders(200, 0);
+    try (OutputStream out = exchange.getResponseBody()) {
+      out.write(gzip(body));
+    }
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  private HttpBackend encoding(String label, String body) {
+    String url = service.on("/" + label + "/", exchange -> replyInGzip(exchange, label, body));
+    return HttpBackend.at(url + "{key}").header("Accept-Encoding", "*");
+  }
+
+  private static String fetch(HttpBackend backend) {
+    try (OpenSource source = backend.openSource()) {
+      return Outcomes.of("a").from(source).get(0);
+    }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"gzip, br", "br;q=1.0,GZIP ;q=0.5", "*"})
-  void aValueMayHaveAnyCodingThatWasListed(String asked) {
-    try (OpenSource source = backend.header("Accept-Encoding", asked).openSource()) {
-      assertThat(Outcomes.of("a").from(source)).containsExactly("v");
-    }
+  void aValueMayHaveAnyCodingThatWasListed(String asked) throws IOException {
+    assertThat(fetch(backend.header("Accept-Encoding", asked)))
+        .isEqualTo(new String(gzip("v"), UTF_8));
+  }
+
+  @Test
+  void aCompressedReplyIsJudgedByWhatItHolds() {
+    HttpBackend failing = encoding("gzip", "{\"error\": \"busy\"}");
+
+    assertThat(fetch(failing)).startsWith("doubtful: ");
+    assertThat(fetch(failing.failed("error"))).startsWith("failed: the service reports");
+    assertThat(fetch(failing.failed("never"))).startsWith(GZIP_MAGIC);
+  }
+
+  @Test
+  void aReplyThatCannotBeDecodedIsNotTakenForGood() {
+    HttpBackend unknown = encoding("br", "{}");
+
+    assertThat(fetch(unknown)).startsWith("doubtful: ");
+    assertThat(fetch(unknown.failed("error"))).startsWith("failed: the reply is not JSON");
+    assertThat(fetch(unknown.failed("never"))).startsWith(GZIP_MAGIC);
   }
 
   @ParameterizedTest

@@ -16,7 +16,7 @@ import org.junitpioneer.jupiter.StdIo;
 class HandoversTest {
   private final Handovers handovers = new Handovers();
   private long nowNanos;
-  private final ServiceLog service = new ServiceLog(null, () -> nowNanos);
+  private final ServiceLog service = new ServiceLog(null, /* readsPrimary= */ true, () -> nowNanos);
 
   @ParameterizedTest
   @CsvSource({"2, 1, true", "2, 13, true", "2, 15, false", "1, 1, false"})

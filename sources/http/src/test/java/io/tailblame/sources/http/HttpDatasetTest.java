@@ -50,6 +50,7 @@ class HttpDatasetTest {
     changed.put("manyPerKey", plain().manyPerKey());
     changed.put("etags", plain().etags(true));
     changed.put("trust404", plain().trust404(true));
+    changed.put("readsPrimary", plain().readsPrimary(false));
 
     changed.forEach(
         (name, backend) -> assertThat(backend.dataset()).as(name).isNotEqualTo(plain().dataset()));

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpFeedTest {
-  private static final String ON_PROBATION = "doubtful: " + NOT_FOUND;
+  private static final String DOUBTED = "doubtful: " + NOT_FOUND;
 
   private record Replica(Map<String, String> headers, String value) {}
 
@@ -166,6 +166,22 @@ class HttpFeedTest {
   }
 
   @Test
+  void aServiceThatIsApartFromItsFeedIsNotBelievedWhileNothingGivesTheHead() {
+    try (Service primary = new Service()) {
+      backend.feedUrl(primary.on("/down", exchange -> reply(exchange, 503, "")));
+      try (OpenSource apart = backend.openSource();
+          OpenSource declared = backend.readsPrimary(true).openSource();
+          TestCache doubting = new TestCache(apart, since -> new CompletableFuture<>());
+          TestCache trusting = new TestCache(declared, since -> new CompletableFuture<>())) {
+        letTheBoundPass();
+
+        assertThat(doubting.tryGet("7")).startsWith("failed: ");
+        assertThat(trusting.get("7")).isEqualTo("old");
+      }
+    }
+  }
+
+  @Test
   void whatSuchACopyGaveIsNoHitForLongUnlessTheFeedVouchesForIt() {
     long secondAgoNanos = Clock.SYSTEM.nanos() - 1_000_000_000;
     Replica behind = new Replica(changes.headersFor("7"), "old");
@@ -212,15 +228,14 @@ class HttpFeedTest {
               reader.catchUp();
               return Outcomes.of("7", "8").from(source);
             },
-            List.of("expiring: old", ON_PROBATION)::equals);
+            List.of("expiring: old", DOUBTED)::equals);
   }
 
   @Test
   void aProvisionalValueIsNotRenewedIfItsKeySettlesWhileTheReplyIsOnItsWay() throws IOException {
     FeedReader reader = FeedReader.caughtUp(source.follow(feed));
     changes.changed("7");
-    TestCache.eventually()
-        .until(() -> Outcomes.of("8").from(source), List.of(ON_PROBATION)::equals);
+    TestCache.eventually().until(() -> Outcomes.of("8").from(source), List.of(DOUBTED)::equals);
     changes.committed("held");
     reader.catchUp();
     CompletableFuture<HttpExchange> held = new CompletableFuture<>();

@@ -2,7 +2,7 @@ package io.tailblame.sources.http;
 
 import static io.tailblame.sources.http.Service.key;
 import static io.tailblame.sources.http.Service.reply;
-import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static io.tailblame.sources.testkit.Outcomes.DOUBTED_ABSENCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -59,6 +59,14 @@ class HttpSourceTest {
   }
 
   @Test
+  void aTrusted404IsNotDoubtedThoughThereIsNoFeed() {
+    String url = service.on("/gone/", exchange -> reply(exchange, 404, ""));
+    try (OpenSource source = HttpBackend.at(url + "{key}").trust404(true).openSource()) {
+      assertThat(Outcomes.of("a").from(source)).containsExactly(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
   void eachStatusHasItsMeaningAndNoRedirectIsFollowed() {
     String url =
         service.on(
@@ -75,7 +83,7 @@ class HttpSourceTest {
         .containsExactly(
             "",
             "",
-            NOT_FOUND,
+            DOUBTED_ABSENCE,
             failed + 206,
             failed + 302,
             failed + 401,
@@ -202,7 +210,7 @@ class HttpSourceTest {
         .containsExactly(
             "x\ny",
             "failed: " + Job.TOO_LARGE,
-            NOT_FOUND,
+            DOUBTED_ABSENCE,
             "failed: the service answered with status 500",
             "failed: the batch endpoint left this key out, or spells it another way");
     assertThat(service.requests).hasSize(1);
@@ -245,7 +253,7 @@ class HttpSourceTest {
       for (int at = 0; at < body.length; at += size) {
         reader.read(ByteBuffer.wrap(body, at, Math.min(size, body.length - at)));
       }
-      assertThat(batch.await()).containsExactly("x\ny", "", NOT_FOUND);
+      assertThat(batch.await()).containsExactly("x\ny", "", Outcomes.NOT_FOUND);
     }
   }
 

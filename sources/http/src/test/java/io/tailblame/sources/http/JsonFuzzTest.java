@@ -112,7 +112,8 @@ class JsonFuzzTest {
             input -> {
               ReplyRules rules = ReplyRules.NONE.with(ReplyRules.FAILED, new String(input, UTF_8));
               assertThat(
-                      new WholeReplies(rules).judge("{\"a\":{\"b\":1},\"e\":500}".getBytes(UTF_8)))
+                      new WholeReplies(rules)
+                          .judge("{\"a\":{\"b\":1},\"e\":500}".getBytes(UTF_8), Codings.IDENTITY))
                   .isIn(Verdict.GOOD, Verdict.FAILED);
             });
   }

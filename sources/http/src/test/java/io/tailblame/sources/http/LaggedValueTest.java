@@ -23,7 +23,10 @@ class LaggedValueTest {
   private long nowNanos;
   private CompletableFuture<Changes> relayed = new CompletableFuture<>();
   private final ServiceLog log =
-      new ServiceLog(since -> completedFuture(Changes.startAt(HEAD)), () -> nowNanos);
+      new ServiceLog(
+          since -> completedFuture(Changes.startAt(HEAD)),
+          /* readsPrimary= */ true,
+          () -> nowNanos);
 
   private void answer(Position position) throws Refusal {
     log.check(position, nowNanos, log.floorAt(FEED), FEED);

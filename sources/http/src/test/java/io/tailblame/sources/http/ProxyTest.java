@@ -2,7 +2,7 @@ package io.tailblame.sources.http;
 
 import static io.tailblame.sources.http.Service.key;
 import static io.tailblame.sources.http.Service.reply;
-import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static io.tailblame.sources.testkit.Outcomes.DOUBTED_ABSENCE;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -76,7 +76,7 @@ class ProxyTest {
   void nginxsCacheIsPassedEvenIfAnotherClientFilledIt() throws IOException {
     try (ScratchNginx nginx = new ScratchNginx(one.upstream(), CACHING);
         OpenSource source = HttpBackend.at(nginx.url() + "/v/{key}").openSource()) {
-      assertThat(Outcomes.of("b").from(source)).containsExactly(NOT_FOUND);
+      assertThat(Outcomes.of("b").from(source)).containsExactly(DOUBTED_ABSENCE);
       readAsABrowser(nginx.url() + "/v/a");
       for (String value : List.of("new", "newer")) {
         one.write("a", value);

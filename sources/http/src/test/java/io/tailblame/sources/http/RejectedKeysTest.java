@@ -21,6 +21,8 @@ class RejectedKeysTest {
   /** Gives the status for a list of keys, or 0 to send the reply of a GraphQL server that fails. */
   private volatile Function<List<String>, Integer> statuses = ids -> 200;
 
+  private volatile String error = "{\"errors\":[1]}";
+
   private final String url =
       service.on(
           "/prices",
@@ -32,7 +34,7 @@ class RejectedKeysTest {
                 ids.stream()
                     .map(id -> '"' + id + "\":1")
                     .collect(joining(",", "{\"data\":{", "}}"));
-            reply(exchange, Math.max(200, status), status == 0 ? "{\"errors\":[1]}" : items);
+            reply(exchange, Math.max(200, status), status == 0 ? error : items);
           });
 
   @AutoClose
@@ -61,6 +63,15 @@ class RejectedKeysTest {
     fetch(0, 32);
     assertThat(fetch(0, 32)).containsOnly("1");
     assertThat(service.requests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "{}"})
+  void anErrorBesideAListWithNoItemsFailsOnlyItsOwnKey(String none) {
+    error = "{\"data\":" + none + ",\"errors\":[1]}";
+    statuses = ids -> ids.contains("0") ? 0 : 200;
+
+    assertThat(fetch(0, 8).subList(1, 8)).containsOnly("1");
   }
 
   @Test

@@ -122,6 +122,34 @@ class ReplyRulesTest {
     assertThatThrownBy(() -> single.failed(condition)).hasMessageContaining(" as in ");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rc = 500\u2013599        | EN DASH
+          state = \u2018BUSY\u2019 | LEFT SINGLE QUOTATION MARK
+          rc\u00a0= 5              | NO-BREAK SPACE
+          err\u200bor              | ZERO WIDTH SPACE
+          errors.*.code             | ASTERISK
+          (error)                   | LEFT PARENTHESIS
+          rc = 5xx                  | as in 500-599
+          rc = 500..599             | as in 500-599
+          rc = 599-500              | as in 500-599
+          rc = -32099--32000        | negative
+          true                      | write a condition
+          """)
+  void aConditionThatCouldNeverMatchIsRefusedWithItsCause(String condition, String cause) {
+    assertThatThrownBy(() -> single.failed(condition)).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data = NULL", "ALWAYS", "NO data", "x OR état = 'occupé \u2013 (1)'"})
+  void aConditionsOwnWordsMayHaveAnyCaseAndItsQuotedTextAnySign(String condition) {
+    assertThat(fetch(single.failed(condition), "{'état':'occupé \u2013 (1)'}", "1"))
+        .containsExactly(FAILED);
+  }
+
   @Test
   void eachItemOfABatchIsJudgedByItself() {
     batch.items("docs").keyField("_id").failed("fault").absent("found = false");
@@ -233,8 +261,10 @@ class ReplyRulesTest {
     batch.items("data.rows").success("data");
 
     String partial = "{'data':{'rows':{'1':5}},'errors':[{'path':['rows','1']}]}";
-    assertThat(fetch(batch, partial, "1")).containsExactly("doubtful: 5");
-    assertThat(fetch(batch.failed("never"), partial, "1")).containsExactly("5");
+    assertThat(fetch(batch, partial, "1")).containsExactly(FAILED);
+    String warned = "{'data':{'rows':{'1':5}},'errors':['deprecated']}";
+    assertThat(fetch(batch, warned, "1")).containsExactly("doubtful: 5");
+    assertThat(fetch(batch.failed("never"), warned, "1")).containsExactly("5");
     assertThat(fetch(batch, "{'data':null}", "1"))
         .containsExactly("failed: the reply reports an error");
   }
@@ -259,6 +289,88 @@ class ReplyRulesTest {
     assertThat(fetch(batch, reply, "1")).containsExactly("doubtful: {'id':1}");
     assertThat(fetch(batch.standard("graphql"), reply, "1").get(0)).startsWith("failed: ");
     assertThat(fetch(single.standard("graphql"), reply, "1")).containsExactly(FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'@'", "7"})
+  void aGraphqlErrorWhosePathLeadsToNoItemLeavesNoItemTrusted(String place) {
+    batch.items("data.products").keyField("id");
+    String reply =
+        "{'errors':[{'path':['products'," + place + "]}],'data':{'products':[{'id':1}]}}";
+
+    assertThat(fetch(batch, reply, "1")).containsExactly("doubtful: {'id':1}");
+    assertThat(fetch(batch.standard("graphql"), reply, "1").get(0)).startsWith("failed: ");
+  }
+
+  @Test
+  void eachResponseToBatchedGraphqlQueriesIsJudgedAsAReply() {
+    String reply = "[{'data':{'n':1}},{'data':{'n':null},'errors':[{'message':'x'}]},{'busy':1}]";
+
+    assertThat(fetch(batch.inOrder().standard("graphql"), reply, "1", "2", "3"))
+        .containsExactly("{'data':{'n':1}}", FAILED, FAILED);
+  }
+
+  @Test
+  void aDeclaredConditionAddsToTheStandards() {
+    single.standard("graphql").success("no error_code");
+    assertThat(fetch(single, "{'data':{},'errors':[1]}", "1")).containsExactly(FAILED);
+    assertThat(fetch(single, "{'data':{},'error_code':1}", "1")).containsExactly(FAILED);
+
+    batch.keyField("id").standard("google-rpc").failed("partial").absent("deleted");
+    String reply =
+        "[{'id':1,'status':{'code':14}},{'id':2,'partial':1},"
+            + "{'id':3,'status':{'code':5}},{'id':4,'deleted':true}]";
+    assertThat(fetch(batch, reply, "1", "2", "3", "4"))
+        .containsExactly(FAILED, FAILED, ABSENT, ABSENT);
+  }
+
+  @Test
+  void aKeyWithNoItemFailsWhereEveryKeyIsOwedOne() {
+    batch.keyField("id").standard("json-rpc");
+    assertThat(fetch(batch, "[]", "1").get(0)).contains("has no item for this key");
+
+    HttpBackend marking = HttpBackend.at(url + "?ids={key...}").keyField("id").absent("gone");
+    assertThat(fetch(marking, "[]", "1").get(0)).contains("or omitted");
+    assertThat(fetch(marking.absent("gone or omitted"), "[{'id':2,'gone':1}]", "1", "2"))
+        .containsExactly(ABSENT, ABSENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'error':'lost'}", "Code: 241. Memory limit exceeded", "{'n':"})
+  void aFailureAfterAReplysFirstLineCounts(String last) {
+    String reply = "{'n':1}\n{'n':2}\n" + last;
+
+    assertThat(fetch(single, reply, "1")).containsExactly("doubtful: " + reply);
+    assertThat(fetch(single.failed("error"), reply, "1").get(0)).startsWith("failed: ");
+  }
+
+  @Test
+  void aFurtherLineIsJudgedOnlyByTheMembersThatItHas() {
+    single.success("state = ok").absent("count = null");
+    String good = "{'state':'ok','count':1}\n{'n':1}\n";
+
+    assertThat(fetch(single, good, "1")).containsExactly(good);
+    assertThat(fetch(single, good + "{'state':'cut'}", "1")).containsExactly(FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'rc':7}", "{'rc':7}\n{'rc':0}", "{'has_more':true}", "'lost'"})
+  void aLineWithNoKeyCanSayThatAKeysListIsNotWhole(String last) {
+    batch.keyField("sku").manyPerKey().success("no rc");
+
+    assertThat(fetch(batch, "{'sku':1}\n{'rc':0}", "1")).containsExactly("[{'sku':1}]");
+    assertThat(fetch(batch, "{'sku':1}\n" + last, "1").get(0)).startsWith("failed: ");
+  }
+
+  @Test
+  void anUnusualLineLeavesAKeysListDoubtful() {
+    try (OpenSource source = batch.keyField("sku").manyPerKey().openSource()) {
+      body = "{'sku':1}\n{'done':true}";
+      assertThat(Outcomes.of("1").from(source).get(0)).startsWith("[");
+      body = "{'sku':1}\n{'exception':'out of memory'}";
+
+      assertThat(Outcomes.of("1").from(source).get(0)).startsWith("doubtful: [");
+    }
   }
 
   @Test
@@ -313,7 +425,7 @@ class ReplyRulesTest {
     assertThat(fetch(batch, "{'id':2}\r\n{'id':1}\n", "1", "2"))
         .containsExactly("{'id':1}", "{'id':2}");
     assertThat(fetch(batch, "{'id':1}\n{'error':'lost'}\n", "1", "2"))
-        .containsExactly("{'id':1}", NO_ITEM);
+        .containsExactly("doubtful: {'id':1}", NO_ITEM);
     assertThat(fetch(batch.items("result"), "{'result':{'id':1}}\n{'result':{'id':2}}", "1", "2"))
         .containsExactly("{'id':1}", "{'id':2}");
   }

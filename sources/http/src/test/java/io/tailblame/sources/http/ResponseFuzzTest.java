@@ -1,6 +1,6 @@
 package io.tailblame.sources.http;
 
-import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static io.tailblame.sources.testkit.Outcomes.DOUBTED_ABSENCE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,7 +69,7 @@ class ResponseFuzzTest {
                 assertThat(inPieces).isEqualTo(outcome);
               }
               String response = new String(input, UTF_8);
-              if (outcome.equals(NOT_FOUND)) {
+              if (outcome.equals(DOUBTED_ABSENCE)) {
                 assertThat(response).contains("404");
               } else if (!hasFailed(outcome)) {
                 assertThat(response).containsAnyOf("200", "201", "204", "207");

@@ -3,7 +3,6 @@ package io.tailblame.sources.templates;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Value;
-import io.tailblame.source.Dating;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.templates.ItemMatcher.Answers;
 import io.tailblame.sources.templates.KeyList.Trail;
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * missing beside another key's value, such as a {@linkplain KnownKeys witness's}, in a reply that
  * lacks that member. None of this is proof, so each "not found" is doubtful.
  *
- * <p>An outage may also look just like an empty table. So no feed renews a "not found" unless
- * another key's value came beside it. A key that stays absent is sent with a witness for that.
- *
  * <p>Each method answers or fails its keys, or returns the requests that ask for them again.
  */
 final class Absences {
@@ -44,6 +40,10 @@ final class Absences {
   private static final String ODD_REPLY =
       "the reply has no item for this key, and a member that full replies do not have; if that is"
           + " no failure, declare what marks one with success";
+
+  private static final String UNANSWERED =
+      "the reply has no item for this key; if the service leaves out the keys that do not exist,"
+          + " end absent with \"or omitted\"";
 
   private final ReplyRules rules;
   private final KnownKeys known;
@@ -92,7 +92,12 @@ final class Absences {
     }
     return rules.marksSuccess() || rules.omitsAbsentKeys()
         ? Set.of()
-        : usual.odditiesOf(asked, reply.envelope);
+        : usual.odditiesOf(asked, reply.envelope.members);
+  }
+
+  /** Returns whether a reply has a member that full replies have shown to be unusual. */
+  boolean hasAlarm(KeyList asked, Reply reply) {
+    return usual.isKnown() && !odditiesOf(asked, reply).isEmpty();
   }
 
   /** Takes the keys that a reply left out or gave as null, and how many keys it did answer. */
@@ -121,11 +126,16 @@ final class Absences {
             works && !odd.isEmpty() ? before.withRoom() : odd,
             before.witnesses(),
             /* followsItems= */ false);
-    if (!omitted.isEmpty()) {
+    if (!omitted.isEmpty() && reply.mayLeaveKeysOut) {
       omitsKeys = true;
     }
+    KeyList leftOut = new KeyList(omitted, ofOmitted);
     List<KeyList> next = new ArrayList<>();
-    next.addAll(settle(new KeyList(omitted, ofOmitted), reply, !odd.isEmpty(), answers));
+    if (reply.mayLeaveKeysOut) {
+      next.addAll(settle(leftOut, reply, !odd.isEmpty(), answers));
+    } else {
+      next.addAll(hadRoom || omitted.isEmpty() ? leftOut.fail(UNANSWERED) : inShortLists(leftOut));
+    }
     next.addAll(settle(new KeyList(nulls, ofNulls), reply, !odd.isEmpty(), answers));
     return next;
   }
@@ -136,19 +146,14 @@ final class Absences {
     if (absent.keys().isEmpty()) {
       return List.of();
     }
-    Item first = absent.keys().get(0).item();
-    boolean isAlone = trail.besideValue() == null;
-    if (isAlone) {
+    if (isOdd && trail.besideValue() == null) {
       // Keys that were absent went apart from the keys that could have shown the service at work.
-      boolean wentApart =
-          trail.witnesses() == 0 && absent.keys().stream().allMatch(this::wasOmittedBefore);
-      boolean needsWitness = isOdd && !wentApart;
-      boolean gainsByWitness =
-          isOdd
-              || (first.batch().mayBeRenewed()
-                  && absent.keys().stream().anyMatch(Absences::wasAbsent));
+      boolean needsWitness =
+          trail.witnesses() > 0 || !absent.keys().stream().allMatch(this::wasOmittedBefore);
       List<KeyList> witnessed =
-          needsWitness || (gainsByWitness && hasSpareTime(first)) ? withWitness(absent) : List.of();
+          needsWitness || hasSpareTime(absent.keys().get(0).item())
+              ? withWitness(absent)
+              : List.of();
       if (!witnessed.isEmpty()) {
         return witnessed;
       }
@@ -173,11 +178,7 @@ final class Absences {
                 absent.keys(), trail.withOneMoreWitness(), loan, /* sendsOnlyLoan= */ true));
       }
     }
-    Dating dating =
-        isAlone && (isOdd || first.batch().mayBeRenewed())
-            ? Dating.CURRENT.validFor(0)
-            : Dating.CURRENT.doubted();
-    absent.keys().forEach(key -> answers.give(key, Value.NOT_FOUND, dating));
+    absent.keys().forEach(key -> answers.give(key, Value.NOT_FOUND, Verdict.ABSENT));
     return List.of();
   }
 
@@ -185,7 +186,7 @@ final class Absences {
   private boolean mayDoWithoutWitness(KeyList absent, Reply reply) {
     return reply.missingList == null
         && !known.hasFoundBeside(absent.keys().get(0))
-        && (usual.isKnown() || !ReplyRules.hasUnknownStatus(reply.envelope));
+        && (usual.isKnown() || !reply.envelope.hasUnknownStatus());
   }
 
   private static boolean hasSpareTime(Item item) {

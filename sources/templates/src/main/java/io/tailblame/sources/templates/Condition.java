@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A test of a reply's members, such as {@code error or status = 400-599}. Immutable. */
@@ -18,9 +19,19 @@ public final class Condition {
   private static final Pattern DIGITS = Pattern.compile("\\d{1,18}");
   private static final Pattern TEST =
       Pattern.compile(
-          "(?<no>no\\s+)?(?<path>[^\\s=!<>,\"']++)"
+          "(?i)(?<no>no\\s+)?(?<path>[^\\s=!<>,\"']++)"
               + "(\\s*(?<sign>!=|==?)\\s*(?<values>(%1$s)(\\s*,\\s*(%1$s))*+))?".formatted(VALUE)
               + "(\\s+or\\s+(?!$)|$)");
+
+  private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"|'[^']*'");
+  private static final Pattern LITERAL = Pattern.compile("(?i)true|false|null");
+
+  /** Such a sign is pasted from a document or another language, and would match nothing. */
+  private static final Pattern STRAY_SIGN =
+      Pattern.compile("[^\\p{L}\\p{M}\\p{N}\\p{ASCII}]|[`*|&;(){}\\[\\]\\\\]");
+
+  private static final Pattern LIKE_A_RANGE =
+      Pattern.compile("(?i)-?\\d+(-|\\.\\.+|:)-?\\d+|\\d+x+|\\d+[-+]");
 
   private record Test(List<String> path, Predicate<@Nullable Member> passes) {}
 
@@ -29,13 +40,14 @@ public final class Condition {
   /** Takes tests with {@code or} between them, or {@code always} or {@code never}. */
   Condition(String written) {
     String text = written.strip();
-    if (text.equals("always") || text.equals("never")) {
-      tests.add(new Test(List.of(), member -> text.equals("always")));
+    if (text.equalsIgnoreCase("always") || text.equalsIgnoreCase("never")) {
+      tests.add(new Test(List.of(), member -> text.equalsIgnoreCase("always")));
       return;
     }
+    requirePlain(QUOTED.matcher(text).replaceAll(""));
     Matcher test = TEST.matcher(text);
     do {
-      if (!test.lookingAt()) {
+      if (!test.lookingAt() || LITERAL.matcher(test.group()).matches()) {
         throw new IllegalArgumentException(
             "write a condition as in \"error\", \"no errors\", \"found = false\", \"status != OK,"
                 + " EMPTY\" or \"error or code = 400-599\"");
@@ -47,6 +59,17 @@ public final class Condition {
 
   private Condition(List<Test> tests) {
     this.tests.addAll(tests);
+  }
+
+  private static void requirePlain(String unquoted) {
+    Matcher stray = STRAY_SIGN.matcher(unquoted);
+    if (stray.find()) {
+      throw new IllegalArgumentException(
+          ("a condition cannot have the sign U+%04X (%s) outside quotes; type plain spaces, hyphens"
+                  + " and straight quotes, as in \"status = 500-599, 'NOT READY'\"")
+              .formatted(
+                  stray.group().codePointAt(0), Character.getName(stray.group().codePointAt(0))));
+    }
   }
 
   /** Reads names joined by dots, or a JSON Pointer (RFC 6901). */
@@ -80,12 +103,12 @@ public final class Condition {
   }
 
   private static Predicate<@Nullable Member> equalTo(String value) {
-    if (value.equals("null")) {
+    if (value.equalsIgnoreCase("null")) {
       return member -> member == null;
     }
     Matcher range = RANGE.matcher(value);
     Predicate<String> fits;
-    if (range.matches()) {
+    if (range.matches() && Long.parseLong(range.group(1)) <= Long.parseLong(range.group(2))) {
       long least = Long.parseLong(range.group(1));
       long most = Long.parseLong(range.group(2));
       fits =
@@ -93,6 +116,10 @@ public final class Condition {
               DIGITS.matcher(text).matches()
                   && Long.parseLong(text) >= least
                   && Long.parseLong(text) <= most;
+    } else if (LIKE_A_RANGE.matcher(value).matches()) {
+      throw new IllegalArgumentException(
+          "write a range from its least number to its greatest, as in 500-599, and list negative"
+              + " numbers one by one; to match such a text, put it in quotes");
     } else {
       boolean quoted = value.startsWith("\"") || value.startsWith("'");
       fits = (quoted ? value.substring(1, value.length() - 1) : value)::equalsIgnoreCase;
@@ -110,6 +137,15 @@ public final class Condition {
         .filter(test -> members.at(test.path) != null && test.passes.test(members.at(test.path)))
         .map(Test::path)
         .toList();
+  }
+
+  /** Returns whether a member that is there passes a test. */
+  boolean isMetBy(Members members) {
+    return !metBy(members).isEmpty();
+  }
+
+  Condition or(Condition other) {
+    return new Condition(Stream.concat(tests.stream(), other.tests.stream()).toList());
   }
 
   /** Returns whether it tests one of these members, or a member that holds one. */

@@ -49,7 +49,6 @@ public final class ItemMatcher {
   }
 
   private final KeyPlaces places;
-  private final ReplyRules rules;
   private final Layout layout;
   private final UsualEnvelope usual = new UsualEnvelope();
   private final Rejections rejections = new Rejections();
@@ -59,7 +58,6 @@ public final class ItemMatcher {
   public ItemMatcher(
       KeyPlaces places, ReplyRules rules, Layout layout, Predicate<List<WantedKey>> fitOneRequest) {
     this.places = places;
-    this.rules = rules;
     this.layout = layout;
     known = new KnownKeys(places);
     absences = new Absences(rules, known, usual, fitOneRequest);
@@ -118,13 +116,9 @@ public final class ItemMatcher {
   /** Returns whether a reply shows that the instance which sent it is working. */
   public boolean looksWell(KeyList asked, Reply reply) {
     return reply.hasValue()
-        || (verdictOn(reply) == Verdict.GOOD
+        || (reply.envelope.verdict() == Verdict.GOOD
             && reply.items.stream().noneMatch(item -> item.verdict() == Verdict.FAILED)
             && absences.odditiesOf(asked, reply).isEmpty());
-  }
-
-  private Verdict verdictOn(Reply reply) {
-    return reply.hasNoBody ? Verdict.GOOD : rules.ofEnvelope(reply.envelope, reply.depth);
   }
 
   /**
@@ -134,14 +128,14 @@ public final class ItemMatcher {
    * @throws Refusal for every key that is left unanswered
    */
   public List<KeyList> match(KeyList asked, Reply reply, Answers answers) throws Refusal {
-    Verdict envelope = verdictOn(reply);
+    Verdict envelope = reply.envelope.verdict();
     boolean reportsError = envelope != Verdict.GOOD || reply.hidesItems;
     // An error may have taken some of a key's several items, which nothing else would show.
     boolean hasUsableItems = !reply.items.isEmpty() && layout != Layout.MANY_PER_KEY;
     if (envelope == Verdict.FAILED || (reportsError && !hasUsableItems)) {
-      // GraphQL gives no list at all if one id cannot be read, or one item cannot be made.
+      // GraphQL gives no items at all if one id cannot be read, or one item cannot be made.
       return halveOrFail(
-          asked, Rejections.Cause.ERROR, reply.missingList != null, "the reply reports an error");
+          asked, Rejections.Cause.ERROR, reply.items.isEmpty(), "the reply reports an error");
     }
     if (layout == Layout.MANY_PER_KEY && reply.hasMore()) {
       return halveOrFail(
@@ -169,7 +163,10 @@ public final class ItemMatcher {
           new KeyList(asked.keys(), asked.trail), reply, /* isOdd= */ false, answers);
     }
 
-    boolean isExcused = rules.hasExcusedMark(reply.envelope, reply.depth);
+    // Nothing in a key's list shows that a fault has taken some of its items.
+    boolean isInDoubt =
+        reply.envelope.hasExcusedMark()
+            || (layout == Layout.MANY_PER_KEY && absences.hasAlarm(asked, reply));
     List<WantedKey> omitted = new ArrayList<>();
     List<WantedKey> nulls = new ArrayList<>();
     for (WantedKey key : asked.keys()) {
@@ -177,7 +174,7 @@ public final class ItemMatcher {
       if (items == null) {
         omitted.add(key);
       } else if (items.get(0).value().found() || items.get(0).verdict() == Verdict.FAILED) {
-        give(key, items, envelope != Verdict.GOOD, isExcused, answers);
+        give(key, items, envelope != Verdict.GOOD, isInDoubt, answers);
       } else {
         nulls.add(key);
       }
@@ -231,17 +228,13 @@ public final class ItemMatcher {
           own.size(), asked.trail.followsItems() && asked.keys().stream().anyMatch(hasValue));
     }
     if (!reportsError && asked.sent().stream().allMatch(hasValue)) {
-      usual.learn(asked, reply.envelope);
+      usual.learn(asked, places.sharedPartsOf(asked.sent().get(0)), reply.envelope.members);
     }
     known.giveBack(asked.loan, hasValue);
   }
 
   private void give(
-      WantedKey key,
-      List<Item> items,
-      boolean besideError,
-      boolean besideExcusedMark,
-      Answers answers) {
+      WantedKey key, List<Item> items, boolean besideError, boolean isInDoubt, Answers answers) {
     Item item = layout == Layout.MANY_PER_KEY ? joined(items) : items.get(0);
     if (layout != Layout.MANY_PER_KEY
         && !items.stream()
@@ -256,9 +249,7 @@ public final class ItemMatcher {
         known.add(key);
       }
       answers.give(
-          key,
-          item.value(),
-          besideExcusedMark && item.isValue() ? Verdict.DOUBTFUL : item.verdict());
+          key, item.value(), isInDoubt && item.isValue() ? Verdict.DOUBTFUL : item.verdict());
     }
   }
 
@@ -269,7 +260,7 @@ public final class ItemMatcher {
     for (Item item : items) {
       array.write(array.size() == 0 ? '[' : ',');
       array.writeBytes(item.value().bytes());
-      worst = item.verdict().compareTo(worst) > 0 ? item.verdict() : worst;
+      worst = worst.orWorse(item.verdict());
     }
     array.write(']');
     return new Item(items.get(0).id(), Value.wrap(array.toByteArray()), worst);

@@ -101,8 +101,22 @@ public final class Members {
     return byPath.get(path);
   }
 
+  /** Takes another line's members. They replace those of earlier lines. */
+  void addAll(Members line) {
+    line.byPath.forEach(
+        (path, member) -> {
+          if (wants(path)) {
+            byPath.put(path, member);
+          }
+        });
+    if (listedAsMissing.size() < ItemMatcher.MAX_ITEMS) {
+      listedAsMissing.addAll(line.listedAsMissing);
+    }
+    line.listsOfFailures.stream().filter(byPath::containsKey).forEach(listsOfFailures::add);
+  }
+
   /** Forgets a member, and those within it. */
-  public void remove(String name) {
+  void remove(String name) {
     byPath.keySet().removeIf(path -> !path.isEmpty() && path.get(0).equals(name));
   }
 }

@@ -23,11 +23,10 @@ public final class Reply {
 
   public final List<Item> items = new ArrayList<>();
 
-  /** The members around the items. */
-  public final Members envelope;
+  public final Envelope envelope;
 
-  /** How many names lead to the items. */
-  final int depth;
+  /** See {@link ReplyRules#mayLeaveKeysOut}. */
+  final boolean mayLeaveKeysOut;
 
   /** Why no list of items was found, which is how some services say that it is empty. */
   public @Nullable String missingList;
@@ -38,19 +37,21 @@ public final class Reply {
   /** Whether a header says that another page follows. */
   public boolean linksToMore;
 
-  /** Whether it is only a status, such as 404. */
-  boolean hasNoBody;
+  /** Takes the names that lead to the items, and an empty place for the members around them. */
+  public Reply(ReplyRules rules, List<String> items, Members empty) {
+    this(new Envelope(rules, items.size(), empty), rules.mayLeaveKeysOut(items));
+  }
 
-  public Reply(Members envelope, int depth) {
+  private Reply(Envelope envelope, boolean mayLeaveKeysOut) {
     this.envelope = envelope;
-    this.depth = depth;
+    this.mayLeaveKeysOut = mayLeaveKeysOut;
   }
 
   /** Returns a reply that is only a status, such as 404. */
-  public static Reply withNoBody(String reason) {
-    Reply reply = new Reply(new Members(Set.of(), 0), 0);
+  public static Reply withNoBody(String reason, boolean mayLeaveKeysOut) {
+    Reply reply =
+        new Reply(new Envelope(ReplyRules.NONE, 0, new Members(Set.of(), 0)), mayLeaveKeysOut);
     reply.missingList = reason;
-    reply.hasNoBody = true;
     return reply;
   }
 
@@ -59,6 +60,6 @@ public final class Reply {
   }
 
   boolean hasMore() {
-    return linksToMore || ReplyRules.hasMorePages(envelope, depth);
+    return linksToMore || envelope.hasMorePages();
   }
 }

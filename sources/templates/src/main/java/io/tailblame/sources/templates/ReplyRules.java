@@ -3,26 +3,26 @@ package io.tailblame.sources.templates;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.plugin.Setting;
-import io.tailblame.sources.templates.Members.Member;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What marks a service's successes, failed items and absent keys, as its user declared. A few
- * common marks also make a reply doubtful. Immutable.
+ * What marks a service's successes, failed items and absent keys, as its standard and its user say.
+ * A few common marks also make a reply doubtful. Immutable.
  *
- * <p>A mark of failure wins over a mark of absence, unless that mark says which failure it is, as
- * {@code error.code = 404} does for {@code error}.
+ * <p>What is declared adds to the standard, and takes nothing from it. A mark of failure wins over
+ * a mark of absence, unless that mark says which failure it is, as {@code error.code = 404} does
+ * for {@code error}.
  */
 public final class ReplyRules {
   public static final String STANDARD = "standard";
@@ -33,102 +33,86 @@ public final class ReplyRules {
   /** The marks of GraphQL, JSON-RPC, JSON:API, JSend, RFC 9457 and {@code google.rpc.Status}. */
   private static final String COMMON = "error or errors or success = false, 0 or ok = false, 0";
 
-  private static final Condition DOUBTFUL_ITEM =
-      new Condition(
-          COMMON + " or status = 400-599, error, fail or code = 400-599 or status.code = 1-16");
+  private static final String DOUBTFUL_ITEM =
+      COMMON + " or status = 400-599, error, fail or code = 400-599 or ";
 
   /** Beside a batch's items, a code for "not found" may only say that there are none. */
-  private static final Condition DOUBTFUL_ENVELOPE =
-      new Condition(
-          COMMON
-              + " or timed_out or degraded or status = 400-403, 405-599, %1$s or state = %1$s"
-                  .formatted("error, fail, failed, failure, partial, degraded")
-              + " or code = -1, 2-4, 6-16, 400-403, 405-599 or status.code = 1-4, 6-16");
-
-  /** A status that is a number is judged by the common marks. */
-  private static final Pattern PLAIN_STATUS =
-      Pattern.compile("(?i)(.*_)?(ok|success\\w*|not_?found|true|\\d+)");
+  private static final String DOUBTFUL_ENVELOPE =
+      COMMON
+          + " or timed_out or degraded or status = 400-403, 405-599, %1$s or state = %1$s"
+              .formatted("error, fail, failed, failure, partial, degraded")
+          + " or code = -1, 2-4, 6-16, 400-403, 405-599 or ";
 
   private static final Condition NEVER = new Condition("never");
 
-  private static final Condition MORE_PAGES =
+  static final Condition MORE_PAGES =
       new Condition(
-          "next or next_page_token or nextPageToken or has_more or hasMore or hasNextPage"
-              + " or has_next or hasNext"
-              + " or /@odata.nextLink");
+          "next or next_page or nextPage or next_page_token or nextPageToken"
+              + " or next_cursor or nextCursor or next_token or nextToken or NextToken"
+              + " or has_more or hasMore or hasNextPage or has_next or hasNext"
+              + " or nextLink or /@odata.nextLink");
 
-  /** One key's reply is a {@code misfit} if it is not in the standard's form, as a gateway's is. */
-  private record Standard(
-      Condition failedReply, Condition failedItem, Condition absent, Condition misfit) {
-    static final Standard NONE = new Standard(NEVER, NEVER, NEVER, NEVER);
+  /** Ends {@code absent} to say that the service leaves out the keys that do not exist. */
+  private static final Pattern OMITTED = Pattern.compile("(?i)(^|\\s+or\\s+)omitted$");
 
-    Standard(String failedReply, String failedItem, String absent, String misfit) {
-      this(
-          new Condition(failedReply),
-          new Condition(failedItem),
-          new Condition(absent),
-          new Condition(misfit));
-    }
-  }
-
-  private static final Map<String, Standard> STANDARDS =
-      Map.of(
-          "graphql",
-          new Standard("errors", "never", "never", "data = null"),
-          "json-rpc",
-          new Standard("error", "error", "never", "id = null"),
-          "google-rpc",
-          new Standard(
-              "error or status.code = 1-4, 6-16",
-              "error or status.code = 1-16",
-              "status.code = 5 or error.code = 5, 404",
-              "never"));
-
-  public static final ReplyRules NONE = new ReplyRules(new TreeMap<>());
+  public static final ReplyRules NONE = new ReplyRules(new TreeMap<>(), List.of("status"));
 
   private final NavigableMap<String, String> written;
+  private final List<String> statuses;
   private final Standard standard;
   private final @Nullable Condition success;
-  private final Condition failedReply;
   private final Condition failedItem;
   private final Condition absent;
-
-  /** Whether the user has declared that the common marks are data. */
+  private final boolean omitsAbsentKeys;
+  private final boolean marksAbsentKeys;
   private final boolean marksAreData;
+  private final Condition doubtfulItem;
 
   /** The common marks, but for the members that {@code success} tests. */
   private final Condition doubtfulWhole;
 
   private final Condition doubtfulEnvelope;
 
-  private ReplyRules(NavigableMap<String, String> written) {
+  private ReplyRules(NavigableMap<String, String> written, List<String> statuses) {
     this.written = written;
-    String name = written.get(STANDARD);
-    Standard named = name == null ? Standard.NONE : STANDARDS.get(name);
-    if (named == null) {
-      throw new IllegalArgumentException("the standard must be graphql, json-rpc or google-rpc");
-    }
-    standard = named;
+    this.statuses = statuses;
+    standard = Standard.named(written.get(STANDARD), statuses);
     success = declared(SUCCESS);
-    failedReply = success == null ? standard.failedReply : NEVER;
-    failedItem = requireNonNullElse(declared(FAILED), standard.failedItem);
-    absent = requireNonNullElse(declared(ABSENT), standard.absent);
-    marksAreData = "never".equals(written.get(FAILED));
+    failedItem = standard.failedItem().or(requireNonNullElse(declared(FAILED), NEVER));
+    absent = standard.absent().or(requireNonNullElse(declared(ABSENT), NEVER));
+    omitsAbsentKeys = OMITTED.matcher(written.getOrDefault(ABSENT, "")).find();
+    marksAbsentKeys = declared(ABSENT) != null;
+    marksAreData = "never".equalsIgnoreCase(written.get(FAILED));
     List<List<String>> tested = pathsOf(success).toList();
-    doubtfulWhole = DOUBTFUL_ITEM.without(tested);
-    doubtfulEnvelope = DOUBTFUL_ENVELOPE.without(tested);
+    doubtfulItem = new Condition(DOUBTFUL_ITEM + Standard.codeIs("1-16", statuses));
+    doubtfulWhole = doubtfulItem.without(tested);
+    doubtfulEnvelope =
+        new Condition(DOUBTFUL_ENVELOPE + Standard.codeIs("1-4, 6-16", statuses)).without(tested);
   }
 
   private @Nullable Condition declared(String field) {
     String text = written.get(field);
-    return text == null || (field.equals(ABSENT) && omitsAbsentKeys()) ? null : new Condition(text);
+    if (text == null) {
+      return null;
+    }
+    Matcher omitted = OMITTED.matcher(text);
+    if (!field.equals(ABSENT) || !omitted.find()) {
+      return new Condition(text);
+    }
+    return omitted.start() == 0 ? null : new Condition(text.substring(0, omitted.start()));
   }
 
   /** Returns these rules with one more field, such as {@link #SUCCESS}. */
   public ReplyRules with(String field, String text) {
     NavigableMap<String, String> more = new TreeMap<>(written);
     more.put(field, text.strip());
-    return new ReplyRules(more);
+    return new ReplyRules(more, statuses);
+  }
+
+  /** Returns these rules for a schema in which these members too are {@code google.rpc.Status}. */
+  public ReplyRules withStatusesAt(List<String> paths) {
+    return new ReplyRules(
+        written, Stream.concat(statuses.stream(), paths.stream()).distinct().toList());
   }
 
   /** Returns these rules with those of a fleet file's source. */
@@ -148,17 +132,41 @@ public final class ReplyRules {
 
   /** Returns whether a key with no item is declared not to exist. */
   public boolean omitsAbsentKeys() {
-    return "omitted".equals(written.get(ABSENT));
+    return omitsAbsentKeys;
   }
 
   /** Returns whether the user gave a condition that each "not found" must meet. */
   public boolean marksAbsentKeys() {
-    return written.containsKey(ABSENT) && !omitsAbsentKeys();
+    return marksAbsentKeys;
   }
 
-  /** Returns whether the user gave a condition for success, which then judges a reply alone. */
+  /** Returns whether the user gave a condition for success. */
   public boolean marksSuccess() {
     return success != null;
+  }
+
+  /** Returns whether the user has declared that the common marks are data. */
+  public boolean marksAreData() {
+    return marksAreData;
+  }
+
+  /** Returns whether that is all that the user has declared. */
+  public boolean trustsEveryValue() {
+    return marksAreData && written.size() == 1;
+  }
+
+  /** Returns whether the items at this path are each the response to a call of its own. */
+  public boolean areResponses(List<String> items) {
+    return standard.payload() != null && !items.contains(standard.payload());
+  }
+
+  /** Returns whether a key may be "not found" for want of an item at this path. */
+  public boolean mayLeaveKeysOut(List<String> items) {
+    return omitsAbsentKeys || (!areResponses(items) && (!marksAbsentKeys || isGraphql()));
+  }
+
+  private boolean isGraphql() {
+    return Standard.GRAPHQL.equals(written.get(STANDARD));
   }
 
   /** Gives each path that the user wrote, and whether it starts at the reply's top. */
@@ -174,14 +182,20 @@ public final class ReplyRules {
         withParents(
             Stream.concat(
                 keyFields.stream(),
-                pathsOf(success, failedReply, failedItem, absent, standard.misfit, DOUBTFUL_ITEM)));
+                pathsOf(
+                    success,
+                    standard.failedReply(),
+                    failedItem,
+                    absent,
+                    standard.misfit(),
+                    doubtfulItem)));
     return () -> new Members(named, 0);
   }
 
   /** Does the same for the members around items that are this deep in the reply. */
   public Supplier<Members> forEnvelopes(int depth) {
     Set<List<String>> named =
-        withParents(pathsOf(success, failedReply, DOUBTFUL_ENVELOPE, MORE_PAGES));
+        withParents(pathsOf(success, standard.failedReply(), doubtfulEnvelope, MORE_PAGES));
     return () -> new Members(named, depth + 2);
   }
 
@@ -202,17 +216,32 @@ public final class ReplyRules {
 
   /** Judges one item of a batch. */
   public Verdict ofItem(Members item) {
-    return judge(item, absent.metBy(item), NEVER, DOUBTFUL_ITEM);
+    return judge(item, absent.metBy(item), NEVER, doubtfulItem);
+  }
+
+  /** Judges an item that is {@linkplain #areResponses a response}. */
+  public Verdict ofResponse(Members item) {
+    List<List<String>> absences = absent.metBy(item);
+    return standard.failedReply().without(absences).holds(item)
+        ? Verdict.FAILED
+        : judge(item, absences, isGraphql() ? standard.misfit() : NEVER, doubtfulItem);
   }
 
   /** Judges a reply that is all one key's value. */
   public Verdict ofWhole(Members reply) {
     List<List<String>> absences = absent.metBy(reply);
     boolean fails =
-        success == null
-            ? failedReply.without(absences).holds(reply)
-            : !success.holds(reply) && !success.covers(absences);
-    return fails ? Verdict.FAILED : judge(reply, absences, standard.misfit, doubtfulWhole);
+        standard.failedReply().without(absences).holds(reply)
+            || (success != null && !success.holds(reply) && !success.covers(absences));
+    return fails ? Verdict.FAILED : judge(reply, absences, standard.misfit(), doubtfulWhole);
+  }
+
+  /** Judges a further line of such a reply. A line is judged only by the members that it has. */
+  public Verdict ofFurtherLine(Members line) {
+    if (deniesSuccess(line) || standard.failedReply().isMetBy(line) || failedItem.isMetBy(line)) {
+      return Verdict.FAILED;
+    }
+    return !marksAreData && doubtfulWhole.isMetBy(line) ? Verdict.DOUBTFUL : Verdict.GOOD;
   }
 
   /** Judges the body of a 404. That is an error's body, so the mark of absence may say which. */
@@ -244,23 +273,27 @@ public final class ReplyRules {
     return isMarked ? Verdict.DOUBTFUL : Verdict.GOOD;
   }
 
-  /** Judges the members around items that are this deep in the reply. */
-  public Verdict ofEnvelope(Members envelope, int depth) {
-    if (success != null) {
-      return success.holds(envelope) ? Verdict.GOOD : Verdict.FAILED;
-    }
-    if (failedReply.holdsWithin(envelope, depth)) {
-      return Verdict.FAILED;
-    }
-    return hasCommonMark(envelope, depth) ? Verdict.DOUBTFUL : Verdict.GOOD;
+  boolean lacksSuccess(Members reply) {
+    return success != null && !success.holds(reply);
   }
 
-  /** Returns whether {@code success} overrules a common mark, which leaves the items doubtful. */
-  boolean hasExcusedMark(Members envelope, int depth) {
-    return success != null && !marksAreData && hasCommonMark(envelope, depth);
+  /** Returns whether one line has a member that {@code success} tests, and fails that test. */
+  boolean deniesSuccess(Members line) {
+    return lacksSuccess(line) && pathsOf(success).anyMatch(path -> line.at(path) != null);
   }
 
-  private boolean hasCommonMark(Members envelope, int depth) {
+  /** Returns whether a member at a reply's top is left to the standard and the common marks. */
+  boolean isMark(String name) {
+    return isGraphql() || pathsOf(success).noneMatch(path -> path.get(0).equals(name));
+  }
+
+  /** Takes the members around items that are this deep in the reply. */
+  boolean failsEnvelope(Members envelope, int depth) {
+    return standard.failedReply().holdsWithin(envelope, depth);
+  }
+
+  /** Does the same for the common marks. */
+  boolean marksEnvelope(Members envelope, int depth) {
     return doubtfulEnvelope.holdsWithin(envelope, depth + 1)
         || envelope.byPath.entrySet().stream()
             .anyMatch(it -> it.getValue().isSet() && isNamedForFailures(it.getKey()));
@@ -268,19 +301,6 @@ public final class ReplyRules {
 
   private static boolean isNamedForFailures(List<String> path) {
     return path.get(path.size() - 1).startsWith("failed");
-  }
-
-  /** Returns whether only a reply with items could show that its status means success. */
-  static boolean hasUnknownStatus(Members envelope) {
-    Member status = envelope.at(List.of("status"));
-    return status != null
-        && status.isSet()
-        && status.text() != null
-        && !PLAIN_STATUS.matcher(status.text()).matches();
-  }
-
-  static boolean hasMorePages(Members envelope, int depth) {
-    return MORE_PAGES.holdsWithin(envelope, depth);
   }
 
   /** Returns its part of a dataset, which is empty if nothing is declared. */

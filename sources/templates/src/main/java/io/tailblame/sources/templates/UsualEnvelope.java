@@ -1,12 +1,15 @@
 package io.tailblame.sources.templates;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.sources.templates.Members.Member;
+import io.tailblame.time.Clock;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the members around the items were in replies that lacked no key. It shows which members of
@@ -15,38 +18,48 @@ import java.util.Set;
  */
 final class UsualEnvelope {
   private static final int MAX_MEMBERS = 1024;
-  private static final long UNSET = Long.MIN_VALUE;
-  private static final long VARIES = Long.MAX_VALUE;
 
-  /** A member that is not as usual, by hashes of its path and of what it holds. */
-  record Oddity(int path, long content) {
-    static final Oddity NO_LIST = new Oddity(0, VARIES);
+  /** A longer text is known by its hash. */
+  private static final int MAX_CHARS = 64;
+
+  /** A member that is not as usual, by a hash of its path and by what it holds. */
+  record Oddity(int path, String content) {
+    static final Oddity NO_LIST = new Oddity(0, "no list");
   }
 
-  private final Map<Integer, Long> usual = new HashMap<>();
-  private boolean isKnown;
+  private final Map<Integer, MemberHistory> histories = new HashMap<>();
 
-  /** Notes a reply that had a value for every key. */
-  synchronized void learn(KeyList asked, Members envelope) {
-    Map<Integer, Long> now = contentsOf(asked, envelope, /* withFailures= */ false);
-    usual.replaceAll((path, content) -> content.equals(now.get(path)) ? content : VARIES);
+  /** What the keys of the first full reply shared, or null before that reply. */
+  private @Nullable Object firstShared;
+
+  /** Notes a reply that had a value for every key, and the parts that those keys share. */
+  synchronized void learn(KeyList asked, Object shared, Members envelope) {
+    Map<Integer, String> now = contentsOf(asked, envelope, /* withFailures= */ false);
+    boolean isFirst = firstShared == null;
+    Object first = requireNonNullElse(firstShared, shared);
+    firstShared = first;
     now.forEach(
         (path, content) -> {
-          if (usual.size() < MAX_MEMBERS) {
-            usual.putIfAbsent(path, isKnown ? VARIES : content);
+          if (histories.size() < MAX_MEMBERS) {
+            histories.computeIfAbsent(
+                path, unused -> new MemberHistory(isFirst ? content : MemberHistory.UNSET));
           }
         });
-    isKnown = true;
+    long nowNanos = Clock.SYSTEM.nanos();
+    histories.forEach(
+        (path, history) ->
+            history.note(
+                now.getOrDefault(path, MemberHistory.UNSET), shared.equals(first), nowNanos));
   }
 
   synchronized boolean isKnown() {
-    return isKnown;
+    return firstShared != null;
   }
 
-  /** Returns the members that differ from what every full reply had. */
+  /** Returns the members that differ from what full replies usually have. */
   synchronized Set<Oddity> odditiesOf(KeyList asked, Members envelope) {
-    Map<Integer, Long> now = contentsOf(asked, envelope, /* withFailures= */ true);
-    usual.keySet().forEach(path -> now.putIfAbsent(path, UNSET));
+    Map<Integer, String> now = contentsOf(asked, envelope, /* withFailures= */ true);
+    histories.keySet().forEach(path -> now.putIfAbsent(path, MemberHistory.UNSET));
     Set<Oddity> odd = new HashSet<>();
     now.forEach((path, content) -> odd.add(new Oddity(path, content)));
     odd.removeIf(each -> !isOdd(each));
@@ -55,27 +68,28 @@ final class UsualEnvelope {
 
   /** Returns whether a member is odd by all that has been learned so far. */
   synchronized boolean isOdd(Oddity member) {
-    long expected = usual.getOrDefault(member.path, UNSET);
-    return expected != VARIES && expected != member.content;
+    MemberHistory history = histories.get(member.path);
+    return history == null || history.isOdd(member.content);
   }
 
   /**
    * An object stands for nothing but its members, so only those count. A member that says "failed"
    * can count twice, once under a path that no full reply teaches.
    */
-  private static Map<Integer, Long> contentsOf(
+  private static Map<Integer, String> contentsOf(
       KeyList asked, Members envelope, boolean withFailures) {
     Set<List<String>> parents = new HashSet<>();
     envelope.byPath.keySet().forEach(path -> parents.add(path.subList(0, path.size() - 1)));
     MissingKeys missing = new MissingKeys(asked);
-    Map<Integer, Long> contents = new HashMap<>();
+    Map<Integer, String> contents = new HashMap<>();
     for (Map.Entry<List<String>, Member> each : envelope.byPath.entrySet()) {
       List<String> path = each.getKey();
       String text = each.getValue().text();
       if (each.getValue().isSet()
           && !parents.contains(path)
           && !missing.explain(envelope, path, text)) {
-        long content = Objects.hashCode(text);
+        String content =
+            text == null ? "a list" : text.length() > MAX_CHARS ? "#" + text.hashCode() : text;
         contents.put(path.hashCode(), content);
         if (withFailures && envelope.saysFailed(path, text)) {
           contents.put(~path.hashCode(), content);

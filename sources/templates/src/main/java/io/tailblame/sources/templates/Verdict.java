@@ -7,5 +7,9 @@ public enum Verdict {
   DOUBTFUL,
   /** It has the declared mark of a key that does not exist. */
   ABSENT,
-  FAILED
+  FAILED;
+
+  public Verdict orWorse(Verdict other) {
+    return compareTo(other) < 0 ? other : this;
+  }
 }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Outcomes implements Batch {
   public static final String NOT_FOUND = "(not found)";
 
+  /** A "not found" that a fault could have given. */
+  public static final String DOUBTED_ABSENCE = "doubtful: " + NOT_FOUND;
+
   /** A pattern for "not found" that a feed would not renew yet. */
   public static final String UNSETTLED_ABSENCE = "(expiring|doubtful): \\(not found\\)";
 

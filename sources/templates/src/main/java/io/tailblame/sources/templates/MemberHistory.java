@@ -1,0 +1,74 @@
+package io.tailblame.sources.templates;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.util.regex.Pattern;
+
+/**
+ * What one member around the items has held in replies that lacked no key. For one thread at a
+ * time.
+ *
+ * <p>A service with one shard down still gives full replies for the other shards' keys. So a change
+ * that could be an alarm, such as {@code "shards_down": 1}, is not taken for usual at once. It must
+ * come and go as noise does, or outlast an ordinary fault.
+ */
+final class MemberHistory {
+  /** The content of a member that is missing, null, false, zero or empty. */
+  static final String UNSET = "";
+
+  static final long ALARM_LASTS_NANOS = MINUTES.toNanos(10);
+
+  /** A member is noise if it has changed this often in the last 64 replies. */
+  private static final int NOISY_CHANGES = 5;
+
+  private static final Pattern COUNT = Pattern.compile("\\d{1,3}");
+  private static final Pattern WORDS = Pattern.compile("\\D+");
+
+  private String usual;
+  private boolean varies;
+  private String last;
+  private long lastSinceNanos;
+
+  /** A bit for each of the last replies, which is set if the content changed. */
+  private long changes;
+
+  MemberHistory(String usual) {
+    this.usual = usual;
+    this.last = usual;
+  }
+
+  /** Takes whether the keys have the first reply's shared parts, such as its locale. */
+  void note(String content, boolean sharesParts, long nowNanos) {
+    changes <<= 1;
+    if (!content.equals(last)) {
+      changes |= 1;
+      last = content;
+      lastSinceNanos = nowNanos;
+    }
+    if (content.equals(usual)) {
+      return;
+    }
+    boolean isOver = content.equals(UNSET) && !usual.equals("true");
+    if (isOver || nowNanos - lastSinceNanos >= ALARM_LASTS_NANOS) {
+      usual = content;
+    } else {
+      varies |= !mayBeAlarm(content, sharesParts);
+    }
+  }
+
+  /** Ids, times and versions are no alarms. Nor are words that may follow from a locale. */
+  private boolean mayBeAlarm(String content, boolean sharesParts) {
+    if (COUNT.matcher(content).matches()) {
+      return usual.equals(UNSET)
+          || (COUNT.matcher(usual).matches()
+              && Integer.parseInt(content) < Integer.parseInt(usual));
+    }
+    return content.equals("true")
+        || content.equals(UNSET)
+        || (sharesParts && (usual.equals(UNSET) || WORDS.matcher(content).matches()));
+  }
+
+  boolean isOdd(String content) {
+    return !varies && !content.equals(usual) && Long.bitCount(changes) < NOISY_CHANGES;
+  }
+}
