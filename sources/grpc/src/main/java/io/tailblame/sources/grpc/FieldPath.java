@@ -97,7 +97,11 @@ record FieldPath(List<FieldDescriptor> parents, FieldDescriptor last) {
 
   /** Returns a singular message's bytes. If it comes in several pieces, they are merged. */
   static ByteString message(UnknownFieldSet in, FieldDescriptor field) {
-    return ByteString.copyFrom(in.getField(field.getNumber()).getLengthDelimitedList());
+    UnknownFieldSet.Field sent = in.getField(field.getNumber());
+    return ByteString.copyFrom(
+        sent.getGroupList().isEmpty()
+            ? sent.getLengthDelimitedList()
+            : sent.getGroupList().stream().map(UnknownFieldSet::toByteString).toList());
   }
 
   /** Returns the key that a message holds here, as text. */
@@ -111,7 +115,7 @@ record FieldPath(List<FieldDescriptor> parents, FieldDescriptor last) {
     return textOf(field, last);
   }
 
-  /** Returns the value of a string or integer field. */
+  /** Returns the value of a string or number field. */
   static String textOf(UnknownFieldSet.Field field, FieldDescriptor as) {
     long varint = lastOf(field.getVarintList(), 0L);
     return switch (as.getType()) {
@@ -122,6 +126,8 @@ record FieldPath(List<FieldDescriptor> parents, FieldDescriptor last) {
       case SFIXED32 -> Integer.toString(lastOf(field.getFixed32List(), 0));
       case FIXED64 -> Long.toUnsignedString(lastOf(field.getFixed64List(), 0L));
       case SFIXED64 -> Long.toString(lastOf(field.getFixed64List(), 0L));
+      case FLOAT -> Float.toString(Float.intBitsToFloat(lastOf(field.getFixed32List(), 0)));
+      case DOUBLE -> Double.toString(Double.longBitsToDouble(lastOf(field.getFixed64List(), 0L)));
       default -> lastOf(field.getLengthDelimitedList(), ByteString.EMPTY).toStringUtf8();
     };
   }

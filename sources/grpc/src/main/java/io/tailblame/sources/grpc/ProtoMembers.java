@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a message's fields into {@link Members}. A field that was not sent has its default. */
 final class ProtoMembers {
@@ -68,6 +69,7 @@ final class ProtoMembers {
       throws IOException, Refusal {
     UnknownFieldSet.Field sent = message.getField(field.getNumber());
     if (field.hasPresence() && !message.hasField(field.getNumber())) {
+      putDefaults(field, path, into);
       return;
     }
     long varint = FieldPath.lastOf(sent.getVarintList(), 0L);
@@ -86,7 +88,12 @@ final class ProtoMembers {
       }
     } else if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
       ByteString inner = FieldPath.message(message, field);
-      into.put(path, null, !inner.isEmpty());
+      FieldDescriptor wrapped = wrappedBy(field);
+      if (wrapped == null) {
+        into.put(path, null, !inner.isEmpty());
+      } else {
+        readField(FieldPath.fieldsOf(inner, number -> true), wrapped, path, into);
+      }
       read(inner, field.getMessageType(), path, 0, into);
     } else if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
       EnumValueDescriptor value = field.getEnumType().findValueByNumber((int) varint);
@@ -95,6 +102,34 @@ final class ProtoMembers {
       into.putScalar(path, String.valueOf(varint != 0));
     } else {
       into.putScalar(path, FieldPath.textOf(sent, field));
+    }
+  }
+
+  /** Returns the one field of a wrapper such as {@code BoolValue}, which stands for that field. */
+  private static @Nullable FieldDescriptor wrappedBy(FieldDescriptor message) {
+    Descriptor type = message.getMessageType();
+    return type.getFile().getName().equals("google/protobuf/wrappers.proto")
+        ? type.findFieldByName("value")
+        : null;
+  }
+
+  /**
+   * Gives their defaults to the fields at or within one that was not sent, if the user tests them.
+   */
+  private static void putDefaults(FieldDescriptor field, List<String> path, Members into) {
+    if (field.isRepeated() || !into.isDeclared(path)) {
+      return;
+    }
+    if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+      for (FieldDescriptor inner : field.getMessageType().getFields()) {
+        pathsOf(inner, path, into).forEach(each -> putDefaults(inner, each, into));
+      }
+    } else if (field.getDefaultValue() instanceof EnumValueDescriptor value) {
+      into.putDefault(path, value.getName(), value.getNumber() != 0);
+    } else {
+      Object value = field.getDefaultValue();
+      String text = value instanceof ByteString bytes ? bytes.toStringUtf8() : value.toString();
+      into.putDefault(path, text, Members.isSet(text));
     }
   }
 

@@ -99,6 +99,8 @@ class ReplyRulesTest {
       textBlock =
           """
           rc = 0                       | {'rc':0}              | {'rc':7}
+          rc = 0, 400-499              | {'rc':404.0}          | {'rc':0.5}
+          no price                     | {'price':0.0}         | {'price':0.01}
           rc=0                         | {'rc':'0'}            | {}
           meta.state == OK, 'no match' | {'meta':{'state':'No match'}} | {'meta':{'state':'no'}}
           /a.b != 500-599              | {'a.b':404}           | {'a.b':503}

@@ -2,6 +2,7 @@ package io.tailblame.sources.templates;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import io.tailblame.sources.templates.Members.Member;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -16,7 +17,8 @@ public final class Condition {
   private static final String VALUE = "\"[^\"]*\"|'[^']*'|[^\\s,\"'=<>]++";
   private static final Pattern VALUES = Pattern.compile(VALUE);
   private static final Pattern RANGE = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
-  private static final Pattern DIGITS = Pattern.compile("\\d{1,18}");
+  private static final Pattern NUMBER =
+      Pattern.compile("-?\\d{1,20}(\\.\\d{1,20})?([eE][-+]?\\d{1,3})?");
   private static final Pattern TEST =
       Pattern.compile(
           "(?i)(?<no>no\\s+)?(?<path>[^\\s=!<>,\"']++)"
@@ -104,18 +106,14 @@ public final class Condition {
 
   private static Predicate<@Nullable Member> equalTo(String value) {
     if (value.equalsIgnoreCase("null")) {
-      return member -> member == null;
+      return member -> member == null || !member.isSent();
     }
     Matcher range = RANGE.matcher(value);
     Predicate<String> fits;
     if (range.matches() && Long.parseLong(range.group(1)) <= Long.parseLong(range.group(2))) {
-      long least = Long.parseLong(range.group(1));
-      long most = Long.parseLong(range.group(2));
-      fits =
-          text ->
-              DIGITS.matcher(text).matches()
-                  && Long.parseLong(text) >= least
-                  && Long.parseLong(text) <= most;
+      fits = between(range.group(1), range.group(2));
+    } else if (NUMBER.matcher(value).matches()) {
+      fits = between(value, value);
     } else if (LIKE_A_RANGE.matcher(value).matches()) {
       throw new IllegalArgumentException(
           "write a range from its least number to its greatest, as in 500-599, and list negative"
@@ -127,6 +125,15 @@ public final class Condition {
     return member -> member != null && member.text() != null && fits.test(member.text());
   }
 
+  private static Predicate<String> between(String least, String most) {
+    BigDecimal low = new BigDecimal(least);
+    BigDecimal high = new BigDecimal(most);
+    return text ->
+        NUMBER.matcher(text).matches()
+            && new BigDecimal(text).compareTo(low) >= 0
+            && new BigDecimal(text).compareTo(high) <= 0;
+  }
+
   List<List<String>> paths() {
     return tests.stream().map(Test::path).filter(path -> !path.isEmpty()).toList();
   }
@@ -134,7 +141,7 @@ public final class Condition {
   /** Returns the paths of the members that are there, and pass a test. */
   List<List<String>> metBy(Members members) {
     return tests.stream()
-        .filter(test -> members.at(test.path) != null && test.passes.test(members.at(test.path)))
+        .filter(test -> members.wasSent(test.path) && test.passes.test(members.at(test.path)))
         .map(Test::path)
         .toList();
   }

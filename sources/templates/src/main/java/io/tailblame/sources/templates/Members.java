@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Members {
   private static final int MAX_UNNAMED = 1024;
+  private static final Pattern ZERO = Pattern.compile("-?0(\\.0+)?");
   private static final Pattern FAILED = Pattern.compile("(?i)\\bfailed\\b");
 
   /**
@@ -24,8 +25,9 @@ public final class Members {
    * @param text is null for an object, a message or a list
    * @param isSet whether it holds more than nulls, falses, zeroes and empty strings
    * @param isTwice whether its name came twice
+   * @param isSent false for a default that a schema gives to a member which could have been null
    */
-  public record Member(@Nullable String text, boolean isSet, boolean isTwice) {}
+  public record Member(@Nullable String text, boolean isSet, boolean isTwice, boolean isSent) {}
 
   final Map<List<String>, Member> byPath = new HashMap<>();
 
@@ -36,11 +38,13 @@ public final class Members {
   private final Set<List<String>> listsOfFailures = new HashSet<>();
 
   private final Set<List<String>> named;
+  private final Set<List<String>> declared;
   private final int depth;
 
   /** Collects the named paths, and also the members of objects down to a depth. */
-  Members(Set<List<String>> named, int depth) {
+  Members(Set<List<String>> named, Set<List<String>> declared, int depth) {
     this.named = named;
+    this.declared = declared;
     this.depth = depth;
   }
 
@@ -56,6 +60,11 @@ public final class Members {
     return named.contains(path);
   }
 
+  /** Does the same for the user's own conditions. */
+  public boolean isDeclared(List<String> path) {
+    return declared.contains(path);
+  }
+
   /** Returns whether to read this member of an object. */
   public boolean wants(List<String> path) {
     return isNamed(path) || (path.size() <= depth && byPath.size() < MAX_UNNAMED);
@@ -68,8 +77,13 @@ public final class Members {
 
   /** Notes any member, and returns {@code isSet}. */
   public boolean put(List<String> path, @Nullable String text, boolean isSet) {
-    byPath.put(path, new Member(text, isSet, byPath.containsKey(path)));
+    byPath.put(path, new Member(text, isSet, byPath.containsKey(path), /* isSent= */ true));
     return isSet;
+  }
+
+  /** Notes the default of a scalar that was not sent. */
+  public void putDefault(List<String> path, String text, boolean isSet) {
+    byPath.put(path, new Member(text, isSet, /* isTwice= */ false, /* isSent= */ false));
   }
 
   /** Returns where to put each scalar that is set within a list, or null if none is wanted. */
@@ -94,11 +108,18 @@ public final class Members {
   }
 
   public static boolean isSet(String text) {
-    return !text.isEmpty() && !text.equals("false") && !text.equals("0");
+    return !text.isEmpty()
+        && !text.equals("false")
+        && !(text.endsWith("0") && ZERO.matcher(text).matches());
   }
 
   public @Nullable Member at(List<String> path) {
     return byPath.get(path);
+  }
+
+  boolean wasSent(List<String> path) {
+    Member member = byPath.get(path);
+    return member != null && member.isSent();
   }
 
   /** Takes another line's members. They replace those of earlier lines. */

@@ -50,7 +50,8 @@ public final class Reply {
   /** Returns a reply that is only a status, such as 404. */
   public static Reply withNoBody(String reason, boolean mayLeaveKeysOut) {
     Reply reply =
-        new Reply(new Envelope(ReplyRules.NONE, 0, new Members(Set.of(), 0)), mayLeaveKeysOut);
+        new Reply(
+            new Envelope(ReplyRules.NONE, 0, new Members(Set.of(), Set.of(), 0)), mayLeaveKeysOut);
     reply.missingList = reason;
     return reply;
   }

@@ -189,14 +189,19 @@ public final class ReplyRules {
                     absent,
                     standard.misfit(),
                     doubtfulItem)));
-    return () -> new Members(named, 0);
+    return newMembers(named, 0);
   }
 
   /** Does the same for the members around items that are this deep in the reply. */
   public Supplier<Members> forEnvelopes(int depth) {
     Set<List<String>> named =
         withParents(pathsOf(success, standard.failedReply(), doubtfulEnvelope, MORE_PAGES));
-    return () -> new Members(named, depth + 2);
+    return newMembers(named, depth + 2);
+  }
+
+  private Supplier<Members> newMembers(Set<List<String>> named, int depth) {
+    Set<List<String>> own = withParents(pathsOf(success, declared(FAILED), declared(ABSENT)));
+    return () -> new Members(named, own, depth);
   }
 
   private static Stream<List<String>> pathsOf(@Nullable Condition... conditions) {
@@ -279,7 +284,7 @@ public final class ReplyRules {
 
   /** Returns whether one line has a member that {@code success} tests, and fails that test. */
   boolean deniesSuccess(Members line) {
-    return lacksSuccess(line) && pathsOf(success).anyMatch(path -> line.at(path) != null);
+    return lacksSuccess(line) && pathsOf(success).anyMatch(path -> line.wasSent(path));
   }
 
   /** Returns whether a member at a reply's top is left to the standard and the common marks. */
