@@ -1,5 +1,7 @@
 # Probation for answers that a fault could have given
 
+This design was [replaced](doubtful-answers.md).
+
 ## The problem
 
 A feed renews an entry until it names the key. It names writes, and a fault is no write. So whatever a source gave during a fault was renewed until a spot check met it, and that check then accused an honest feed.

@@ -12,3 +12,11 @@ Deleting only `Handovers` would bring stale values back for logs that were writt
 **Cost.** A `ChangeEndpoint` that nobody polls for 2 s, as while a lone server restarts, drops its backend's entries.
 
 **Test.** `DeployTest.anEndpointThatWasOutOfTheBalancerNamesEveryKeyThoughNoReaderSawThat`.
+
+**Open.** A log in memory that does not name every key after a gap still leaves stale entries, as a model-run test showed with 10 of 10 values. Three more cures were weighed, and none was built.
+
+- Reset after every gap unless the log sends a header that says it is durable. No service sends one, so each would lose its cache and its disk at every restart.
+- Know such a log by the `{}*` at its start. A bounded log has forgotten its start by the time that it matters.
+- Carry that knowledge in the position. Servers that saw the start and servers that did not would then be in different epochs, and could not pool.
+
+`DeployTest.aRollbackThatNoRunningProcessSawResetsAReader` is expected to fail.
