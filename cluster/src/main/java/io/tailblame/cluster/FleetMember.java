@@ -28,6 +28,7 @@ public final class FleetMember implements AutoCloseable {
   private final @Nullable Cell cell;
   private final ControlLink control;
   private final FleetPresence presence;
+  private final boolean expectsPeers;
 
   private FleetMember(
       Engine engine, Network network, FleetSettings settings, @Nullable Path sparePolicyFile) {
@@ -41,6 +42,9 @@ public final class FleetMember implements AutoCloseable {
     var keeper = new PolicyKeeper(controlled ? saved : null, engine::apply);
     Consumer<Policy> peerPolicies = controlled ? keeper::offerFromPeer : policy -> {};
     CellSettings pooling = settings.cell();
+    expectsPeers =
+        controlled
+            || (pooling != null && !(pooling.seeds().isEmpty() && pooling.otherSeeds().isEmpty()));
     settings.identify(network);
     cell =
         pooling == null ? null : Cell.join(engine, network, settings.name(), pooling, peerPolicies);
@@ -106,12 +110,15 @@ public final class FleetMember implements AutoCloseable {
   }
 
   /**
-   * Hands its entries over, unless it has, and leaves the fleet. The engine goes on alone, on the
-   * last policy.
+   * Hands its entries over, unless it has, waits until its peers have heard its drops, and leaves
+   * the fleet. The engine goes on alone, on the last policy.
    */
   @Override
   public void close() {
     handOver();
+    if (cell != null) {
+      cell.passDropsOn(expectsPeers);
+    }
     control.close();
     if (cell != null) {
       cell.close();

@@ -436,22 +436,22 @@ public final class Engine implements AutoCloseable {
         && backends.values().stream().anyMatch(each -> each.kept.wereFound());
   }
 
-  /** See {@link Pool#afterDropsLeave}. The task runs inside this call, or on another thread. */
-  public void afterDropsLeave(Runnable task) {
-    Pool current = pool;
-    if (current == null) {
-      task.run();
-    } else {
-      current.afterDropsLeave(task);
-    }
-  }
-
   /**
-   * Does the same, and with a disk also waits until the drops would survive a power cut. {@code
-   * done} is given false if no disk in the fleet has taken them within half a second.
+   * Tells {@code done} whether the drops so far would outlive this server. With no disk, a peer
+   * must have acknowledged them. With a disk, they must be able to survive a power cut. {@code
+   * done} runs inside this call, or on another thread.
    */
   public void confirmDrops(Consumer<Boolean> done) {
-    afterDropsLeave(disks.hasDisk() ? () -> confirmer.confirm(done) : () -> done.accept(true));
+    Pool current = pool;
+    if (!disks.hasDisk() && current != null) {
+      current.confirmDrops(done);
+    } else if (!disks.hasDisk()) {
+      done.accept(true);
+    } else if (current != null) {
+      current.afterDropsLeave(() -> confirmer.confirm(done));
+    } else {
+      confirmer.confirm(done);
+    }
   }
 
   private boolean askToKeepDrops(Runnable kept) {

@@ -9,6 +9,7 @@ import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.source.ForwardingSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops on a1 reach every server that has a backend of that name. A first letter names a cell. */
 class DropDeliveryTest {
@@ -26,6 +26,7 @@ class DropDeliveryTest {
   private final Cell fleet = new Cell(1);
   private final Time time = fleet.time;
   private final Origin origin = fleet.addOrigin("prices");
+  private final List<Boolean> confirmed = new ArrayList<>();
   private List<String> names;
 
   private static BackendSettings withNewDataset(BackendSettings settings) {
@@ -213,7 +214,7 @@ class DropDeliveryTest {
     start("a1", other, "b1");
 
     writeAndDrop();
-    server("a1").engine.afterDropsLeave(server("a1").host::kill);
+    server("a1").engine.confirmDrops(safe -> server("a1").host.kill());
 
     assertEndedInTimeAt(other, "b1");
   }
@@ -225,7 +226,7 @@ class DropDeliveryTest {
     writeAndDrop();
     server("a1")
         .engine
-        .afterDropsLeave(() -> List.of("a1", "a2").forEach(name -> server(name).host.kill()));
+        .confirmDrops(safe -> List.of("a1", "a2").forEach(name -> server(name).host.kill()));
 
     assertEndedInTimeAt("b1", "b2");
   }
@@ -270,17 +271,114 @@ class DropDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A drop waits for no other server's answer",
-      withExceptions = AssertionError.class)
-  void dropsOutliveAMachineThatIsLostBeforeItsFramesLeave() {
+  void dropsOutliveAMachineThatIsLostAsTheyAreConfirmed() {
     start("a1", "a2");
-    fleet.peerWire("a1", "a2").hold();
+    Wire wire = fleet.peerWire("a1", "a2");
+    List<Runnable> unsent = wire.hold();
+    time.after(300 * MS, wire::heal);
 
     writeAndDrop();
-    server("a1").engine.afterDropsLeave(server("a1").host::kill);
+    server("a1")
+        .engine
+        .confirmDrops(
+            safe -> {
+              confirmed.add(safe);
+              unsent.clear();
+              server("a1").host.kill();
+            });
 
     assertEndedInTimeAt("a2");
+    assertThat(confirmed).containsExactly(true);
+  }
+
+  @Test
+  void dropsThatNoLivePeerAcknowledgesAreNotConfirmedUntilOneDoes() {
+    start("a1", "a2");
+    fleet.peerWire("a1", "a2").lose(1);
+
+    dropAndAwaitConfirmation(1300 * MS);
+    dropAndAwaitConfirmation(MS);
+    fleet.peerWire("a1", "a2").heal();
+    time.pass(500 * MS);
+    dropAndAwaitConfirmation(20 * MS);
+
+    assertThat(confirmed).containsExactly(false, false, true);
+  }
+
+  @Test
+  void aServerWhosePeersHaveAllGoneConfirmsDropsAtOnce() {
+    start("a1", "a2");
+    server("a2").host.kill();
+    server("a1").placeAmong(List.of("a1"));
+
+    dropAndAwaitConfirmation(MS);
+
+    assertThat(confirmed).containsExactly(true);
+  }
+
+  @Test
+  void aDropWaitsForAnotherZoneButNotForOneThatHasFallenSilent() {
+    start("a1", "a2", "b1");
+    fleet.peerWire("a1", "b1").hold();
+
+    dropAndAwaitConfirmation(200 * MS);
+    assertThat(confirmed).isEmpty();
+    time.pass(350 * MS);
+    dropAndAwaitConfirmation(20 * MS);
+
+    assertThat(confirmed).containsExactly(true, true);
+  }
+
+  private void dropAndAwaitConfirmation(long nanos) {
+    writeAndDrop();
+    server("a1").engine.confirmDrops(confirmed::add);
+    time.pass(nanos);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 5000})
+  void aStoppingServerWaitsUntilItsDropsAreHeard(int stallMillis) {
+    start("a1", "a2");
+    fleet.peerWire("a1", "a2").lose(1);
+    time.after(stallMillis * MS, fleet.peerWire("a1", "a2")::heal);
+
+    writeAndDrop();
+    var unused = server("a1").pool.passDropsOn(false).thenAccept(this::stopDropper);
+    time.pass(stallMillis * MS);
+
+    assertEndedInTimeAt("a2");
+    assertThat(confirmed).containsExactly(true);
+  }
+
+  @Test
+  void aStoppingServerSaysSoIfNoPeerHeardItsDrops() {
+    start("a1", "a2");
+    fleet.peerWire("a1", "a2").lose(1);
+
+    writeAndDrop();
+    var unused = server("a1").pool.passDropsOn(false).thenAccept(this::stopDropper);
+    time.pass(11 * SECOND);
+
+    assertThat(confirmed).containsExactly(false);
+  }
+
+  @Test
+  void aJobThatStopsBeforeItHasMetItsPeersWaitsForThem() {
+    start("a2", "a3");
+    Server job = fleet.start("a1", UnaryOperator.identity());
+    List<String> all = List.of("a1", "a2", "a3");
+    time.after(SECOND, () -> all.forEach(name -> server(name).placeAmong(all)));
+
+    writeAndDrop();
+    var unused = job.pool.passDropsOn(true).thenAccept(this::stopDropper);
+    time.pass(SECOND);
+
+    assertEndedInTimeAt("a2", "a3");
+  }
+
+  private void stopDropper(boolean heard) {
+    confirmed.add(heard);
+    server("a1").host.kill();
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -61,6 +62,24 @@ class DropLogLimitsTest {
     time.pass(3 * SECOND);
 
     assertThat(cell.servers.get("b").send(origin, KEYS)).allMatch(read -> read.hit);
+  }
+
+  @Test
+  void aBulkWhoseFirstFramesComeLastEndsItsKeysAndNoOthers() {
+    Server peer = cell.servers.get("b");
+    cell.servers.values().forEach(server -> server.passesNoDropsOn = server != dropper);
+    List<Runnable> frames = cell.peerWire("a", "b").hold();
+    dropOthers(10, 0);
+    origin.writeUnannounced(KEYS[0]);
+    dropper.drop(origin, KEYS[0]);
+    dropOthers(45, 0);
+    time.pass(20 * MS);
+
+    Collections.reverse(frames);
+    cell.peerWire("a", "b").heal();
+    time.pass(3 * SECOND);
+
+    assertThat(peer.peek(origin, KEYS)).hasSize(KEYS.length - 1);
   }
 
   @Test

@@ -50,7 +50,7 @@ class FleetCrashTest {
   private void dropAndCrashAll(String dropped) {
     origin.writeUnannounced(KEY);
     server("a").drop(origin, dropped);
-    server("a").engine.afterDropsLeave(() -> crash(NAMES));
+    server("a").engine.confirmDrops(safe -> crash(NAMES));
     time.pass(3 * SECOND);
   }
 

@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.cert.CertificateEncodingException;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -84,6 +85,13 @@ final class Connection extends ByteToMessageDecoder implements Link {
   @Override
   public String protocolName() {
     return handshake.protocolName();
+  }
+
+  @Override
+  public @Nullable Address dialled() {
+    return dialling && channel.remoteAddress() instanceof InetSocketAddress machine
+        ? Address.of(machine)
+        : null;
   }
 
   @Override

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Names are looked up again every two seconds. A machine that a name no longer stands for keeps
  * its link, but is not dialled again. A failure is logged when its reason changes, not on each try.
- * Dialers may share a {@link DialPace} for the tries after the first.
+ * Dialers may share a {@link DialPace} for the tries after the first, and after the first that
+ * follows a lost link.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A listener needs no further handling.
 public final class Dialer implements Transport.Endpoint {
@@ -103,6 +104,7 @@ public final class Dialer implements Transport.Endpoint {
     private final InetSocketAddress machine;
     private @Nullable Connection connection;
     private long backoffMillis = FIRST_BACKOFF_MILLIS;
+    private long lostNanos = Long.MIN_VALUE;
     private String lastFailure = "";
     private @Nullable Future<?> waiting;
 
@@ -174,12 +176,16 @@ public final class Dialer implements Transport.Endpoint {
       backoffMillis =
           wasOpened ? FIRST_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
       long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
-      waiting = loop.schedule(this::awaitTurn, delayMillis, MILLISECONDS);
+      long nowNanos = Clock.SYSTEM.nanos();
+      // A machine that keeps hanging up waits its turn too.
+      boolean atOnce = wasOpened && lostNanos < nowNanos - MILLISECONDS.toNanos(MAX_BACKOFF_MILLIS);
+      lostNanos = wasOpened ? nowNanos : lostNanos;
+      waiting = loop.schedule(atOnce ? this::connect : this::awaitTurn, delayMillis, MILLISECONDS);
     }
 
     private void awaitTurn() {
       DialPace shared = pace;
-      long nanos = shared == null ? 0 : shared.nanosToTurn(Clock.SYSTEM.nanos());
+      long nanos = shared == null ? 0 : shared.nanosToTurn(lostNanos, Clock.SYSTEM.nanos());
       waiting = loop.schedule(this::connect, nanos, NANOSECONDS);
     }
 

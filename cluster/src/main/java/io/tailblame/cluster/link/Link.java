@@ -2,6 +2,7 @@ package io.tailblame.cluster.link;
 
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One authenticated connection. It delivers frames in order until it closes, and never skips one.
@@ -14,6 +15,11 @@ public interface Link {
   /** Returns the name of the {@link Protocol} that a handshake agreed on, or else an empty text. */
   default String protocolName() {
     return "";
+  }
+
+  /** Returns the machine that this end dialled, or null if it accepted the link. */
+  default @Nullable Address dialled() {
+    return null;
   }
 
   /** Returns the newest format that both ends know, which all its frames are in. */

@@ -63,6 +63,7 @@ public final class Cell implements AutoCloseable {
   private final Consumer<Policy> peerPolicies;
   private final Router router;
   private final Pool pool;
+  private final LaneLinks lanes;
   private final Membership membership;
   private final FeedLinks feedLinks = new FeedLinks();
 
@@ -96,6 +97,7 @@ public final class Cell implements AutoCloseable {
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
       pool = engine.joinCell(self, router, timersOn(loop, engine.scheduler()));
+      lanes = new LaneLinks(router, pool);
       try {
         listener =
             network.listen(
@@ -119,6 +121,14 @@ public final class Cell implements AutoCloseable {
               (addresses, protocol, handler) ->
                   network.dial(loop, addresses, protocol, self, handler),
               new Links(true));
+      router.dialLanesWith(
+          beside ->
+              network.dial(
+                  loop,
+                  Stream.ofNullable(beside.dialled()).toList(),
+                  Records.protocol(Records.cellOfListener(beside)).since(Records.FORMAT),
+                  self,
+                  lanes));
     }
     sweeps = Tasks.repeat(network.loops(), 1, 1, MINUTES, membership::forgetDeparted);
   }
@@ -279,6 +289,25 @@ public final class Cell implements AutoCloseable {
     }
   }
 
+  /**
+   * Waits until its peers have heard its drops, which may take 10 s. Call it just before closing.
+   */
+  public void passDropsOn(boolean expectsPeers) {
+    try {
+      if (!pool.passDropsOn(expectsPeers)
+          .toCompletableFuture()
+          .get(MAX_HANDOVER_SECONDS, SECONDS)) {
+        LOG.warn(
+            "Stopping, though no peer has shown that it has heard the latest drops. Other servers"
+                + " may go on serving those keys' old values, so drop them again");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("Stopping without passing on the latest drops", e);
+    }
+  }
+
   /** Another cell's servers come and go by the hundred, so their changes are gathered. */
   private synchronized void memberChanged(Neighbour peer) {
     if (peer.inCell) {
@@ -329,7 +358,7 @@ public final class Cell implements AutoCloseable {
     engine.leaveCell();
     sweeps.cancel(false);
     membership.close();
-
+    router.close();
     listener.close();
   }
 
@@ -344,6 +373,13 @@ public final class Cell implements AutoCloseable {
 
     @Override
     public void opened(Link link) {
+      if (dialled) {
+        begin(link);
+      }
+    }
+
+    /** An accepted link begins with its first record, which shows whether it is a lane. */
+    private void begin(Link link) {
       synchronized (Cell.this) {
         PeerLink opened = router.opened(link, dialled);
         open.put(link, opened);
@@ -368,8 +404,16 @@ public final class Cell implements AutoCloseable {
 
     @Override
     public void received(Link link, ByteBuf frame) {
+      if (!open.containsKey(link)) {
+        if (lanes.has(link) || frame.getByte(frame.readerIndex()) == Records.LANE) {
+          lanes.received(link, frame);
+          return;
+        }
+        begin(link);
+      }
       PeerLink from = requireNonNull(open.get(link));
       from.heardNanos = Clock.SYSTEM.nanos();
+      router.carried(from, frame.readableBytes());
       Records.forEach(frame, (kind, number, length) -> handle(from, kind, number, frame, length));
     }
 
@@ -407,7 +451,7 @@ public final class Cell implements AutoCloseable {
     private void welcome(PeerLink link, ByteBuf hello) {
       Address address = Wire.readAddress(hello);
       String itsCell = Wire.readText(hello);
-      membership.hearFrom(link.peer.name, itsCell, address);
+      membership.discover(link.peer.name, itsCell, address);
       router.identify(link, itsCell);
       for (PeerLink other : open.values()) {
         Address theirs = other.advertised;
@@ -463,7 +507,11 @@ public final class Cell implements AutoCloseable {
 
     @Override
     public void closed(Link link) {
-      PeerLink closed = requireNonNull(open.remove(link));
+      PeerLink closed = open.remove(link);
+      if (closed == null) {
+        lanes.closed(link);
+        return;
+      }
       if (!router.closed(closed) || dialled) {
         // First, since the pool ignores news of a server that is no longer a member.
         pool.unreachable(link.remoteName());

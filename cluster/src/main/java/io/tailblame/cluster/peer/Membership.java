@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * ten minutes, so a fleet holds together, and takes a restarted server back, with no controller.
  * The operator's address for a peer wins over the one that the peer advertises.
  *
- * <p>Lost peers take turns to be dialled again. A peer that dials in, or that a peer has a link
- * with, is dialled at once, and its answer names the rest of its cell.
+ * <p>Lost peers take turns to be dialled again. A peer that dials in, or that a controller or a
+ * peer names, is dialled at once, and its answer names the rest of its cell.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -71,6 +71,7 @@ final class Membership {
                     .pacedBy(pace)));
   }
 
+  /** Takes the word of a controller, or of a server that has just dialled in. */
   synchronized void discover(String name, String cell, Address address) {
     Discovered known = discovered.get(name);
     if (closed || name.equals(self) || seeded.contains(name)) {
@@ -78,7 +79,9 @@ final class Membership {
     }
     if (known != null && known.address.equals(address) && known.cell.equals(cell)) {
       known.seenNanos = clock.nanos();
-
+      if (known.open == 0) {
+        known.dialer.hurry();
+      }
       return;
     }
     forget(name);
@@ -93,20 +96,11 @@ final class Membership {
     }
   }
 
-  /** Takes the word of a server that has just dialled in. */
-  synchronized void hearFrom(String name, String cell, Address address) {
-    discover(name, cell, address);
-    Discovered known = discovered.get(name);
-    if (known != null && known.open == 0) {
-      known.dialer.hurry();
-    }
-  }
-
   /** Takes a third server's word, which counts only where there is no better. */
   synchronized void hearOf(String name, String cell, Address address) {
     Discovered known = discovered.get(name);
     if (known == null || known.open == 0) {
-      hearFrom(name, cell, address);
+      discover(name, cell, address);
     }
   }
 

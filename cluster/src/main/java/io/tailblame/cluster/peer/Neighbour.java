@@ -30,6 +30,8 @@ final class Neighbour {
   final List<PeerLink> dialled = new ArrayList<>(1);
   final List<PeerLink> accepted = new ArrayList<>(1);
 
+  final Lane lane = new Lane();
+
   /** The link on which its last direct request came. */
   @Nullable PeerLink askedOn;
 

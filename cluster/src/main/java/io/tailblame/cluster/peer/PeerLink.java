@@ -3,6 +3,8 @@ package io.tailblame.cluster.peer;
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ final class PeerLink {
   /** Whether it is lined up for the end of this turn. */
   boolean unflushed;
 
+  /** Frames that have filled on another thread. If that sent them, the loop's could overtake. */
+  private final List<ByteBuf> full = new ArrayList<>(0);
+
   private @Nullable ByteBuf waiting;
   private int usualBytes = FIRST_BYTES;
 
@@ -35,12 +40,16 @@ final class PeerLink {
   }
 
   /** Starts a record, and returns the buffer to which its {@code length} bytes must be added. */
-  ByteBuf append(byte kind, long number, int length) {
+  ByteBuf append(byte kind, long number, int length, boolean onLoop) {
     int bytes = Records.HEADER_BYTES + length;
     if (waiting != null && waiting.writableBytes() < bytes) {
       // Room for more next time, where growing the buffer now would copy it.
       usualBytes = Math.min(2 * usualBytes, Router.MAX_BATCH_BYTES);
-      flush();
+      full.add(waiting);
+      waiting = null;
+      if (onLoop) {
+        flush();
+      }
     }
     if (waiting == null) {
       waiting = link.newFrame(Math.max(usualBytes, bytes));
@@ -48,7 +57,12 @@ final class PeerLink {
     return waiting.writeByte(kind).writeLong(number).writeInt(length);
   }
 
+  /** Only the link's loop may call it. */
   void flush() {
+    for (int i = 0; i < full.size(); i++) {
+      link.send(full.get(i));
+    }
+    full.clear();
     if (waiting != null) {
       link.send(waiting);
       waiting = null;

@@ -57,6 +57,12 @@ final class Records {
   /** A message between the feeds of the two ends. */
   static final byte FEED = 12;
 
+  /**
+   * The dialler's first record on a {@link Lane}, in place of a hello, since format 5. It has no
+   * bytes.
+   */
+  static final byte LANE = 13;
+
   static final int FORMAT = 5;
 
   private static final String PREFIX = "cell/";

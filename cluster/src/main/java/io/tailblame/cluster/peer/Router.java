@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.Ticker;
+import io.tailblame.cluster.link.Transport;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.peer.PeerNetwork;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * bandwidth, always go direct. So do fetched values: they are few, and their page is waiting
  * longest. One link can fail alone, so the value of a slow fetch goes both ways, and a peer that
  * does not answer through the hub is asked direct for a while.
+ *
+ * <p>Drops and verdicts take a {@link Lane}, so that they never wait behind values.
  *
  * <p>A busy server works in {@linkplain Ticker ticks}, so that a write to it wakes nobody.
  */
@@ -53,6 +57,7 @@ final class Router implements PeerNetwork {
   private final LongObjectHashMap<Neighbour> byId = new LongObjectHashMap<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
   private final Runnable flush = this::flush;
+  private @Nullable Function<Link, Transport.Endpoint> laneDialling;
   private Seat seat;
   private boolean reviewing;
   private boolean full;
@@ -79,6 +84,37 @@ final class Router implements PeerNetwork {
     return opened;
   }
 
+  /** Takes a link that is a {@link Lane}, or returns null if its server has no other link. */
+  synchronized @Nullable PeerLink openedLane(Link link) {
+    Neighbour peer = byName.get(link.remoteName());
+    if (peer == null) {
+      return null;
+    }
+    PeerLink opened = new PeerLink(link, peer);
+    peer.lane.opened(opened);
+    return opened;
+  }
+
+  synchronized void closedLane(PeerLink link) {
+    link.peer.lane.closed(link);
+  }
+
+  /** Has lanes dialled through this, on a link's own machine. It must not call back. */
+  synchronized void dialLanesWith(Function<Link, Transport.Endpoint> dialling) {
+    laneDialling = dialling;
+  }
+
+  /** Counts bytes that a link has carried either way. */
+  synchronized void carried(PeerLink link, int bytes) {
+    link.peer.lane.carried(bytes, link.peer.newestDialled(), laneDialling);
+  }
+
+  /** Closes every lane. */
+  synchronized void close() {
+    laneDialling = null;
+    byName.values().forEach(peer -> peer.lane.close());
+  }
+
   /** Returns whether another link to the same server is still open. */
   synchronized boolean closed(PeerLink link) {
     Neighbour peer = link.peer;
@@ -87,7 +123,9 @@ final class Router implements PeerNetwork {
     peer.askedOn = peer.askedOn == link ? null : peer.askedOn;
     if (peer.dialled.isEmpty() && peer.accepted.isEmpty() && byName.remove(peer.name, peer)) {
       byId.remove(peer.id);
+      peer.lane.close();
     }
+    peer.lane.closed(link);
     for (Neighbour other : byName.values()) {
       other.replyVia = other.replyVia == link ? null : other.replyVia;
       other.lastVia = other.lastVia == link ? null : other.lastVia;
@@ -156,14 +194,35 @@ final class Router implements PeerNetwork {
     if (peer == null) {
       return;
     }
-    write(frame, route(peer, frame));
     zoneBytes += peer.inZone ? 0 : frame.length();
+    if (Lane.carries(frame.kind())) {
+      sendAheadOfValues(peer, frame);
+      return;
+    }
+    write(frame, route(peer, frame));
     PeerLink via = peer.lastVia;
     if (frame.isLastChance()
         && frame.length() <= MAX_RELAYED_BYTES
         && via != null
         && via.peer != peer) {
       write(frame, soon(via, Records.TO, peer.id, frame.length()));
+    }
+  }
+
+  /** These go direct, so that a hub's crash does not hold them up. */
+  private void sendAheadOfValues(Neighbour peer, Frame frame) {
+    boolean answer = frame.kind().isAnswer();
+    long nowNanos = clock.nanos();
+    PeerLink link = answer ? peer.lane.askedOn : peer.lane.forRequest(nowNanos);
+    if (link != null) {
+      write(frame, soon(link, Records.DIRECT, 0, frame.length()));
+    }
+    PeerLink ordinary =
+        link == null || (!answer && peer.lane.isInDoubt(nowNanos))
+            ? peer.forRequestsOf(self)
+            : null;
+    if (ordinary != null) {
+      write(frame, soon(ordinary, Records.DIRECT, 0, frame.length()));
     }
   }
 
@@ -219,14 +278,12 @@ final class Router implements PeerNetwork {
 
   /**
    * Answers can be lost on a direct link while the hub still reaches the peer. So a repeat goes
-   * direct, to show that, and so does a ping, or the peer would at once seem well again. Drops go
-   * direct, so that a hub's crash does not hold them up.
+   * direct, to show that, and so does a ping, or the peer would at once seem well again.
    */
   private static boolean mayBeRelayed(Frame frame) {
     return frame.length() <= MAX_RELAYED_BYTES
         && frame.kind() != MessageKind.FETCHED
         && frame.kind() != MessageKind.PING
-        && frame.kind() != MessageKind.DROP
         && !frame.isRepeat();
   }
 
@@ -250,7 +307,10 @@ final class Router implements PeerNetwork {
     if (from == null) {
       return null;
     }
-    if (MessageKind.of(in.getByte(in.readerIndex())).isAnswer()) {
+    MessageKind message = MessageKind.of(in.getByte(in.readerIndex()));
+    if (Lane.carries(message)) {
+      from.lane.askedOn = kind == Records.DIRECT && !message.isAnswer() ? link : from.lane.askedOn;
+    } else if (message.isAnswer()) {
       hubs.answered(length);
       ticks.answered(length);
     } else if (kind != Records.TO && kind != Records.FROM) {
@@ -276,11 +336,12 @@ final class Router implements PeerNetwork {
     if (unflushed.isEmpty()) {
       ticker.atEndOfTurn(flush);
     }
+    carried(link, length);
     if (!link.unflushed) {
       link.unflushed = true;
       unflushed.add(link);
     }
-    return link.append(kind, number, length);
+    return link.append(kind, number, length, ticker.loop().inEventLoop());
   }
 
   private synchronized void flush() {
@@ -308,6 +369,13 @@ final class Router implements PeerNetwork {
   public synchronized long backlogBytes(String name) {
     Neighbour peer = byName.get(name);
     return peer == null ? 0 : backlogOf(peer.newestDialled()) + backlogOf(peer.newestAccepted());
+  }
+
+  @Override
+  public synchronized long dropBacklogBytes(String name) {
+    Neighbour peer = byName.get(name);
+    PeerLink lane = peer == null ? null : peer.lane.link();
+    return lane == null ? backlogBytes(name) : backlogOf(lane);
   }
 
   private static long backlogOf(@Nullable PeerLink link) {

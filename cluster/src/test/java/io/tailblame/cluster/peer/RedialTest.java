@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** How a server dials the peers that it has lost. Each of those hangs up at once. */
 class RedialTest {
-  @AutoClose private final Network network = new Network(Security.NONE, 1);
+  @AutoClose private final Network network = new Network(Security.NONE.withFleetName("test"), 1);
   private final Membership membership =
       new Membership(
           "self",
@@ -59,9 +59,36 @@ class RedialTest {
     Await.until(
         "it has been dialled again",
         () -> {
-          membership.hearFrom("back", "east", address);
+          membership.discover("back", "east", address);
           return itsDials.get() > 1;
         });
+  }
+
+  @Test
+  void aPeerWhoseLinkHasJustClosedIsDialledAheadOfThoseThatLeftLongAgo() {
+    lose(900);
+    Await.until("the rest are waiting their turns", () -> dials.get() >= 900 + 8);
+    AtomicInteger itsLinks = new AtomicInteger();
+    LinkHandler resetsThrice =
+        new LinkHandler() {
+          @Override
+          public void opened(Link link) {
+            if (itsLinks.incrementAndGet() <= 3) {
+              link.close();
+            }
+          }
+
+          @Override
+          public void received(Link link, ByteBuf frame) {}
+        };
+    Address address =
+        network
+            .listen(Address.loopback(0), Records.protocol("east"), "live", resetsThrice)
+            .address();
+
+    membership.discover("live", "east", address);
+
+    Await.until("it has been dialled again each time", () -> itsLinks.get() == 4);
   }
 
   private void lose(int peers) {

@@ -82,6 +82,13 @@ class SharedLinkTest {
       assertThat(miss.valueOrThrow().bytes()).isEqualTo(valueOf(key));
     }
 
+    boolean drops(Key key) {
+      backend.drop(key);
+      CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
+      engine.confirmDrops(confirmed::complete);
+      return confirmed.join();
+    }
+
     @Override
     public void close() throws IOException {
       cell.close();
@@ -141,6 +148,31 @@ class SharedLinkTest {
     lower.dialledThrough.flowing.complete(null);
 
     lower.readThrough(higher, 10);
+  }
+
+  @Test
+  void dropsAreAcknowledgedWhileValuesBlockBothOtherLinks() {
+    lower.readThrough(higher, 10);
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    List<Tunnel> tunnels = List.of(lower.dialledThrough, higher.dialledThrough);
+    tunnels.forEach(tunnel -> tunnel.bulkFlowing = unblocked);
+    long closedBefore = tunnels.stream().mapToLong(tunnel -> tunnel.closed.sum()).sum();
+    try {
+      Await.until(
+          "a value is stuck on each link",
+          () -> {
+            lower.readNewKey();
+            return unblocked.getNumberOfDependents() >= 2;
+          });
+
+      Await.until("the peer has acknowledged a drop", () -> higher.drops(Key.of("k")));
+
+      assertThat(higher.cell.members()).hasSize(2);
+      assertThat(tunnels.stream().mapToLong(tunnel -> tunnel.closed.sum()).sum())
+          .isEqualTo(closedBefore);
+    } finally {
+      unblocked.complete(null);
+    }
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Passes connections on to a port, and drops their bytes once it is cut. */
 final class Tunnel implements AutoCloseable {
+  private static final int BULK_BYTES = 5000;
+
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   final Address target;
@@ -21,6 +23,9 @@ final class Tunnel implements AutoCloseable {
 
   /** Bytes wait in the tunnel until this completes. */
   volatile CompletableFuture<Void> flowing = CompletableFuture.completedFuture(null);
+
+  /** A connection stalls at its first large read, until this completes. */
+  volatile CompletableFuture<Void> bulkFlowing = CompletableFuture.completedFuture(null);
 
   Tunnel() throws IOException {
     this(freeAddress());
@@ -62,6 +67,9 @@ final class Tunnel implements AutoCloseable {
       for (int read; (read = from.getInputStream().read(bytes)) >= 0; ) {
         this.bytes.add(read);
         flowing.join();
+        if (read > BULK_BYTES) {
+          bulkFlowing.join();
+        }
         to.getOutputStream().write(bytes, 0, cut ? 0 : read);
       }
     } catch (IOException ignored) {

@@ -17,7 +17,10 @@ final class DropIntake {
   /** One server is given this long to send what is missing, before all are asked. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final int MAX_EARLY_RUNS = 8;
+  /** It holds this much of the drops that came early, and has the rest sent again. */
+  private static final int MAX_EARLY_BYTES = 2 * DropLog.STREAM_BYTES;
+
+  private static final int MAX_EARLY_RUNS = 1024;
 
   /** A stream was found to go past what had been heard of it. */
   private record Lack(long nanos, long heard, boolean asked) {}
@@ -26,40 +29,61 @@ final class DropIntake {
   private final KeptDrops kept;
   private final Map<Long, Lack> lacks = new HashMap<>();
 
-  /** Runs whose frames overtook an earlier frame. */
+  /** Runs whose frames overtook an earlier frame, oldest first. */
   private final List<DropRun> early = new ArrayList<>();
+
+  private int earlyBytes;
 
   DropIntake(DropLog log, KeptDrops kept) {
     this.kept = kept;
     this.log = log;
   }
 
+  /** A run that comes early ends its values at once, but is logged only when its turn comes. */
   void take(DropRun run, BackendTable backends, long nowNanos) {
-    early.add(run);
-    for (DropRun next = nextInOrder(); next != null; next = nextInOrder()) {
+    if (!isInOrder(run)) {
+      apply(run, run.after(), backends);
+      early.add(run);
+      earlyBytes += DropLog.heapBytes(run);
+      while (earlyBytes > MAX_EARLY_BYTES || early.size() > MAX_EARLY_RUNS) {
+        takeEarly(0);
+      }
+      return;
+    }
+    for (DropRun next = run; next != null; next = nextInOrder(run.streamId())) {
       long heard = log.heard(next.streamId());
       if (next.through() > heard) {
-        PooledBackend backend = backends.forDrops(next.backendId());
-        if (backend != null) {
-          next.applyTo(backend.freshness, heard);
-        }
+        apply(next, heard, backends); // Its backend may have opened since it came.
         log.add(next, nowNanos);
         kept.add(next, nowNanos);
       }
     }
-    if (early.size() > MAX_EARLY_RUNS) {
-      early.remove(0);
+  }
+
+  private static void apply(DropRun run, long heard, BackendTable backends) {
+    PooledBackend backend = backends.forDrops(run.backendId());
+    if (backend != null) {
+      run.applyTo(backend.freshness, heard);
     }
   }
 
-  private @Nullable DropRun nextInOrder() {
+  private boolean isInOrder(DropRun run) {
+    return run.followsLoss() || run.after() <= log.heard(run.streamId());
+  }
+
+  private @Nullable DropRun nextInOrder(long streamId) {
     for (int i = 0; i < early.size(); i++) {
-      DropRun run = early.get(i);
-      if (run.followsLoss() || run.after() <= log.heard(run.streamId())) {
-        return early.remove(i);
+      if (early.get(i).streamId() == streamId && isInOrder(early.get(i))) {
+        return takeEarly(i);
       }
     }
     return null;
+  }
+
+  private DropRun takeEarly(int index) {
+    DropRun run = early.remove(index);
+    earlyBytes -= DropLog.heapBytes(run);
+    return run;
   }
 
   /**

@@ -246,6 +246,10 @@ final class DropLog {
     }
   }
 
+  static int heapBytes(DropRun run) {
+    return run.drops().stream().mapToInt(drop -> DROP_BYTES + drop.key().length()).sum();
+  }
+
   private void count(Entry entry, int change) {
     int moreBytes = change * (DROP_BYTES + entry.drop.key().length());
     entry.stream.bytes += moreBytes;

@@ -47,7 +47,10 @@ final class DropNews {
    */
   private static final byte OFFER = 0;
 
-  /** Has a {@link DropRun}. The answer has its stream, and the numbers that bound it (8 each). */
+  /**
+   * Has a {@link DropRun}. The answer has its stream, the numbers that bound it, and the number up
+   * to which the stream has been heard (8 each). Release 0.9.0 leaves the last out.
+   */
   private static final byte NEW = 1;
 
   /** Is the same, for drops that the receiver asked for. */
@@ -90,6 +93,7 @@ final class DropNews {
   private final DiskTier disks;
   private final DropKeepers keepers;
   private final UntimedRuns untimed = new UntimedRuns();
+  final DropReceipts receipts;
 
   /** For each of its own streams that has drops yet to be sent, the number before them. */
   private final Map<Stream, Long> unsent = new LinkedHashMap<>();
@@ -123,6 +127,7 @@ final class DropNews {
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
     this.kept = new KeptDrops(log, disks.lineage);
     this.intake = new DropIntake(log, kept);
+    this.receipts = new DropReceipts(members);
     this.disks = disks;
     this.rollCall = new RollCall(disks, members, log, nowNanos);
     this.keepers = new DropKeepers(members, log, kept, disks, () -> flushIn.accept(0));
@@ -163,6 +168,7 @@ final class DropNews {
       return;
     }
     keepers.made(stream, nowNanos);
+    receipts.made(stream);
     unsent.putIfAbsent(stream, stream.newest - 1);
     onlyHere.putIfAbsent(stream, stream.newest - 1);
     if (hasFullFrame() || nowNanos >= nextFlushNanos) {
@@ -326,7 +332,7 @@ final class DropNews {
     if (kind == MessageKind.DROP) {
       onFrame(from, peer != null && !peer.inCell, in, nowNanos);
     } else {
-      onAnswer(from, peer == null ? null : peer.hearing, in, nowNanos);
+      onAnswer(from, peer, in, nowNanos);
     }
   }
 
@@ -378,7 +384,8 @@ final class DropNews {
       begin(MessageKind.DROPS_HEARD, form, sentNanos)
           .putLong(run.streamId())
           .putLong(run.after())
-          .putLong(run.through());
+          .putLong(run.through())
+          .putLong(log.heard(run.streamId()));
       network.send(from, frame);
     }
   }
@@ -419,31 +426,45 @@ final class DropNews {
     }
   }
 
-  private void onAnswer(String from, @Nullable Hearing hearing, ByteBuffer in, long nowNanos) {
+  private void onAnswer(String from, @Nullable Peer peer, ByteBuffer in, long nowNanos) {
     byte form = in.get();
     long sentNanos = in.getLong();
     if (form == KEEP) {
       keepers.onAnswer(in.getLong());
     } else if (form == OFFER || form == LINEAGE) {
-      if (hearing == null || sentNanos < hearing.sinceNanos) {
+      if (peer == null || sentNanos < peer.hearing.sinceNanos) {
         return;
       }
+      Hearing hearing = peer.hearing;
       if (form == OFFER) {
         onMissing(from, hearing, in, nowNanos);
+        receipts.heardLog(peer);
       } else {
         hearing.toldLineage = in.getInt();
         hearing.lineage = in.getInt();
         hearing.hasDisk = in.get() != 0;
         rollCall.passedOnBy(from, in);
       }
-    } else if (nowNanos - sentNanos > Drop.HOP_NANOS) {
-      Stream stream = log.stream(in.getLong());
-      long after = in.getLong();
-      long count = Math.min(in.getLong() - after, Frame.MAX_KEYS);
-      if (stream != null && after >= stream.lost) {
-        write(OVERDUE, stream.after(after).part(0, (int) Math.max(0, count)), nowNanos);
-        network.send(from, frame);
-      }
+    } else {
+      onRunHeard(from, peer, nowNanos - sentNanos, in, nowNanos);
+    }
+  }
+
+  private void onRunHeard(
+      String from, @Nullable Peer peer, long tookNanos, ByteBuffer in, long nowNanos) {
+    Stream stream = log.stream(in.getLong());
+    long after = in.getLong();
+    long through = in.getLong();
+    if (stream == null) {
+      return;
+    }
+    if (peer != null) {
+      receipts.heard(peer, stream, in.hasRemaining() ? in.getLong() : through);
+    }
+    if (tookNanos > Drop.HOP_NANOS && after >= stream.lost) {
+      int count = (int) Math.max(0, Math.min(through - after, Frame.MAX_KEYS));
+      write(OVERDUE, stream.after(after).part(0, count), nowNanos);
+      network.send(from, frame);
     }
   }
 
@@ -461,7 +482,7 @@ final class DropNews {
       through = Math.min(through, stream == null ? 0 : stream.positionBefore(heard));
       if (asked
           && stream != null
-          && network.backlogBytes(from) < DropLog.STREAM_BYTES
+          && network.dropBacklogBytes(from) < DropLog.STREAM_BYTES
           && !mayBeInFlight(stream, heard, hearing, nowNanos)) {
         DropRun rest = stream.after(heard);
         for (int sent = 0; sent == 0 || sent < rest.drops().size(); sent += Frame.MAX_KEYS) {

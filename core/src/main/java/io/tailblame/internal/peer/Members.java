@@ -175,6 +175,28 @@ final class Members {
     return Stream.concat(peers.values().stream(), departed.values().stream());
   }
 
+  /** Returns the peers that answer, and those whose links broke so lately that they may be back. */
+  List<Peer> latelyAlive(long nowNanos) {
+    return known()
+        .filter(peer -> peers.get(peer.name) == peer || peer.phase != Phase.LEAVING)
+        .filter(
+            peer ->
+                !peer.health.isGone(nowNanos)
+                    || peer.health.wasPromptAfter(nowNanos - PeerHealth.GONE_NANOS))
+        .toList();
+  }
+
+  /**
+   * Returns whether a peer that did not stop cleanly was last prompt around an instant, or later.
+   */
+  boolean wasAnyLostAfter(long nanos) {
+    return known()
+        .anyMatch(
+            peer ->
+                peer.phase != Phase.LEAVING
+                    && peer.health.wasPromptAfter(nanos - PeerHealth.GONE_NANOS));
+  }
+
   /** Returns whether a peer has left, or has been silent for too long to wait for. */
   boolean isGone(Peer peer, long nowNanos) {
     return peers.get(peer.name) != peer || peer.health.isGone(nowNanos) || !peer.canBeRanked();

@@ -20,6 +20,11 @@ public interface PeerNetwork {
     return 0;
   }
 
+  /** Returns how much of that a frame of drops would wait behind. */
+  default long dropBacklogBytes(String peer) {
+    return backlogBytes(peer);
+  }
+
   /**
    * Returns whether a frame that was sent to a peer so long ago took a route that has since been
    * given up, so that the lack of a reply says nothing about the peer.

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ public final class Pool implements Pooling {
   public static final int MAX_SERVERS = 4096;
 
   private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final long FAREWELL_POLL_NANOS = MILLISECONDS.toNanos(20);
 
   /** Moving entries rests this many times as long as it works, so a busy server moves fewer. */
   private static final int REST_A_STEP = 7;
@@ -249,7 +252,10 @@ public final class Pool implements Pooling {
       case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
       case SPOT_CHECK -> news.receive(from, in, allBackends, nowNanos);
-      case DROP, DROPS_HEARD -> drops.receive(from, kind, in, nowNanos);
+      case DROP, DROPS_HEARD -> {
+        drops.receive(from, kind, in, nowNanos);
+        drops.receipts.settle(nowNanos, dispatch);
+      }
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }
@@ -296,6 +302,11 @@ public final class Pool implements Pooling {
         });
   }
 
+  /** Says that a connection broke which carried only drops. */
+  public void lostDropsLinkTo(String name) {
+    owned((nowNanos, dispatch) -> drops.lostLinkTo(name, nowNanos));
+  }
+
   /** Returns whether this server is still meeting its peers, which takes at most 5 s. */
   public boolean isStarting() {
     synchronized (lock) {
@@ -340,6 +351,7 @@ public final class Pool implements Pooling {
       closed = true;
       unread.close();
       drops.close(scheduler.nanos());
+      drops.receipts.close(scheduler.nanos(), dispatch);
       backends = new BackendTable(List.of());
       allBackends = backends;
       client.bypassAll(scheduler.nanos(), dispatch);
@@ -379,6 +391,46 @@ public final class Pool implements Pooling {
           owned((nowNanos, dispatch) -> drops.sendAhead(nowNanos));
           network.afterSending(task);
         });
+  }
+
+  /**
+   * Tells {@code done} whether the drops so far would outlive this server: {@link DropReceipts}.
+   */
+  public void confirmDrops(Consumer<Boolean> done) {
+    owned(
+        (nowNanos, dispatch) -> {
+          drops.receipts.await(done);
+          if (closed) {
+            drops.receipts.close(nowNanos, dispatch);
+          }
+          drops.receipts.settle(nowNanos, dispatch);
+        });
+  }
+
+  /**
+   * Completes when this server may stop without taking a drop with it, or within about 10 s. It
+   * gives false if peers may lack some: see {@link DropFarewell}.
+   */
+  public CompletionStage<Boolean> passDropsOn(boolean expectsPeers) {
+    CompletableFuture<Boolean> passed = new CompletableFuture<>();
+    owned(
+        (nowNanos, dispatch) -> {
+          drops.offerSoon();
+          var farewell = new DropFarewell(members, drops.position(), expectsPeers, nowNanos);
+          follow(farewell, passed, nowNanos, dispatch);
+        });
+    return passed;
+  }
+
+  private void follow(
+      DropFarewell farewell, CompletableFuture<Boolean> passed, long nowNanos, Dispatch dispatch) {
+    DropFarewell.State state = farewell.state(nowNanos);
+    if (state == DropFarewell.State.WAITING && !closed) {
+      scheduler.schedule(
+          FAREWELL_POLL_NANOS, () -> owned((later, next) -> follow(farewell, passed, later, next)));
+    } else {
+      dispatch.later(() -> passed.complete(state != DropFarewell.State.UNHEARD));
+    }
   }
 
   /** Returns the position of the latest drop in this server's log. */
@@ -438,6 +490,7 @@ public final class Pool implements Pooling {
 
     spares.tick();
     drops.tick(nowNanos);
+    drops.receipts.settle(nowNanos, dispatch);
     for (PooledBackend backend : backends.all) {
       backend.redundancy.tick(
           members.peers().size() + 1, members.hasOtherCells(), backend.freshness.disk().exists());

@@ -103,8 +103,8 @@ final class KeyCommands {
       reply.failed(
           () ->
               out.error(
-                  "NOTDURABLE the keys were dropped, but no disk that the fleet waits for has the drop,"
-                      + " so a power cut may undo it. Send it again"));
+                  "NOTDURABLE the keys were dropped, but no peer or disk that the fleet counts on has"
+                      + " the drop, so a crash or a power cut may undo it. Send it again"));
     }
   }
 

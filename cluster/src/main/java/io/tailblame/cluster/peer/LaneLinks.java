@@ -1,0 +1,74 @@
+package io.tailblame.cluster.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.LinkHandler;
+import io.tailblame.internal.peer.Pool;
+import io.tailblame.time.Clock;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Handles the links that are {@link Lane}s. Only the links' loop may call it. */
+final class LaneLinks implements LinkHandler {
+  private final Router router;
+  private final Pool pool;
+
+  /** A lane that came with no other link to its server is closed, and is null here meanwhile. */
+  private final Map<Link, @Nullable PeerLink> open = new HashMap<>();
+
+  LaneLinks(Router router, Pool pool) {
+    this.router = router;
+    this.pool = pool;
+  }
+
+  boolean has(Link link) {
+    return open.containsKey(link);
+  }
+
+  /** Is for a lane that this server dialled. One that it accepted begins with its first frame. */
+  @Override
+  public void opened(Link link) {
+    PeerLink lane = begin(link);
+    if (lane != null) {
+      router.send(lane, Records.LANE, 0, Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  private @Nullable PeerLink begin(Link link) {
+    PeerLink lane = router.openedLane(link);
+    open.put(link, lane);
+    if (lane == null) {
+      link.close();
+    }
+    return lane;
+  }
+
+  @Override
+  public void received(Link link, ByteBuf frame) {
+    PeerLink lane = has(link) ? open.get(link) : begin(link);
+    if (lane == null) {
+      return;
+    }
+    lane.heardNanos = Clock.SYSTEM.nanos();
+    Records.forEach(
+        frame,
+        (kind, number, length) -> {
+          String sender =
+              kind == Records.DIRECT ? router.received(lane, kind, number, frame, length) : null;
+          if (sender != null) {
+            pool.receive(sender, frame.nioBuffer(frame.readerIndex(), length));
+          }
+        });
+  }
+
+  @Override
+  public void closed(Link link) {
+    PeerLink lane = open.remove(link);
+    if (lane != null) {
+      router.closedLane(lane);
+      pool.lostDropsLinkTo(link.remoteName());
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.tailblame.internal.peer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.internal.freshness.Lease;
+import java.util.List;
+
+/**
+ * Decides when a stopping server may close its links: once its peers have shown that they have
+ * heard its log. Nobody would be left to send a frame again. Guarded by the pool's lock.
+ *
+ * @param position the end of the log when the stop began
+ * @param expectsPeers whether this server may be about to meet its first peer
+ */
+record DropFarewell(Members members, long position, boolean expectsPeers, long beganNanos) {
+  /** After this long one peer is enough, since it tells the rest. */
+  private static final long FOR_ALL_NANOS = Lease.USUAL_BOUND_NANOS;
+
+  private static final long FOR_ONE_NANOS = SECONDS.toNanos(10);
+
+  enum State {
+    WAITING,
+    HEARD,
+    UNHEARD,
+
+    /** No server is known to be running, so none is left to tell. */
+    ALONE
+  }
+
+  State state(long nowNanos) {
+    if (position == 0) {
+      return State.HEARD;
+    }
+    List<Peer> alive = members.latelyAlive(nowNanos);
+    long heard = alive.stream().filter(peer -> peer.hearing.through >= position).count();
+    long waitedNanos = nowNanos - beganNanos;
+    if (heard > 0) {
+      boolean linkedHaveHeard =
+          alive.stream()
+              .allMatch(peer -> peer.hearing.through >= position || members.get(peer.name) != peer);
+      return linkedHaveHeard || waitedNanos > FOR_ALL_NANOS ? State.HEARD : State.WAITING;
+    }
+    if (alive.isEmpty() && !(expectsPeers && members.self.phase == Phase.STARTING)) {
+      return members.wasAnyLostAfter(beganNanos) ? State.UNHEARD : State.ALONE;
+    }
+    return waitedNanos > FOR_ONE_NANOS ? State.UNHEARD : State.WAITING;
+  }
+}
