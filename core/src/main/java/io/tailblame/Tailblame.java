@@ -200,10 +200,12 @@ public final class Tailblame implements AutoCloseable {
 
   /**
    * Fails the lookups that are waiting, interrupts the loaders, and waits up to 1 s for its threads
-   * to end. Sources and feeds stay the caller's to close.
+   * to end. If it is still in a fleet, it first waits up to 10 s for its peers to hear its
+   * invalidations. Sources and feeds stay the caller's to close.
    */
   @Override
   public void close() {
+    engine.passDropsOn(/* expectsPeers= */ false);
     engine.close();
     closed = true;
     sender.close();

@@ -28,6 +28,7 @@ public final class FleetMember implements AutoCloseable {
   private final @Nullable Cell cell;
   private final ControlLink control;
   private final FleetPresence presence;
+  private final Engine engine;
   private final boolean expectsPeers;
 
   private FleetMember(
@@ -42,6 +43,7 @@ public final class FleetMember implements AutoCloseable {
     var keeper = new PolicyKeeper(controlled ? saved : null, engine::apply);
     Consumer<Policy> peerPolicies = controlled ? keeper::offerFromPeer : policy -> {};
     CellSettings pooling = settings.cell();
+    this.engine = engine;
     expectsPeers =
         controlled
             || (pooling != null && !(pooling.seeds().isEmpty() && pooling.otherSeeds().isEmpty()));
@@ -116,9 +118,7 @@ public final class FleetMember implements AutoCloseable {
   @Override
   public void close() {
     handOver();
-    if (cell != null) {
-      cell.passDropsOn(expectsPeers);
-    }
+    engine.passDropsOn(expectsPeers);
     control.close();
     if (cell != null) {
       cell.close();

@@ -402,6 +402,14 @@ public final class Engine implements AutoCloseable {
     return joined;
   }
 
+  /** Waits until its peers, if any, have heard its drops: see {@link Pool#awaitDropsPassedOn}. */
+  public void passDropsOn(boolean expectsPeers) {
+    Pool current = pool;
+    if (current != null) {
+      current.awaitDropsPassedOn(expectsPeers);
+    }
+  }
+
   /** Makes every key at home here again. The engine may then join another cell. */
   public void leaveCell() {
     Dispatch.after(this::leaveCell);

@@ -289,25 +289,6 @@ public final class Cell implements AutoCloseable {
     }
   }
 
-  /**
-   * Waits until its peers have heard its drops, which may take 10 s. Call it just before closing.
-   */
-  public void passDropsOn(boolean expectsPeers) {
-    try {
-      if (!pool.passDropsOn(expectsPeers)
-          .toCompletableFuture()
-          .get(MAX_HANDOVER_SECONDS, SECONDS)) {
-        LOG.warn(
-            "Stopping, though no peer has shown that it has heard the latest drops. Other servers"
-                + " may go on serving those keys' old values, so drop them again");
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } catch (ExecutionException | TimeoutException e) {
-      LOG.warn("Stopping without passing on the latest drops", e);
-    }
-  }
-
   /** Another cell's servers come and go by the hundred, so their changes are gathered. */
   private synchronized void memberChanged(Neighbour peer) {
     if (peer.inCell) {

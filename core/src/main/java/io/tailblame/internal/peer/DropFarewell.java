@@ -12,24 +12,24 @@ import java.util.List;
  * @param position the end of the log when the stop began
  * @param expectsPeers whether this server may be about to meet its first peer
  */
-record DropFarewell(Members members, long position, boolean expectsPeers, long beganNanos) {
+record DropFarewell(
+    Members members, DropReceipts receipts, long position, boolean expectsPeers, long beganNanos) {
   /** After this long one peer is enough, since it tells the rest. */
   private static final long FOR_ALL_NANOS = Lease.USUAL_BOUND_NANOS;
 
-  private static final long FOR_ONE_NANOS = SECONDS.toNanos(10);
+  static final long FOR_ONE_NANOS = SECONDS.toNanos(10);
 
   enum State {
     WAITING,
-    HEARD,
-    UNHEARD,
 
-    /** No server is known to be running, so none is left to tell. */
-    ALONE
+    /** Its peers have heard, or none is known to be running. */
+    DONE,
+    UNHEARD
   }
 
   State state(long nowNanos) {
     if (position == 0) {
-      return State.HEARD;
+      return State.DONE;
     }
     List<Peer> alive = members.latelyAlive(nowNanos);
     long heard = alive.stream().filter(peer -> peer.hearing.through >= position).count();
@@ -38,10 +38,12 @@ record DropFarewell(Members members, long position, boolean expectsPeers, long b
       boolean linkedHaveHeard =
           alive.stream()
               .allMatch(peer -> peer.hearing.through >= position || members.get(peer.name) != peer);
-      return linkedHaveHeard || waitedNanos > FOR_ALL_NANOS ? State.HEARD : State.WAITING;
+      return linkedHaveHeard || waitedNanos > FOR_ALL_NANOS ? State.DONE : State.WAITING;
     }
     if (alive.isEmpty() && !(expectsPeers && members.self.phase == Phase.STARTING)) {
-      return members.wasAnyLostAfter(beganNanos) ? State.UNHEARD : State.ALONE;
+      return receipts.anyIsOnlyHere() && members.mayHaveLostPeers(nowNanos)
+          ? State.UNHEARD
+          : State.DONE;
     }
     return waitedNanos > FOR_ONE_NANOS ? State.UNHEARD : State.WAITING;
   }

@@ -62,6 +62,10 @@ final class DropReceipts {
     }
   }
 
+  boolean anyIsOnlyHere() {
+    return !anyPeer.behind.isEmpty();
+  }
+
   /** Gives {@code done} true once the drops so far are acknowledged, or false if none answers. */
   void await(Consumer<Boolean> done) {
     Map<Stream, Long> drops = new HashMap<>();

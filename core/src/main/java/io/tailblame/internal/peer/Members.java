@@ -187,14 +187,10 @@ final class Members {
   }
 
   /**
-   * Returns whether a peer that did not stop cleanly was last prompt around an instant, or later.
+   * Returns whether a peer that it knew lately may still be running, having not stopped cleanly.
    */
-  boolean wasAnyLostAfter(long nanos) {
-    return known()
-        .anyMatch(
-            peer ->
-                peer.phase != Phase.LEAVING
-                    && peer.health.wasPromptAfter(nanos - PeerHealth.GONE_NANOS));
+  boolean mayHaveLostPeers(long nowNanos) {
+    return known().anyMatch(peer -> peer.phase != Phase.LEAVING && keepsRank(peer, nowNanos));
   }
 
   /** Returns whether a peer has left, or has been silent for too long to wait for. */

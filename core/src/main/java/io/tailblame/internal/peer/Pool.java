@@ -1,6 +1,7 @@
 package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toMap;
 
 import io.tailblame.data.Key;
@@ -22,6 +23,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's part in the fleet's pooled memory. Each key has ranked homes, and a local miss asks
@@ -40,6 +43,7 @@ public final class Pool implements Pooling {
   /** The most servers, of all cells, that one server pools with. */
   public static final int MAX_SERVERS = 4096;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Pool.class);
   private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
 
   private static final long FAREWELL_POLL_NANOS = MILLISECONDS.toNanos(20);
@@ -68,6 +72,7 @@ public final class Pool implements Pooling {
 
   private boolean stepping;
   private boolean closed;
+  private boolean warnedOfLateDrop;
 
   /**
    * Takes a {@code run} that is random, and so differs each time that the server starts, and what
@@ -368,6 +373,13 @@ public final class Pool implements Pooling {
       }
       Key told = backend.shared ? Key.wrap(key.toBytes()) : WildcardHashes.conceal(key);
       long nowNanos = scheduler.nanos();
+      if (closed && !warnedOfLateDrop) {
+        warnedOfLateDrop = true;
+        LOG.warn(
+            "A key of {} was invalidated after this server left its fleet, so its peers will hear"
+                + " of it only if it comes back with its cache. Leave after the app's last write",
+            backend.name);
+      }
       boolean due = drops.hasDropsOnlyHere();
       drops.announce(backend.nameId, new Drop(told, nowNanos, 0), nowNanos);
       if (!due && drops.hasDropsOnlyHere()) {
@@ -416,10 +428,27 @@ public final class Pool implements Pooling {
     owned(
         (nowNanos, dispatch) -> {
           drops.offerSoon();
-          var farewell = new DropFarewell(members, drops.position(), expectsPeers, nowNanos);
+          var farewell =
+              new DropFarewell(members, drops.receipts, drops.position(), expectsPeers, nowNanos);
           follow(farewell, passed, nowNanos, dispatch);
         });
     return passed;
+  }
+
+  /**
+   * Waits for {@link #passDropsOn}, and warns if peers may lack drops. No event loop may call it.
+   */
+  public void awaitDropsPassedOn(boolean expectsPeers) {
+    boolean passed =
+        passDropsOn(expectsPeers)
+            .toCompletableFuture()
+            .completeOnTimeout(false, DropFarewell.FOR_ONE_NANOS * 3 / 2, NANOSECONDS)
+            .join();
+    if (!passed) {
+      LOG.warn(
+          "Stopping, though no peer has shown that it has heard the latest drops. Other servers"
+              + " may go on serving those keys' old values, so drop them again");
+    }
   }
 
   private void follow(
