@@ -79,7 +79,7 @@ spec:
             {{- end }}
             - --peer-listen=0.0.0.0:7300
             - --http=0.0.0.0:7301
-            - --state=/tmp/state
+            - --state={{ if $disk }}/var/cache/tailblame{{ else }}/tmp{{ end }}/state
             - --shared-memory=/run/tailblame
             {{- if $disk }}
             - --disk=/var/cache/tailblame

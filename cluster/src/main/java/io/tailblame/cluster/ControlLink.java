@@ -78,7 +78,10 @@ final class ControlLink implements AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
   private final Dialer dialer;
   private final CompletableFuture<@Nullable Void> caughtUp = new CompletableFuture<>();
+  private final String name;
   private boolean left;
+  private volatile boolean directed;
+  private volatile boolean toldOfPeer;
 
   // Whose map of the fleet it last followed, and when. Only the links' loop uses them.
   private @Nullable ControllerId mapper;
@@ -92,6 +95,7 @@ final class ControlLink implements AutoCloseable {
       Engine engine,
       PolicyKeeper keeper,
       @Nullable Cell cell) {
+    this.name = self.name();
     this.engine = engine;
     this.inspector = new Inspector(engine);
     this.reporter = new Reporter(self);
@@ -132,6 +136,11 @@ final class ControlLink implements AutoCloseable {
    */
   CompletionStage<@Nullable Void> caughtUp() {
     return caughtUp;
+  }
+
+  /** Returns whether a controller has answered, and none has named another server. */
+  boolean isToldOfNoPeer() {
+    return directed && !toldOfPeer;
   }
 
   List<String> controllers() {
@@ -255,6 +264,12 @@ final class ControlLink implements AutoCloseable {
       if (cell != null) {
         directive.cell().forEach(cell::discover);
         directive.cell().forEach(ControlLink.this::noteHeard);
+        FleetMap map = directive.map();
+        if ((map != null && map.cells().size() > 1)
+            || directive.cell().stream().anyMatch(it -> !it.name().equals(name))) {
+          toldOfPeer = true;
+        }
+        directed = true;
       }
     }
 

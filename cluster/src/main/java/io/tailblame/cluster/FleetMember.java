@@ -48,6 +48,10 @@ public final class FleetMember implements AutoCloseable {
         controlled
             || (pooling != null && !(pooling.seeds().isEmpty() && pooling.otherSeeds().isEmpty()));
     settings.identify(network);
+    if (pooling == null) {
+      engine.stayAlone();
+    }
+    engine.expectPeersWhile(() -> true);
     cell =
         pooling == null ? null : Cell.join(engine, network, settings.name(), pooling, peerPolicies);
     if (cell != null) {
@@ -60,6 +64,10 @@ public final class FleetMember implements AutoCloseable {
             pooling == null ? "" : pooling.name(),
             cell == null ? null : cell.advertised());
     control = new ControlLink(network, settings.controllers(), self, engine, keeper, cell);
+    if (pooling != null) {
+      boolean listsOthers = pooling.listsOthers();
+      engine.expectPeersWhile(() -> listsOthers || (controlled && !control.isToldOfNoPeer()));
+    }
     presence = FleetPresence.open();
   }
 

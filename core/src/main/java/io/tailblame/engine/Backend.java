@@ -134,17 +134,16 @@ public final class Backend {
     this.vouchedNanos = new AtomicLong(addedNanos);
     ChangeFeed feed = settings.feed();
     this.follower =
-        feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
+        feed == null
+            ? null
+            : new FeedFollower(
+                settings.name(), feed, freshness, scheduler, pooled::mayHaveUnreadDrops);
     this.catchUp = new CatchUp(pooled, scheduler, this::askFeed);
     freshness.bound(settings.maxStalenessNanos());
   }
 
-  /** The immutable feed needs no link, so it could answer before the drops that are on theirs. */
   private void askFeed() {
-    boolean tooSoon =
-        ChangeFeed.immutable().equals(settings.feed())
-            && pooled.mayHaveUnreadDrops(scheduler.nanos());
-    if (follower != null && !tooSoon) {
+    if (follower != null) {
       follower.poll();
     }
   }

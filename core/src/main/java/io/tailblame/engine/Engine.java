@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -244,6 +245,7 @@ public final class Engine implements AutoCloseable {
     Map<String, Backend> next = new LinkedHashMap<>(backends);
     next.put(backend.name(), backend);
     publish(next);
+    disks.quarantine.admit(backend.kept);
   }
 
   private void publish(Map<String, Backend> next) {
@@ -408,6 +410,19 @@ public final class Engine implements AutoCloseable {
     if (current != null) {
       current.awaitDropsPassedOn(expectsPeers);
     }
+  }
+
+  /**
+   * Says whether the fleet may have servers that this one has yet to meet. While it may, the disk
+   * of a new server confirms no drop until a peer lists that server. The condition must not block.
+   */
+  public void expectPeersWhile(BooleanSupplier condition) {
+    disks.expectsPeers = condition;
+  }
+
+  /** Says that it will join no cell. What it kept while it had peers is then discarded. */
+  public void stayAlone() {
+    disks.stayAlone();
   }
 
   /** Makes every key at home here again. The engine may then join another cell. */

@@ -5,6 +5,7 @@ import io.tailblame.disk.DiskSettings;
 import io.tailblame.disk.SimulatedDrive;
 import io.tailblame.disk.SimulatedDrive.Fault;
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.disk.RunMark;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
 import java.util.List;
@@ -30,6 +31,9 @@ final class Box {
   private Disk disk;
   private long earlierDiskHits;
 
+  /** What its state directory holds. */
+  private long lastRun = RunMark.NONE;
+
   Box(Cell cell, String name) {
     this.cell = cell;
     this.name = name;
@@ -37,7 +41,18 @@ final class Box {
   }
 
   void replaceDrive() {
-    drive = new SimulatedDrive(DRIVE_BYTES, cell.random.nextLong());
+    replaceDrive(DRIVE_BYTES);
+  }
+
+  void replaceDrive(long bytes) {
+    drive = new SimulatedDrive(bytes, cell.random.nextLong());
+  }
+
+  /** Gives the next process other shared memory, and returns what it would have found. */
+  ArenaStore swapMemory(ArenaStore other) {
+    ArenaStore own = memory;
+    memory = other;
+    return own;
   }
 
   /** Starts a process, and hands it over once it has opened its disk. */
@@ -66,6 +81,7 @@ final class Box {
   private void run(Disk opened, UnaryOperator<BackendSettings> settings, Consumer<Server> then) {
     disk = opened;
     memory.passTrial();
+    RunMark.pass(memory, opened, lastRun, ++lastRun);
     server = cell.start(name, host, memory, opened, settings);
     then.accept(server);
   }

@@ -3,6 +3,7 @@ package io.tailblame.faults;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Series;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Machine;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
  */
 class KeptLayoutTest {
   private static final Path IMAGE = Path.of("src/test/resources/kept-layout.gz");
+  private static final Path LAST_RELEASES_IMAGE = Path.of("src/test/resources/kept-by-0.9.0.gz");
   private static final String[] KEYS =
       IntStream.range(0, 100)
           .mapToObj(rank -> "{g" + rank % 10 + "}" + rank)
@@ -40,8 +42,9 @@ class KeptLayoutTest {
     origin.paddingBytes = key -> key.endsWith("7") ? 700 : 0;
     Machine machine = new Machine(256 << 10);
     Server server = cell.start("a", 1, machine.start(), settings -> settings);
-    cell.start("b", settings -> settings).hearsNoDrops = true;
+    Server peer = cell.start("b", settings -> settings);
     cell.join();
+    peer.hearsNoDrops = true;
     origin.delete("{g0}0");
     time.pass(5 * SECOND);
     cell.servers.values().forEach(each -> each.send(origin, KEYS));
@@ -88,6 +91,24 @@ class KeptLayoutTest {
             .mapToObj(it -> KEYS[it])
             .toArray(String[]::new);
     assertThat(back.peek(origin, unchanged)).hasSize(unchanged.length).containsOnly("v0");
+    assertThat(cell.servers.get("b").peek(origin, "{g3}3")).as("the kept drop").isEmpty();
+  }
+
+  @Test
+  void theMemoryOfTheLastReleaseGivesItsDropsButNoEntry() throws IOException {
+    runAndCrash();
+    ArenaStore store;
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(LAST_RELEASES_IMAGE))) {
+      store = new Machine(in.readAllBytes()).start();
+    }
+    assertThat(store.inheritance().losses()).isEmpty();
+
+    Server back = cell.start("a", 1, store, settings -> settings);
+    cell.servers.get("b").hearsNoDrops = false;
+    cell.join();
+    time.pass(SECOND);
+
+    assertThat(back.engine.measure().backends().get("stock").count(Counter.REATTACHED)).isZero();
     assertThat(cell.servers.get("b").peek(origin, "{g3}3")).as("the kept drop").isEmpty();
   }
 

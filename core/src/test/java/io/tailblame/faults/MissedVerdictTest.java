@@ -143,12 +143,24 @@ class MissedVerdictTest {
   }
 
   @Test
-  void whatItHandsOutBeforeItHearsIsGivenUpToo() {
+  void aKeptEntryIsNotServedBeforeTheVerdictIsHeard() {
     ArenaStore kept = server("away").stop();
+    mendByHandAndPassAVerdict();
+    List.of("finder", "other").forEach(name -> server(name).tellsNoVerdicts = true);
+
+    start("away", kept);
+    time.pass(3 * SECOND);
+
+    assertThat(server("away").peek(origin, MENDED.toArray(String[]::new))).isEmpty();
+  }
+
+  @Test
+  void whatItHandsOutBeforeItHearsIsGivenUpToo() {
+    withWiresOfAway(wire -> wire.lose(1));
     mendByHandAndPassAVerdict();
     List<Server> present = List.of(server("finder"), server("other"));
     present.forEach(server -> server.lostFrames.add(MessageKind.SPOT_CHECK));
-    start("away", kept);
+    withWiresOfAway(Wire::heal);
     time.pass(3 * SECOND);
     present.forEach(server -> MENDED.forEach(key -> lookUp(server, key)));
     assertThat(server("other").peek(origin, MENDED.toArray(String[]::new))).contains("v0");
@@ -160,11 +172,11 @@ class MissedVerdictTest {
 
   @Test
   void whatItHandsOutIsGivenUpThoughItCrashesBeforeItHears() {
-    ArenaStore kept = server("away").stop();
+    withWiresOfAway(wire -> wire.lose(1));
     mendByHandAndPassAVerdict();
     List<Server> present = List.of(server("finder"), server("other"));
     present.forEach(server -> server.tellsNoVerdicts = true);
-    start("away", kept);
+    withWiresOfAway(Wire::heal);
     time.pass(3 * SECOND);
     MENDED.forEach(key -> lookUp(server("other"), key));
     assertThat(server("other").peek(origin, MENDED.toArray(String[]::new))).contains("v0");

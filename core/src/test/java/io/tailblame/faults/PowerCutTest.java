@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers with disks that lose power. Any old value would break the cell's invariants. */
 class PowerCutTest {
@@ -398,9 +397,6 @@ class PowerCutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "with no state directory, nothing is left that knows of the run without disks",
-      withExceptions = AssertionError.class)
   void aDropWhileEveryServerRanWithoutItsDiskOutlivesAReboot() {
     fill();
     cutPowerToAll();

@@ -473,7 +473,7 @@ final class Server {
         .carry(
             () -> {
               Server to = cell.servers.get(trueName);
-              if (to == null) {
+              if (to == null || to.pool == null) {
                 return;
               }
               to.host.run(

@@ -9,6 +9,7 @@ import io.tailblame.disk.Disk;
 import io.tailblame.disk.DiskSettings;
 import io.tailblame.disk.DiskUsage;
 import io.tailblame.disk.FileDevice;
+import io.tailblame.internal.store.Store;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.DiskConfig;
 import io.tailblame.server.config.Units;
@@ -35,16 +36,23 @@ final class DiskOpener implements AutoCloseable {
   private static final long RECOVERED_BYTES_A_SECOND = 2L << 30;
   private static final long CLOSE_SECONDS = 2;
 
+  private interface Recorder {
+    void record(Store store, @Nullable Disk disk);
+  }
+
+  private final Recorder recorder;
   private final @Nullable Path directory;
   private final long indexBytes;
   private final CompletableFuture<@Nullable Disk> opened;
   private final CompletableFuture<@Nullable Disk> inTime;
 
   private DiskOpener(
+      Recorder recorder,
       @Nullable Path directory,
       long indexBytes,
       CompletableFuture<@Nullable Disk> opened,
       long seconds) {
+    this.recorder = recorder;
     this.directory = directory;
     this.indexBytes = indexBytes;
     this.opened = opened;
@@ -56,17 +64,19 @@ final class DiskOpener implements AutoCloseable {
     DiskConfig config = node.fleet().disk();
     Path directory = options.disk();
     Path state = options.state();
+    Recorder recorder =
+        state == null
+            ? (store, disk) -> {}
+            : (store, disk) -> LastRun.record(state, node.id(), store, disk);
     if (config == null || directory == null) {
-      if (state != null) {
-        LastDisk.record(state, null, () -> {});
-      }
       if (directory != null) {
         LOG.info("--disk is not used, since the file gives no 'disk'");
         deleteLog(directory);
       } else if (config != null && !options.prefix().isEmpty()) {
         LOG.warn("The file gives a 'disk', but this server has none: give it --disk DIRECTORY");
       }
-      return new DiskOpener(null, 0, CompletableFuture.completedFuture(null), LEAST_OPEN_SECONDS);
+      return new DiskOpener(
+          recorder, null, 0, CompletableFuture.completedFuture(null), LEAST_OPEN_SECONDS);
     }
     DiskSettings settings =
         new DiskSettings(
@@ -77,11 +87,11 @@ final class DiskOpener implements AutoCloseable {
             new SecureRandom());
     CompletableFuture<@Nullable Disk> opened =
         CompletableFuture.supplyAsync(
-                () -> openFile(directory, config.sizeBytes(), state),
+                () -> openFile(directory, config.sizeBytes()),
                 task -> Tasks.daemons("tailblame-disk-open").newThread(task).start())
             .thenCompose(device -> Disk.open(device, node.scheduler(), settings));
     long seconds = LEAST_OPEN_SECONDS + config.sizeBytes() / RECOVERED_BYTES_A_SECOND;
-    return new DiskOpener(directory, settings.maxIndexBytes(), opened, seconds);
+    return new DiskOpener(recorder, directory, settings.maxIndexBytes(), opened, seconds);
   }
 
   /** Returns the most memory that the disk's index will take, or 0 if there is no disk. */
@@ -90,11 +100,17 @@ final class DiskOpener implements AutoCloseable {
   }
 
   /**
-   * Returns the disk, or null if there is none.
+   * Returns the disk, or null if there is none. It {@linkplain LastRun records this run} first.
    *
    * @throws ConfigException if the directory was given wrongly
    */
-  @Nullable Disk await() {
+  @Nullable Disk await(Store store) {
+    Disk disk = await();
+    recorder.record(store, disk);
+    return disk;
+  }
+
+  private @Nullable Disk await() {
     try {
       Disk disk = inTime.join();
       if (disk != null) {
@@ -158,10 +174,7 @@ final class DiskOpener implements AutoCloseable {
     }
   }
 
-  private static Device openFile(Path directory, long sizeBytes, @Nullable Path state) {
-    if (state != null) {
-      LastDisk.record(state, directory, () -> deleteLog(directory));
-    }
+  private static Device openFile(Path directory, long sizeBytes) {
     try {
       return FileDevice.open(directory, sizeBytes);
     } catch (FileDevice.FailedException e) {

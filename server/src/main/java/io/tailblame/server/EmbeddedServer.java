@@ -49,6 +49,7 @@ public final class EmbeddedServer implements AutoCloseable {
             (store, noDisk) -> {
               Rehearsal.runOnce(
                   watcher.first(), store, /* hasDisk= */ false, scheduler, RehearsedApp::new);
+              var unused = noDisk.await(store);
               Tailblame built =
                   Tailblame.builder()
                       .capacityBytes(store.capacityBytes())

@@ -34,7 +34,7 @@ final class ServerCommand extends Daemon {
   @Option(
       names = "--state",
       paramLabel = "DIRECTORY",
-      description = "Where to keep the last policy across restarts.")
+      description = "Where to keep the last policy, and a note of the last run. A disk needs it.")
   private @Nullable Path state;
 
   @Option(

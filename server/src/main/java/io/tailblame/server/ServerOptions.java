@@ -59,6 +59,11 @@ record ServerOptions(
     if (disk != null && disk.toString().isBlank()) {
       throw new ConfigException(prefix + "disk is empty; give a directory, or leave it out");
     }
+    if (fleet.disk() != null && state == null && !prefix.isEmpty()) {
+      throw new ConfigException(
+          "the file gives a 'disk', so give --state a directory that outlasts a reboot and is not"
+              + " on that SSD. Without it, a disk that missed a run could bring dropped values back");
+    }
     CellSettings pooling = pooling(fleet);
     if (pooling != null) {
       fleet.security().checkAllowed(pooling.listen());

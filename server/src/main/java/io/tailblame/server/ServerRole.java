@@ -62,7 +62,7 @@ final class ServerRole implements Role {
     // The first three collections under load would each copy all that the start has left alive.
     System.gc();
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
-    return node.own(new Engine(store, disk.await(), timers, new SecureRandom().nextLong()));
+    return node.own(new Engine(store, disk.await(store), timers, new SecureRandom().nextLong()));
   }
 
   @Override

@@ -30,6 +30,7 @@ class DiskOptionsTest {
   @TempDir Path place;
   private String label;
   private Shelf shelf;
+  private boolean hasState = true;
 
   @BeforeEach
   void stock(TestInfo test) {
@@ -78,6 +79,38 @@ class DiskOptionsTest {
     try (Running next = start(KEYED, "s", "ssd")) {
       assertThat(call(next, "GET", "a:k")).isEqualTo("new");
     }
+  }
+
+  @Test
+  void aDropInARunWithTheDiskUnmountedOutlivesAReboot() throws Exception {
+    fill(KEYED);
+    Files.move(place.resolve("ssd"), place.resolve("unmounted"));
+    try (Running without = start(KEYED, "s", "ssd")) {
+      shelf.putUnannounced(Key.of("k"), "new".getBytes(StandardCharsets.UTF_8));
+      assertThat(call(without, "TB.DROP", "a:k")).isEqualTo("+OK");
+    }
+    Files.move(place.resolve("ssd"), place.resolve("hidden"));
+    Files.move(place.resolve("unmounted"), place.resolve("ssd"));
+    try (Running next = start(KEYED, "s", "ssd")) {
+      assertThat(call(next, "GET", "a:k")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void aDiskIsEmptiedIfTheNoteOfTheLastRunIsLost() throws Exception {
+    fill(KEYED);
+    Files.delete(place.resolve("state/last-disk"));
+    try (Running next = start(KEYED, "s", "ssd")) {
+      assertThat(call(next, "GET", "a:k")).isEqualTo("v");
+      assertThat(shelf.fetches).hasValue(2);
+    }
+  }
+
+  @Test
+  void aFileWithADiskIsRefusedWithNoStateDirectory() {
+    hasState = false;
+    assertThatThrownBy(() -> start(KEYED, "s", "ssd")).hasMessageContaining("give --state");
+    assertThatThrownBy(() -> start(KEYED, "s", null)).hasMessageContaining("give --state");
   }
 
   @Test
@@ -143,7 +176,7 @@ class DiskOptionsTest {
             "--id=" + id,
             "--listen=0",
             "--http=0",
-            "--state=" + place.resolve("state"),
+            hasState ? "--state=" + place.resolve("state") : "--zone=none",
             directory == null
                 ? "--threads=1"
                 : "--disk=" + (directory.isEmpty() ? "" : place.resolve(directory)));

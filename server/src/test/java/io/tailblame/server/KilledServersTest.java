@@ -83,6 +83,7 @@ class KilledServersTest {
       command.addAll(List.of("server", "fleet.yaml", "--id=" + id, "--listen=" + port));
       command.addAll(List.of("--peer-listen=127.0.0.1:" + peerPort, "--shared-memory=" + memory()));
       command.addAll(List.of("--disk=" + disks.resolve(id), "--http=127.0.0.1:" + httpPort));
+      command.add("--state=" + place.resolve(id + ".state"));
       ProcessBuilder builder = new ProcessBuilder(command).directory(place.toFile());
       process =
           builder.redirectErrorStream(true).redirectOutput(place.resolve(id).toFile()).start();

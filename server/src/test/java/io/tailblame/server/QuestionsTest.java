@@ -254,7 +254,11 @@ class QuestionsTest {
   @Test
   void explainCountsAsNoReadAndShowsAKeyOnDisk() throws Exception {
     startFleet("disk: 1GB\ndisk_writes: 100MB\n");
-    RawClient one = sidecar("one", "--disk " + directory.resolve("disk"));
+    RawClient one =
+        sidecar(
+            "one",
+            "--disk %s --state %s"
+                .formatted(directory.resolve("disk"), directory.resolve("state")));
     awaitServers(1);
     a.putUnannounced(Key.of("7"), "seven".getBytes(UTF_8));
     eventually(

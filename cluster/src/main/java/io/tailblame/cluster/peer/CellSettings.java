@@ -2,8 +2,10 @@ package io.tailblame.cluster.peer;
 
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,14 @@ public record CellSettings(
           "a zone's name needs 1 to 63 letters, digits, '-', '_', '.' or ':'");
     }
     return new CellSettings(name + ServerId.ZONE_MARK + zone, listen, advertise, seeds, otherSeeds);
+  }
+
+  /** Returns whether its seeds name a server that cannot be this one. */
+  public boolean listsOthers() {
+    List<Address> all = new ArrayList<>(seeds);
+    otherSeeds.values().forEach(all::addAll);
+    int ownPort = (advertise == null ? listen : advertise).port();
+    return Set.copyOf(all).size() > 1 || all.stream().anyMatch(seed -> seed.port() != ownPort);
   }
 
   public CellSettings withAdvertise(Address address) {

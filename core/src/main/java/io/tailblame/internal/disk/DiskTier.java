@@ -18,15 +18,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one server keeps beyond its process: its {@link Lineage} and, if it has a disk, a {@link
- * DiskShare} for each backend. Any thread may call it. See journal/disk-tier.md.
+ * What one server keeps beyond its process: its {@link Lineage}, its {@link Quarantine} and, if it
+ * has a disk, a {@link DiskShare} for each backend. Any thread may call it. See
+ * journal/disk-tier.md.
  */
 public final class DiskTier {
   /** The notes that a backend has on disk. */
@@ -34,6 +36,9 @@ public final class DiskTier {
 
   /** The shelf of the whole server's notes. No backend has this name. */
   private static final String SERVER = "";
+
+  /** The whole server has no other use for this topic. */
+  private static final Topic STRAY_DROPS = Topic.GROUPS;
 
   /** A sync that has taken this long shows that the disk hangs, so no more are started. */
   private static final long HUNG_NANOS = SECONDS.toNanos(2);
@@ -47,7 +52,18 @@ public final class DiskTier {
   /** While the budget is short, syncs are spaced this much, or they would leave values nothing. */
   private static final long SPACING_NANOS = MILLISECONDS.toNanos(10);
 
+  /** An app that has joined no pool this long after its start is taken to have none. */
+  private static final long JOINS_WITHIN_NANOS = SECONDS.toNanos(600);
+
   public final Lineage lineage;
+  public final Quarantine quarantine;
+
+  /** The place for the drops of the backends that are not open here. */
+  public final Note strayDrops;
+
+  /** Tells whether the fleet may have servers that this one has yet to meet. */
+  public volatile BooleanSupplier expectsPeers = () -> false;
+
   final WritePrice price;
 
   private final Store store;
@@ -55,7 +71,8 @@ public final class DiskTier {
   private final Scheduler scheduler;
   private final Map<String, DiskShare> shares = new ConcurrentSkipListMap<>();
 
-  private volatile boolean inFleet = true;
+  private volatile boolean inFleet;
+  private volatile long aloneAfterNanos;
 
   // Guarded by this.
   private List<Runnable> awaitingSync = new ArrayList<>();
@@ -72,14 +89,21 @@ public final class DiskTier {
     this.disk = disk;
     this.scheduler = scheduler;
     this.price = new WritePrice(disk == null ? () -> 0 : disk::budgetLeft);
-    Shelf own = disk == null ? null : disk.shelf(SERVER, Keeper.OF_READ_VALUES);
-    Function<Topic, Note> notes = topic -> own == null ? Note.NONE : new ShelfNote(own, topic);
+    Function<Topic, Note> notes = topic -> disk == null ? Note.NONE : serverNote(disk, topic);
     this.lineage = new Lineage(store, notes, seed);
+    this.strayDrops = MirroredNote.of(store.note(STRAY_DROPS), notes.apply(STRAY_DROPS));
     if (!lineage.diskIsInLine()) {
       forEachUnopened((backend, shelf) -> empty(shelf));
     }
-    lineage.record();
+    lineage.begin();
+    this.quarantine = new Quarantine(lineage.roll().hasRemaining(), this::discardUnopened);
+    this.inFleet = !quarantine.isClosed();
+    this.aloneAfterNanos = scheduler.nanos() + JOINS_WITHIN_NANOS;
     sync(() -> {});
+  }
+
+  static Note serverNote(Disk disk, Topic topic) {
+    return new ShelfNote(disk.shelf(SERVER, Keeper.OF_READ_VALUES), topic);
   }
 
   private static void empty(Shelf shelf) {
@@ -102,15 +126,24 @@ public final class DiskTier {
   }
 
   /**
-   * Returns false while a server that has restarted still waits for the peers that it had. They may
-   * have gone on without it, and would then not wait for its disk after a power cut.
+   * Returns whether the fleet would wait for this disk after a power cut. Only then may the disk
+   * count toward a drop.
    */
   public boolean isInFleet() {
     return inFleet;
   }
 
+  /** Is for the pool, which takes charge of the quarantine by calling it. */
   public void noteInFleet(boolean inFleet) {
+    this.aloneAfterNanos = Long.MAX_VALUE;
     this.inFleet = inFleet;
+  }
+
+  /** Says that this process joins no pool, and so will never hear what its peers have dropped. */
+  public void stayAlone() {
+    quarantine.giveUp();
+    boolean unused = lineage.replaceRoll(ByteBuffer.allocate(0));
+    noteInFleet(true);
   }
 
   public Optional<DiskUsage> usage() {
@@ -131,20 +164,31 @@ public final class DiskTier {
     shares.values().remove(share);
   }
 
-  /** Returns the drops that the last process kept for each backend that has not been opened. */
-  public Map<String, ByteBuffer> unopenedDrops() {
-    Map<String, ByteBuffer> drops = new TreeMap<>();
+  /** Gives each tier's note of the drops of each backend that has not been opened. */
+  public void readUnopenedDrops(BiConsumer<String, ByteBuffer> reader) {
     forEachUnopened(
-        (backend, shelf) -> drops.put(backend, new ShelfNote(shelf, Topic.DROPS).read()));
-    drops.putAll(store.unopenedNotes(Topic.DROPS));
-    return drops;
+        (backend, shelf) -> reader.accept(backend, new ShelfNote(shelf, Topic.DROPS).read()));
+    store.unopenedNotes(Topic.DROPS).forEach(reader);
   }
 
   /**
-   * Takes the news that drops may have been lost. It starts a new line, and ends what both tiers
-   * hold of the backends that have not been opened.
+   * Frees the room that such notes take on disk, once the {@link #strayDrops} have their drops. A
+   * note stays while there are values that it speaks for.
+   *
+   * @param copied tells whether a note's drops are among those
    */
-  public void dropsWereLost() {
+  public void freeUnopenedDrops(Predicate<Note> copied) {
+    forEachUnopened(
+        (backend, shelf) -> {
+          Note drops = new ShelfNote(shelf, Topic.DROPS);
+          if (shelf.bytes() == 0 && copied.test(drops)) {
+            drops.clear();
+          }
+        });
+  }
+
+  /** Starts a new line too, since the drops that could not be heard may be lost. */
+  private void discardUnopened() {
     store.clearUnopenedNotes(Topic.PROOF);
     forEachUnopened((backend, shelf) -> new ShelfNote(shelf, Topic.PROOF).clear());
     lineage.renew();
@@ -200,8 +244,14 @@ public final class DiskTier {
 
   /** Call it a few times a second. */
   public void tick() {
+    if (scheduler.nanos() > aloneAfterNanos) {
+      stayAlone();
+    }
     if (disk == null) {
       return;
+    }
+    if (lineage.needsSync()) {
+      sync(() -> {});
     }
     DiskUsage usage = disk.usage();
     price.tick((double) usage.heldBytes() / Math.max(1, usage.sizeBytes()));

@@ -4,16 +4,21 @@ import io.tailblame.internal.store.Note;
 import io.tailblame.internal.store.Note.Topic;
 import io.tailblame.internal.store.Store;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 
 /**
  * Names an unbroken line of one server's processes, in which each has had every drop that those
- * before it confirmed. A process that finds the name, in shared memory or on disk, keeps it. Any
- * other takes a new name, which tells its peers that drops may have been lost.
+ * before it recorded. A process that finds the name, in shared memory or on disk, keeps it. Any
+ * other takes a new name, which tells its peers that drops may have been lost. Any thread may call
+ * it.
  *
- * <p>The note has the name (4 bytes), and how many syncs the line has made (8), which is 0 with no
- * disk. A disk that the last process did not use, or that lacks a sync which memory knows of, may
- * have missed drops. So it starts a new line, as does going without the disk.
+ * <p>The note has the name (4 bytes) and a count of syncs (8), which is 0 with no disk. On disk
+ * that is how many the line has begun, and in memory how many the disk must have. A disk that the
+ * last process did not use, or that has too few syncs, may have missed drops. So it starts a new
+ * line, as does going without the disk. While a record is missing, the notes have no name.
  */
 public final class Lineage {
   /** No line has this name. */
@@ -26,25 +31,32 @@ public final class Lineage {
     }
 
     void writeTo(Note note) {
-      boolean unused = note.replace(ByteBuffer.allocate(BYTES).putInt(name).putLong(syncs).flip());
+      if (!note.replace(ByteBuffer.allocate(BYTES).putInt(name).putLong(syncs).flip())) {
+        note.clear();
+      }
     }
   }
 
   private static final int BYTES = Integer.BYTES + Long.BYTES;
 
-  private final int spareName;
-  private int name;
-  private boolean whole = true;
+  private final SplittableRandom names;
   private final Note inMemory;
   private final Note onDisk;
-  private long syncs;
+  private final Note rollNote;
   private final boolean diskIsInLine;
-  private final Note rollInMemory;
-  private final Note rollOnDisk;
-  private ByteBuffer foundRoll;
+  private final boolean unbroken;
+
+  /** The records that a note had no room for. */
+  private final Set<Object> missing = new HashSet<>();
+
+  private int name;
+  private long begunSyncs;
+  private long neededSyncs;
+  private ByteBuffer roll;
 
   /** Takes the disk's notes for the whole server, which are {@link Note#NONE} with no disk. */
   Lineage(Store store, Function<Topic, Note> disk, long seed) {
+    names = new SplittableRandom(seed);
     inMemory = store.note(Topic.DROPS);
     onDisk = disk.apply(Topic.DROPS);
     boolean withDisk = onDisk != Note.NONE;
@@ -54,56 +66,91 @@ public final class Lineage {
     boolean agree = stored.name == remembered.name && stored.syncs >= remembered.syncs;
     diskIsInLine = stored.name != UNKNOWN && (rebooted || agree);
     Mark found = withDisk ? stored : remembered;
-    boolean unbroken =
-        withDisk ? diskIsInLine : remembered.name != UNKNOWN && remembered.syncs == 0;
-    spareName = ~Long.hashCode(seed) | 1;
-    name = unbroken ? found.name : Long.hashCode(seed) | 1;
-    syncs = withDisk ? Math.max(1, stored.syncs) : 0;
+    unbroken = withDisk ? diskIsInLine : remembered.name != UNKNOWN && remembered.syncs == 0;
+    name = unbroken ? found.name : newName();
+    begunSyncs = withDisk ? Math.max(1, stored.syncs) : 0;
+    neededSyncs = begunSyncs;
 
-    rollInMemory = store.note(Topic.PEERS);
-    rollOnDisk = disk.apply(Topic.PEERS);
-    foundRoll = (rebooted && diskIsInLine ? rollOnDisk : rollInMemory).read();
-    if (rebooted) {
-      boolean unused = rollInMemory.replace(foundRoll.duplicate());
-    }
+    Note rollInMemory = store.note(Topic.PEERS);
+    Note rollOnDisk = disk.apply(Topic.PEERS);
+    roll = (rebooted && diskIsInLine ? rollOnDisk : rollInMemory).read();
+    rollNote = MirroredNote.of(rollInMemory, rollOnDisk);
   }
 
-  /** Writes its name down. A disk that is not in line must have been emptied first. */
-  synchronized void record() {
-    new Mark(whole ? name : UNKNOWN, syncs).writeTo(inMemory);
-    new Mark(name, syncs).writeTo(onDisk);
+  private int newName() {
+    return names.nextInt() | 1;
+  }
+
+  /** Writes its name and roll down. A disk that is not in line must have been emptied first. */
+  synchronized void begin() {
+    replaceRoll(roll);
+    record();
+  }
+
+  private void record() {
+    recordInMemory();
+    recordOnDisk();
+  }
+
+  private void recordInMemory() {
+    new Mark(missing.isEmpty() ? name : UNKNOWN, neededSyncs).writeTo(inMemory);
+  }
+
+  private void recordOnDisk() {
+    new Mark(missing.isEmpty() ? name : UNKNOWN, begunSyncs).writeTo(onDisk);
   }
 
   /** Starts a new line within this process, so that it vouches for no peer's older entries. */
-  synchronized void renew() {
-    name = spareName;
+  public synchronized void renew() {
+    name = newName();
     record();
   }
 
   /**
-   * Says whether shared memory still has the drops of every backend that the line has had. If not,
-   * the next process starts a new line. A disk keeps the drops of a backend that has gone.
+   * Says whether the notes have all of a record. Until they do, the next process would start a new
+   * line. So a drop is safe even then: whatever might have missed it is discarded.
    */
-  public synchronized void noteDropsAreWhole(boolean whole) {
-    if (onDisk == Note.NONE) {
-      this.whole = whole;
+  public synchronized void noteRecorded(Object record, boolean whole) {
+    if (whole ? missing.remove(record) : missing.add(record)) {
       record();
     }
   }
 
   /** Numbers a sync that is about to begin. */
   synchronized long beginSync() {
-    new Mark(name, ++syncs).writeTo(onDisk);
-    return syncs;
+    begunSyncs++;
+    recordOnDisk();
+    return begunSyncs;
   }
 
   /** Notes that the disk has all that came before that sync. */
   synchronized void endSync(long number) {
-    new Mark(name, number).writeTo(inMemory);
+    require(number);
+  }
+
+  /** Makes the disk useless to the next process, unless a sync that begins later reaches it. */
+  synchronized void requireNextSync() {
+    require(begunSyncs + 1);
+  }
+
+  private void require(long syncs) {
+    if (syncs > neededSyncs) {
+      neededSyncs = syncs;
+      recordInMemory();
+    }
+  }
+
+  synchronized boolean needsSync() {
+    return neededSyncs > begunSyncs;
   }
 
   public synchronized int name() {
     return name;
+  }
+
+  /** Returns whether this process began with all that the last one had recorded. */
+  public boolean wasUnbroken() {
+    return unbroken;
   }
 
   /** Returns whether the disk is the one that the last process used, as far as can be told here. */
@@ -111,18 +158,16 @@ public final class Lineage {
     return diskIsInLine;
   }
 
-  /** Returns whether a later process could find a roll. */
-  public boolean keepsRoll() {
-    return rollInMemory != Note.NONE || rollOnDisk != Note.NONE;
-  }
-
-  /** Returns the roll of the peers that may have drops to tell. */
+  /** Returns the roll of the servers that may have drops to tell. It is empty on a new server. */
   public synchronized ByteBuffer roll() {
-    return foundRoll.duplicate();
+    return roll.duplicate();
   }
 
-  public synchronized boolean replaceRoll(ByteBuffer roll) {
-    foundRoll = roll.duplicate();
-    return new MirroredNote(rollInMemory, rollOnDisk).replace(roll);
+  /** Returns false if there was no room for it. */
+  public synchronized boolean replaceRoll(ByteBuffer next) {
+    roll = next;
+    boolean written = rollNote.replace(next.duplicate());
+    noteRecorded(Topic.PEERS, written);
+    return written;
   }
 }

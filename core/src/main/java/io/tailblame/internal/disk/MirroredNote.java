@@ -8,6 +8,10 @@ import java.nio.ByteBuffer;
  * that only one of the two had room for counts as refused.
  */
 public record MirroredNote(Note inMemory, Note onDisk) implements Note {
+  static Note of(Note inMemory, Note onDisk) {
+    return onDisk == Note.NONE ? inMemory : new MirroredNote(inMemory, onDisk);
+  }
+
   @Override
   public int length() {
     return Math.max(inMemory.length(), onDisk.length());

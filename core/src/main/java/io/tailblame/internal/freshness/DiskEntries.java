@@ -218,7 +218,8 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
     boolean resumes = run.first() == null && next.firstNanos() == Lease.NO_EVIDENCE;
     if (!closed && !resumes && !isOneRun(run, next)) {
       clear();
-      latest = null; // The old position says nothing of the new run's values.
+      // The old position says nothing of the new run's values, but a verdict still holds.
+      latest = latest != null && latest.hasVerdict() ? latest.coveringNothing() : null;
       writeProof();
     }
     run = next;
@@ -252,9 +253,13 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
   private void writeProof() {
     Proof next = latest;
     if (next != null && !groups.areAllLogged()) {
-      next = new Proof(next.datasetHash(), next.position(), Long.MAX_VALUE, next.verdict());
+      next = next.coveringNothing();
     }
-    if (next == null || (!next.equals(written) && !proof.replace(next.write()))) {
+    boolean taken = next != null && (next.equals(written) || proof.replace(next.write()));
+    if (next != null) {
+      share.noteVerdictRecorded(taken || !next.hasVerdict());
+    }
+    if (!taken) {
       proof.clear();
       next = null;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ public final class FeedFollower {
   private final ChangeFeed feed;
   private final Freshness freshness;
   private final Scheduler scheduler;
+  private final LongPredicate mayHaveUnreadDrops;
   private final Deque<CompletableFuture<Changes>> open = new ArrayDeque<>();
   private long lastSentNanos;
   private boolean behind;
@@ -45,7 +47,14 @@ public final class FeedFollower {
   private boolean closed;
   private @Nullable Throwable lastFailure;
 
-  public FeedFollower(String backend, ChangeFeed feed, Freshness freshness, Scheduler scheduler) {
+  /** Takes what tells whether peers' drops may be overdue at an instant, as after a pause. */
+  public FeedFollower(
+      String backend,
+      ChangeFeed feed,
+      Freshness freshness,
+      Scheduler scheduler,
+      LongPredicate mayHaveUnreadDrops) {
+    this.mayHaveUnreadDrops = mayHaveUnreadDrops;
     this.backend = backend;
     Predicate<Key> held = key -> freshness.peek(key, ValueSink.DISCARD).renewed();
     this.feed =
@@ -60,6 +69,9 @@ public final class FeedFollower {
   /** Asks for changes, unless a recent request is still open. */
   public void poll() {
     long sentNanos = scheduler.nanos();
+    if (mayHaveUnreadDrops.test(sentNanos)) {
+      return; // The answer would renew the entries that those drops end.
+    }
     CompletableFuture<Changes> abandoned;
     synchronized (this) {
       CompletableFuture<Changes> latest = open.peekLast();

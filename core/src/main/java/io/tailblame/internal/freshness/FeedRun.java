@@ -131,30 +131,33 @@ final class FeedRun {
     }
   }
 
-  /** Goes on from where an earlier process was. See {@link KeptEntries}. */
+  /**
+   * Goes on from where an earlier process was, with its entries withheld. See {@link KeptEntries}.
+   */
   void resumeAt(Position position) {
     synchronized (applying) {
       synchronized (notices) {
         notices.changes.restartAt(position, clock.nanos());
       }
-      publish(FeedState.NONE.restartedAt(position, Lease.NO_EVIDENCE));
+      publish(FeedState.NONE.restartedAt(position, Lease.NO_EVIDENCE).withholding(true));
     }
   }
 
-  /** Sets whether the last process's entries go without the feed's evidence. */
-  void withholdKept(boolean withheld) {
+  /** Gives the last process's entries the feed's evidence. */
+  void releaseKept() {
     synchronized (applying) {
-      if (feed.withholds() && checks.verdict(clock.nanos()).leftNanos() > 0) {
+      if (checks.verdict(clock.nanos()).leftNanos() > 0) {
         changeTrust(Trust.CAUGHT); // A verdict that has just been heard cannot wait for the tick.
       }
-      publish(feed.withholding(withheld));
+      publish(feed.withholding(false));
     }
   }
 
   /** Ends the last process's entries. */
-  void giveUpKept() {
+  void discardKept() {
     synchronized (applying) {
       publish(feed.trusted(feed.trust(), Lease.evidenceNanos(KeptEntries.GOOD)));
+      releaseKept();
     }
     wasReset("a peer that may have had drops to tell did not come back with them");
   }

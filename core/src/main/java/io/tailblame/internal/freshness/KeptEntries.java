@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.disk.DiskShare;
 import io.tailblame.internal.disk.MirroredNote;
+import io.tailblame.internal.disk.Quarantine;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Note;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No time is carried over, only the feed's position. An entry that the last {@link Proof} covers
  * is stamped as renewable and too old to serve, so it can be a hit only once the feed has been
  * replayed to the present without naming its key. Every other entry is stamped as never renewable.
+ * Even then it is a miss until the {@link Quarantine} releases it.
  *
  * <p>The disk has a proof of its own, which is a moment older. The feed is replayed from the
  * earlier of the two, and the values on disk wait for that as the entries do.
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * the next process may be a deploy that changes what it gives. Drops are carried over even where
  * entries are not, since peers may have yet to hear them.
  */
-public final class KeptEntries {
+public final class KeptEntries implements Quarantine.Kept {
   static final long GOOD = Lease.stamp(Lease.NO_EVIDENCE + MILLISECONDS.toNanos(1), Lease.FOREVER);
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
 
@@ -177,21 +179,28 @@ public final class KeptEntries {
     return opened.proof != null;
   }
 
-  /** Sets whether they must wait for drops that they may have missed. They are misses meanwhile. */
-  public void withhold(boolean withheld) {
-    if (wereFound()) {
-      freshness.run().withholdKept(withheld);
-    }
-  }
-
   public boolean areWithheld() {
     return freshness.feed().withholds();
   }
 
-  /** Ends them, since those drops will never be heard. */
-  public void giveUp() {
+  @Override
+  public void release() {
     if (wereFound()) {
-      freshness.run().giveUpKept();
+      freshness.run().releaseKept();
+    }
+  }
+
+  @Override
+  public void discard() {
+    if (wereFound()) {
+      freshness.run().discardKept();
+    }
+  }
+
+  /** Takes note of a drop that has been applied, and is in no log. */
+  public void droppedUnlogged() {
+    if (opened.disk != null) {
+      opened.disk.requireSync();
     }
   }
 

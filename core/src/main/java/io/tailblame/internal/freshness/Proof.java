@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  *     clock that their stamps are on.
  */
 record Proof(long datasetHash, Position position, long renewsAfterNanos, Verdict verdict) {
+  /** Change this when a fix must end the entries that earlier releases made. */
+  private static final String SALT = "2=";
+
   static long hashOf(String dataset) {
-    return Key.of("=" + dataset).hash();
+    return Key.of(SALT + dataset).hash();
   }
 
   /** Returns null for no bytes. */
@@ -54,6 +57,10 @@ record Proof(long datasetHash, Position position, long renewsAfterNanos, Verdict
   /** Returns whether the feed has only moved on since an earlier proof, and has ended no entry. */
   boolean continues(Proof earlier) {
     return renewsAfterNanos == earlier.renewsAfterNanos && position.covers(earlier.position);
+  }
+
+  Proof coveringNothing() {
+    return new Proof(datasetHash, position, Long.MAX_VALUE, verdict);
   }
 
   boolean hasVerdict() {

@@ -35,7 +35,6 @@ final class DropKeepers {
 
   private final Members members;
   private final DropLog log;
-  private final KeptDrops kept;
   private final DiskTier disks;
   private final Runnable answerSoon;
 
@@ -48,10 +47,9 @@ final class DropKeepers {
   private int turn;
 
   /** Takes what leads to a call of {@link #takeAnswers}, and may be run on any thread. */
-  DropKeepers(Members members, DropLog log, KeptDrops kept, DiskTier disks, Runnable answerSoon) {
+  DropKeepers(Members members, DropLog log, DiskTier disks, Runnable answerSoon) {
     this.members = members;
     this.log = log;
-    this.kept = kept;
     this.disks = disks;
     this.answerSoon = answerSoon;
     this.number = members.self.run; // An answer to an earlier process must match nothing.
@@ -67,7 +65,9 @@ final class DropKeepers {
   /** Returns the peer to ask, which is another if the last has not answered. */
   @Nullable Peer choose() {
     List<Peer> able =
-        members.peers().stream().filter(it -> it.hearing.hasDisk && it.health.isPrompt()).toList();
+        members.peers().stream()
+            .filter(it -> it.hearing.standing.hasDisk() && it.health.isPrompt())
+            .toList();
     turn += requests.containsKey(number) ? 1 : 0;
     return able.isEmpty() ? null : able.get(Math.floorMod(turn, able.size()));
   }
@@ -97,7 +97,7 @@ final class DropKeepers {
     while (in.hasRemaining()) {
       Stream stream = log.stream(in.getLong());
       long newest = in.getLong();
-      if (stream == null || stream.newest < newest || !kept.keeps(stream.section.backendId)) {
+      if (stream == null || stream.newest < newest) {
         return;
       }
     }

@@ -163,6 +163,10 @@ final class DropLog {
     return sections.computeIfAbsent(backendId, Section::new);
   }
 
+  Collection<Section> sections() {
+    return sections.values();
+  }
+
   @Nullable Stream stream(long id) {
     return streams.get(id);
   }

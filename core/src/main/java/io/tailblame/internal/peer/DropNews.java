@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.disk.DropConfirmer;
-import io.tailblame.internal.disk.Lineage;
 import io.tailblame.internal.peer.DropLog.Stream;
 import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
@@ -59,12 +58,7 @@ final class DropNews {
   /** Has a run that was slow to arrive. There is no answer. */
   private static final byte OVERDUE = 3;
 
-  /**
-   * Has the sender's lineage (4), which only prompts a receiver that knows another to ask again.
-   * The answer has that, the receiver's own (4), whether it has a disk (1), and any roll that it
-   * {@linkplain RollCall#toPassOn passes on}.
-   */
-  private static final byte LINEAGE = 4;
+  // Form 4 is the roll call's.
 
   /** See {@link DropKeepers}. */
   private static final byte KEEP = 5;
@@ -85,12 +79,10 @@ final class DropNews {
   private final PeerNetwork network;
   private final Frame frame;
   private final LongConsumer flushIn;
-  private final DropLog log;
+  final DropLog log;
   private final DropIntake intake;
 
   private final KeptDrops kept;
-  private final RollCall rollCall;
-  private final DiskTier disks;
   private final DropKeepers keepers;
   private final UntimedRuns untimed = new UntimedRuns();
   final DropReceipts receipts;
@@ -125,19 +117,16 @@ final class DropNews {
     this.frame = frame;
     this.flushIn = flushIn;
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
-    this.kept = new KeptDrops(log, disks.lineage);
+    this.kept = new KeptDrops(log, disks, nowNanos);
     this.intake = new DropIntake(log, kept);
     this.receipts = new DropReceipts(members);
-    this.disks = disks;
-    this.rollCall = new RollCall(disks, members, log, nowNanos);
-    this.keepers = new DropKeepers(members, log, kept, disks, () -> flushIn.accept(0));
-    disks.unopenedDrops().forEach((backend, note) -> kept.loadUnopened(backend, note, nowNanos));
+    this.keepers = new DropKeepers(members, log, disks, () -> flushIn.accept(0));
   }
 
   /** Names all this server's backends, pooled or not. */
-  void setBackends(BackendTable all) {
+  void setBackends(BackendTable all, long nowNanos) {
     backends = all;
-    kept.retainOnly(all);
+    kept.retainOnly(all, nowNanos);
   }
 
   /** Brings a backend's entries up to date with the log, and the log with the drops they kept. */
@@ -149,15 +138,7 @@ final class DropNews {
       announce(backend.nameId, new Drop(Wildcards.EVERYTHING, nowNanos, Drop.MAX_HOPS), nowNanos);
     }
     kept.begin(backend, nowNanos);
-    heedRollCall(backend);
     offerSoon();
-  }
-
-  private void heedRollCall(PooledBackend backend) {
-    if (rollCall.state() == RollCall.State.GIVEN_UP) {
-      backend.kept.giveUp();
-    }
-    backend.kept.withhold(rollCall.state() == RollCall.State.WAITING);
   }
 
   /** Adds a drop that has been applied here. */
@@ -289,20 +270,10 @@ final class DropNews {
     intake.tick(nowNanos);
     untimed.tick(nowNanos);
     kept.tick(nowNanos);
-    if (!closed && rollCall.tick(nowNanos)) {
-      backends.all.forEach(this::heedRollCall);
-      if (rollCall.state() == RollCall.State.GIVEN_UP) {
-        disks.dropsWereLost();
-      }
-    }
     for (Peer peer : members.peers()) {
       Hearing hearing = peer.hearing;
       if (members.hasTurn(peer) || (hearing.through == 0 && hearing.unanswered == 0)) {
         offer(peer.name, hearing, nowNanos);
-      }
-      if (!closed && peer.health.isPrompt() && rollCall.mustCompareLineages(peer)) {
-        begin(MessageKind.DROP, LINEAGE, nowNanos).putInt(disks.lineage.name());
-        network.send(peer.name, frame);
       }
     }
   }
@@ -341,23 +312,7 @@ final class DropNews {
     long sentNanos = in.getLong();
     if (form == OFFER) {
       begin(MessageKind.DROPS_HEARD, OFFER, sentNanos).putLong(in.getLong());
-      rollCall.offeredBy(from, in);
       listMissing(in, nowNanos);
-      network.send(from, frame);
-      return;
-    }
-    if (form == LINEAGE) {
-      int told = in.getInt();
-      Peer peer = members.get(from);
-      if (peer != null && peer.hearing.lineage != told) {
-        peer.hearing.lineage = Lineage.UNKNOWN;
-      }
-      begin(MessageKind.DROPS_HEARD, LINEAGE, sentNanos)
-          .putInt(told)
-          .putInt(disks.lineage.name())
-          .put((byte) (disks.hasDisk() ? 1 : 0));
-      ByteBuffer roll = rollCall.toPassOn();
-      frame.room(roll.remaining()).put(roll);
       network.send(from, frame);
       return;
     }
@@ -431,19 +386,10 @@ final class DropNews {
     long sentNanos = in.getLong();
     if (form == KEEP) {
       keepers.onAnswer(in.getLong());
-    } else if (form == OFFER || form == LINEAGE) {
-      if (peer == null || sentNanos < peer.hearing.sinceNanos) {
-        return;
-      }
-      Hearing hearing = peer.hearing;
-      if (form == OFFER) {
-        onMissing(from, hearing, in, nowNanos);
+    } else if (form == OFFER) {
+      if (peer != null && sentNanos >= peer.hearing.sinceNanos) {
+        onMissing(from, peer.hearing, in, nowNanos);
         receipts.heardLog(peer);
-      } else {
-        hearing.toldLineage = in.getInt();
-        hearing.lineage = in.getInt();
-        hearing.hasDisk = in.get() != 0;
-        rollCall.passedOnBy(from, in);
       }
     } else {
       onRunHeard(from, peer, nowNanos - sentNanos, in, nowNanos);

@@ -1,7 +1,5 @@
 package io.tailblame.internal.peer;
 
-import io.tailblame.internal.disk.Lineage;
-
 /**
  * How much of this server's {@link DropLog} another server has shown that it has heard. Guarded by
  * the pool's lock.
@@ -19,13 +17,19 @@ final class Hearing {
   /** Names the process that last gave its status. A process may count its random run up. */
   long process;
 
-  /** That process's {@link Lineage}, once it has been asked, and whether it has a disk. */
-  int lineage = Lineage.UNKNOWN;
+  /** What that process last answered in the {@link RollCall}, and when it was asked. */
+  Standing standing = Standing.UNKNOWN;
 
-  boolean hasDisk;
+  long askedNanos = Long.MIN_VALUE;
 
-  /** The lineage of this server that it has been told of. */
-  int toldLineage = Lineage.UNKNOWN;
+  /** Whether it has been asked since, on this turn. */
+  boolean owesAnswer;
+
+  /** This server's standing, as that process has been told it. */
+  Standing told = Standing.UNKNOWN;
+
+  /** When it last gave its status. */
+  long metNanos = Long.MIN_VALUE;
 
   private long run;
 
@@ -33,6 +37,7 @@ final class Hearing {
    * Takes the run that the server gives, and starts again if that is new. Returns whether it is.
    */
   boolean meet(long itsRun, long nowNanos) {
+    metNanos = nowNanos;
     if (run == itsRun) {
       return false;
     }
@@ -46,9 +51,10 @@ final class Hearing {
   void part(long nowNanos) {
     run = 0;
     through = 0;
-    lineage = Lineage.UNKNOWN;
-    hasDisk = false;
-    toldLineage = Lineage.UNKNOWN;
+    standing = Standing.UNKNOWN;
+    askedNanos = Long.MIN_VALUE;
+    owesAnswer = false;
+    told = Standing.UNKNOWN;
     sinceNanos = nowNanos;
   }
 }

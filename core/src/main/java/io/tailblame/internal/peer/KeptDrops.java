@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.disk.Lineage;
 import io.tailblame.internal.peer.DropLog.Retired;
 import io.tailblame.internal.peer.DropLog.Section;
@@ -10,15 +11,16 @@ import io.tailblame.internal.store.Note;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Keeps each backend's part of the {@link DropLog} in a note, beside the entries that have heard
  * it. A drop is added once it has been applied, and before anyone is told that it has, so it
- * outlives a crash. Guarded by the pool's lock. A note is a series of records:
+ * outlives a crash. The drops of the backends that are not open here are <em>strays</em>, and share
+ * one note. A note that has no room ends the {@link Lineage}. Guarded by the pool's lock. A note is
+ * a series of records:
  *
  * <pre>
  * clock 8 | runs 4 | {@link DropRun}s | retired streams 4 | id 8 and number 8 for each
@@ -38,34 +40,49 @@ final class KeptDrops {
 
   private static final class Kept {
     final Note note;
-    int rewrittenBytes;
 
-    Kept(Note note) {
+    /** Gives the sections of the log that it keeps. */
+    final Supplier<List<Section>> sections;
+
+    int rewrittenBytes;
+    boolean isWhole = true;
+
+    Kept(Note note, Supplier<List<Section>> sections) {
       this.note = note;
+      this.sections = sections;
     }
   }
 
   private final DropLog log;
-  private final Map<Long, Kept> byBackend = new HashMap<>();
   private final Lineage lineage;
-
-  /** The backends that are not open, but whose drops this server once kept. */
-  private final Set<Long> orphans = new HashSet<>();
-
+  private final Map<Long, Kept> byBackend = new HashMap<>();
+  private final Kept strays;
   private final Frame frame = new Frame();
   private long markedNanos;
 
-  KeptDrops(DropLog log, Lineage lineage) {
-    this.lineage = lineage;
+  /** Puts the drops of the backends that are not open in the log, since peers may wait for them. */
+  KeptDrops(DropLog log, DiskTier disks, long nowNanos) {
+    this.lineage = disks.lineage;
     this.log = log;
+    this.strays = new Kept(disks.strayDrops, this::straySections);
+    addToLog(Contents.read(strays.note.read(), 0, nowNanos), nowNanos);
+    disks.readUnopenedDrops(
+        (backend, note) -> {
+          if (!PooledBackend.isUntoldDrops(note.remaining())) {
+            addToLog(Contents.read(note, PooledBackend.nameIdOf(backend), nowNanos), nowNanos);
+          }
+        });
+    rewrite(strays, nowNanos);
+    disks.freeUnopenedDrops(note -> !PooledBackend.isUntoldDrops(note.length()));
   }
 
-  /** Keeps a run that is in the log, and that the backend's entries have heard. */
+  private List<Section> straySections() {
+    return log.sections().stream().filter(it -> !byBackend.containsKey(it.backendId)).toList();
+  }
+
+  /** Keeps a run that is in the log, and that its backend's entries have heard if it is open. */
   void add(DropRun run, long nowNanos) {
-    Kept kept = byBackend.get(run.backendId());
-    if (kept != null && kept.note != Note.NONE) {
-      append(run.backendId(), kept, List.of(run), nowNanos);
-    }
+    append(byBackend.getOrDefault(run.backendId(), strays), List.of(run), nowNanos);
   }
 
   void tick(long nowNanos) {
@@ -77,69 +94,74 @@ final class KeptDrops {
   /** Notes how old the drops now are. */
   void mark(long nowNanos) {
     markedNanos = nowNanos;
-    byBackend.forEach(
-        (backendId, kept) -> {
-          if (kept.note.length() > 0) {
-            append(backendId, kept, List.of(), nowNanos);
-          }
-        });
+    byBackend.values().forEach(kept -> mark(kept, nowNanos));
+    mark(strays, nowNanos);
   }
 
-  boolean keeps(long backendId) {
-    return byBackend.containsKey(backendId);
-  }
-
-  /** Stops keeping the drops of backends that have gone. */
-  void retainOnly(BackendTable backends) {
-    for (long backendId : List.copyOf(byBackend.keySet())) {
-      if (backends.forDrops(backendId) == null) {
-        byBackend.remove(backendId);
-        orphan(backendId);
-      }
+  private void mark(Kept kept, long nowNanos) {
+    if (kept.note.length() > 0 || !kept.isWhole) {
+      append(kept, List.of(), nowNanos);
     }
   }
 
-  private void orphan(long backendId) {
-    if (!log.section(backendId).streams.isEmpty() && orphans.add(backendId)) {
-      lineage.noteDropsAreWhole(false);
+  /** Makes strays of the drops of backends that have gone. */
+  void retainOnly(BackendTable backends, long nowNanos) {
+    List<Long> gone =
+        byBackend.keySet().stream().filter(id -> backends.forDrops(id) == null).toList();
+    if (!gone.isEmpty()) {
+      List<Kept> ended = gone.stream().map(byBackend::remove).toList();
+      rewrite(strays, nowNanos);
+      ended.forEach(kept -> lineage.noteRecorded(kept, true));
     }
   }
 
-  private void append(long backendId, Kept kept, List<DropRun> runs, long nowNanos) {
-    if (kept.note.length() > 2 * kept.rewrittenBytes + LEAST_GROWTH_BYTES
-        || !kept.note.append(record(runs, List.of(), nowNanos))) {
-      rewrite(backendId, kept, nowNanos);
+  private void append(Kept kept, List<DropRun> runs, long nowNanos) {
+    if (kept.note != Note.NONE
+        && (!kept.isWhole
+            || kept.note.length() > 2 * kept.rewrittenBytes + LEAST_GROWTH_BYTES
+            || !kept.note.append(record(runs, List.of(), nowNanos)))) {
+      rewrite(kept, nowNanos);
     }
   }
 
   /** Where room is short it keeps fewer drops, and a server that missed those loses its entries. */
-  private void rewrite(long backendId, Kept kept, long nowNanos) {
+  private void rewrite(Kept kept, long nowNanos) {
     boolean written = false;
-    for (int bytes = MOST_DROP_BYTES; !written && bytes > 0; bytes /= 16) {
-      written = kept.note.replace(summary(backendId, bytes, nowNanos));
+    for (int bytes = kept.isWhole ? MOST_DROP_BYTES : 0; !written && bytes > 0; bytes /= 16) {
+      written = kept.note.replace(summary(kept, bytes, nowNanos));
     }
     if (!written) {
-      kept.note.clear();
-      kept.note.append(summary(backendId, 0, nowNanos));
+      lineage.noteRecorded(kept, false);
+      kept.note.clear(); // There may be no room for two.
+      written = kept.note.append(summary(kept, 0, nowNanos));
     }
+    kept.isWhole = written;
     kept.rewrittenBytes = kept.note.length();
+    lineage.noteRecorded(kept, written);
   }
 
   /** Returns a backend's part of the log, for the next pool of this process. */
   byte[] save(PooledBackend backend, long nowNanos) {
-    ByteBuffer summary = summary(backend.nameId, MOST_DROP_BYTES, nowNanos);
+    ByteBuffer summary = summary(ownOf(backend), MOST_DROP_BYTES, nowNanos);
     byte[] bytes = new byte[summary.remaining()];
     summary.get(bytes);
     return bytes;
   }
 
   /** Returns one record of all that has been heard, or no bytes if nothing has. */
-  private ByteBuffer summary(long backendId, int mostDropBytes, long nowNanos) {
-    Section section = log.section(backendId);
-    List<Retired> retired = log.retiredOf(section);
-    return section.streams.isEmpty() && retired.isEmpty()
+  private ByteBuffer summary(Kept kept, int mostDropBytes, long nowNanos) {
+    List<Section> sections = kept.sections.get();
+    List<DropRun> runs = new ArrayList<>();
+    sections.forEach(it -> runs.addAll(it.latest(mostDropBytes / sections.size())));
+    // A retired stream's record does not name its backend.
+    List<Retired> retired = kept == strays ? List.of() : log.retiredOf(sections.get(0));
+    return runs.isEmpty() && retired.isEmpty()
         ? ByteBuffer.allocate(0)
-        : record(section.latest(mostDropBytes), retired, nowNanos);
+        : record(runs, retired, nowNanos);
+  }
+
+  private Kept ownOf(PooledBackend backend) {
+    return new Kept(backend.kept.drops(), () -> List.of(log.section(backend.nameId)));
   }
 
   /** The result lasts until the next call. */
@@ -176,19 +198,14 @@ final class KeptDrops {
 
   /** Keeps a backend's drops from now on. Its entries must have heard all that the log has. */
   void begin(PooledBackend backend, long nowNanos) {
-    Kept kept = new Kept(backend.kept.drops());
-    byBackend.put(backend.nameId, kept);
-    rewrite(backend.nameId, kept, nowNanos);
-    if (orphans.remove(backend.nameId)) {
-      lineage.noteDropsAreWhole(orphans.isEmpty());
+    Kept kept = ownOf(backend);
+    Kept replaced = byBackend.put(backend.nameId, kept);
+    rewrite(kept, nowNanos);
+    if (replaced != null) {
+      lineage.noteRecorded(replaced, true);
     }
-  }
-
-  /** Puts the drops of a backend that is not open yet in the log, since peers may wait for them. */
-  void loadUnopened(String backend, ByteBuffer in, long nowNanos) {
-    if (!PooledBackend.isUntoldDrops(in.remaining())) {
-      addToLog(Contents.read(in, PooledBackend.nameIdOf(backend), nowNanos), nowNanos);
-      orphan(PooledBackend.nameIdOf(backend));
+    if (strays.note.length() > 0) {
+      rewrite(strays, nowNanos);
     }
   }
 

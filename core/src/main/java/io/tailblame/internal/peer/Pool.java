@@ -61,10 +61,10 @@ public final class Pool implements Pooling {
   private final Spares spares;
   private final SpotCheckNews news;
   private final DropNews drops;
+  private final RollCall rollCall;
   private final Rebalancer rebalancer;
   private final Lifecycle lifecycle;
   private final Frame frame = new Frame();
-  private final UnreadDrops unread = new UnreadDrops();
   private BackendTable backends = new BackendTable(List.of());
 
   /** Has the unpooled backends too, which share only drops and verdicts. */
@@ -103,6 +103,16 @@ public final class Pool implements Pooling {
             delay -> scheduler.schedule(delay, this::flushDrops),
             disks,
             scheduler.nanos());
+    rollCall =
+        new RollCall(
+            members,
+            network,
+            frame,
+            drops.log,
+            news,
+            disks,
+            delay -> scheduler.schedule(delay, this::flushRollCall),
+            scheduler);
     server = new PeerServer(lock, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, scheduler.nanos());
@@ -120,11 +130,12 @@ public final class Pool implements Pooling {
       members.setBackends(shared);
       rebalancer.setBackends(shared);
       allBackends = new BackendTable(all);
-      drops.setBackends(allBackends);
+      drops.setBackends(allBackends, scheduler.nanos());
       for (PooledBackend backend : all) {
         backend.shared = backends.get(backend.id) == backend;
         if (backend.cell != this) {
           drops.open(backend, scheduler.nanos());
+          news.open(backend, scheduler.nanos());
           backend.cell = this;
         }
       }
@@ -258,10 +269,21 @@ public final class Pool implements Pooling {
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
       case SPOT_CHECK -> news.receive(from, in, allBackends, nowNanos);
       case DROP, DROPS_HEARD -> {
-        drops.receive(from, kind, in, nowNanos);
+        handleDrops(from, kind, in, nowNanos);
         drops.receipts.settle(nowNanos, dispatch);
       }
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
+    }
+  }
+
+  private void handleDrops(String from, MessageKind kind, ByteBuffer in, long nowNanos) {
+    if (!RollCall.owns(in)) {
+      drops.receive(from, kind, in, nowNanos);
+    } else if (!closed) {
+      rollCall.receive(from, kind, in, allBackends, nowNanos);
+    }
+    if (!closed) {
+      rollCall.review(nowNanos);
     }
   }
 
@@ -277,6 +299,9 @@ public final class Pool implements Pooling {
       meet(peer == null ? null : peer.hearing, in, nowNanos);
       if (members.onStatus(from, kind, in, nowNanos)) {
         advance(nowNanos, dispatch);
+      }
+      if (peer != null) {
+        rollCall.askIfDue(peer, nowNanos);
       }
     } else if (peer != null) {
       if (kind == MessageKind.TRANSFER) {
@@ -354,7 +379,7 @@ public final class Pool implements Pooling {
   public void close(Dispatch dispatch) {
     synchronized (lock) {
       closed = true;
-      unread.close();
+      rollCall.unread.close();
       drops.close(scheduler.nanos());
       drops.receipts.close(scheduler.nanos(), dispatch);
       backends = new BackendTable(List.of());
@@ -486,7 +511,7 @@ public final class Pool implements Pooling {
 
   @Override
   public boolean mayHaveUnreadDrops(long nowNanos) {
-    return unread.areLikely(nowNanos);
+    return rollCall.unread.areLikely(nowNanos);
   }
 
   @Override
@@ -513,8 +538,8 @@ public final class Pool implements Pooling {
       return;
     }
     scheduler.schedule(StallHistory.TICK_NANOS, () -> owned(this::tick));
-    unread.tick(nowNanos, !members.peers().isEmpty());
     members.tick(nowNanos);
+    rollCall.tick(nowNanos);
     client.tick(nowNanos);
 
     spares.tick();
@@ -535,6 +560,14 @@ public final class Pool implements Pooling {
 
   private void flushDrops() {
     owned((nowNanos, dispatch) -> drops.flush(nowNanos));
+  }
+
+  private void flushRollCall() {
+    synchronized (lock) {
+      if (!closed) {
+        rollCall.flush(scheduler.nanos());
+      }
+    }
   }
 
   private void advance(long nowNanos, Dispatch dispatch) {

@@ -202,6 +202,7 @@ public final class PooledBackend implements KeyHomes {
     Pooling current = cell;
     if (current == null) {
       hasUntoldDrops = true;
+      kept.droppedUnlogged();
       if (kept.areKept() && !keptUntoldDrops()) {
         kept.drops().replace(UNTOLD_DROPS.duplicate());
       }

@@ -1,252 +1,341 @@
 package io.tailblame.internal.peer;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tailblame.data.Key;
 import io.tailblame.internal.disk.DiskTier;
-import io.tailblame.internal.disk.Lineage;
+import io.tailblame.internal.disk.Quarantine;
+import io.tailblame.internal.peer.DropLog.Stream;
+import io.tailblame.internal.peer.Inquiry.Answer;
+import io.tailblame.internal.peer.Inquiry.Result;
+import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, after a stop or a crash, when this server has heard the drops that its kept entries
- * missed. Guarded by the pool's lock.
- *
- * <p>If every server was killed at once, or lost power, a drop may be in the notes of its own
- * server alone. So each server keeps a <em>roll</em> of its peers in a note, and its next process
- * waits to hear from them all. Each must be of the same {@link Lineage} as before, or it may have
- * lost such a drop. One peer that lived through the crash is enough, since it knows all that a
- * running server can. A peer with a disk that is waiting too passes its roll on, since that may
- * list servers which joined while this one was off. For each peer, the note has
+ * Asks each peer for its {@link Standing}, and decides from the answers when this server may rely
+ * on what it holds, and when its disk may confirm a drop. Guarded by the pool's lock. See
+ * docs/internals/drops.md. A question and its answer are
  *
  * <pre>
- * hash of its name 8 | its lineage 4 | its {@linkplain Hearing#process process} 4
+ * version 8 | form 1 | time 8 | the asker's standing | its process 8 | wants a proof 1
+ * version 8 | form 1 | that time | that standing | the answerer's | the proof, if wanted
  * </pre>
+ *
+ * <p>The asker's standing only prompts a receiver that knows another to ask again. A proof is a
+ * roll, streams (id 8, newest number 8) and verdicts, each after its length (4). Release 0.9.0
+ * gives version 0, and only its lineage for a standing. It answers with whether it has a disk (1)
+ * and, while it waits, its roll. That proves nothing.
  */
 final class RollCall {
-  /** A peer that answers pings has offered its drops within two turns, if it has any. */
-  private static final long OFFERS_WITHIN_NANOS = MILLISECONDS.toNanos(400);
+  private static final byte FORM = 4;
+  private static final long VERSION = 1;
 
-  /** In a fleet this large, turns come less often. */
-  private static final int MANY_PEERS = 64;
-
-  private static final int MANY_PEERS_FACTOR = 4;
-
-  /** A silent peer stays on the roll for this long, since one crash may take a moment to spread. */
-  private static final long LISTED_NANOS = SECONDS.toNanos(10);
-
-  /** It gives the entries up if a peer is still missing after this long. */
+  /** A server with no disk gives its entries up if a peer is still missing after this long. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
-  /** Machines take longer to come back than processes do, and a disk has far more to lose. */
-  private static final long DISK_PATIENCE_NANOS = SECONDS.toNanos(600);
+  /** Peers that come within this time of each other share one write of the roll. */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
 
-  enum State {
-    WAITING,
-    HEARD,
-    GIVEN_UP
-  }
+  final UnreadDrops unread;
 
-  private record Listed(int lineage, int process, long promptNanos) {}
-
-  private final DiskTier disks;
-  private final Lineage own;
-  private final boolean hasDisk;
   private final Members members;
+  private final PeerNetwork network;
+  private final Frame frame;
   private final DropLog log;
-  private final long startedNanos;
+  private final SpotCheckNews verdicts;
+  private final DiskTier disks;
+  private final Quarantine quarantine;
+  private final Roll roll;
+  private final LongConsumer flushIn;
+  private final Clock clock;
+  private final AtomicBoolean flushDue = new AtomicBoolean();
 
-  /** Each peer on the last process's roll, by the hash of its name. */
-  private final Map<Long, Listed> awaited = new HashMap<>();
+  private @Nullable Inquiry afterRestart;
+  private @Nullable Inquiry afterPause;
 
-  /** The rolls that peers have passed on, until they are added to those awaited. */
-  private final Map<Long, Map<Long, Listed>> passedOn = new HashMap<>();
+  /** The peers that it had when it was last running and up to date. */
+  private Collection<Peer> lastPeers = List.of();
 
-  private final Map<String, Long> firstPromptNanos = new HashMap<>();
+  /** Whether the fleet is known to wait for this server, and since when that is in doubt if not. */
+  private boolean listed;
 
-  /** The peers that have shown that they have drops, and have yet to say which. */
-  private final Set<String> probing = new HashSet<>();
+  private long doubtedNanos;
 
-  /** The peers that have said which. A probe may follow, if this server's answer is slow. */
-  private final Set<String> haveOffered = new HashSet<>();
+  /** The answer to an earlier question is out of date. */
+  private long askSinceNanos;
 
-  /** How far each stream had gone when it was first offered. */
-  private final Map<Long, Long> offered = new HashMap<>();
-
-  private final Map<String, Listed> roll = new LinkedHashMap<>();
-  private boolean rollIsKept;
-  private State state = State.WAITING;
-
-  RollCall(DiskTier disks, Members members, DropLog log, long nowNanos) {
-    this.disks = disks;
-    this.own = disks.lineage;
-    this.hasDisk = disks.hasDisk();
+  /** Takes what calls {@link #flush} after a delay, and may itself be called on any thread. */
+  RollCall(
+      Members members,
+      PeerNetwork network,
+      Frame frame,
+      DropLog log,
+      SpotCheckNews verdicts,
+      DiskTier disks,
+      LongConsumer flushIn,
+      Clock clock) {
+    long nowNanos = clock.nanos();
+    this.clock = clock;
+    this.unread = new UnreadDrops(clock);
     this.members = members;
+    this.network = network;
+    this.frame = frame;
     this.log = log;
-    this.startedNanos = nowNanos;
-    awaited.putAll(read(own.roll()));
-    enter(awaited.isEmpty() ? State.HEARD : State.WAITING);
-  }
-
-  private Map<Long, Listed> read(ByteBuffer in) {
-    Map<Long, Listed> peers = new HashMap<>();
-    while (in.hasRemaining()) {
-      long name = in.getLong();
-      long both = in.getLong();
-      peers.put(name, new Listed((int) (both >>> Integer.SIZE), (int) both, startedNanos));
+    this.verdicts = verdicts;
+    this.disks = disks;
+    this.quarantine = disks.quarantine;
+    this.flushIn = flushIn;
+    this.roll = new Roll(disks, members, this::flushSoon);
+    this.doubtedNanos = nowNanos;
+    this.askSinceNanos = nowNanos;
+    if (roll.inherited().isEmpty()) {
+      disks.lineage.renew(); // A peer may list its old line, though it does not list that peer.
     }
-    return peers;
+    listed = roll.inherited().size() == 1;
+    if (quarantine.isClosed()) {
+      afterRestart =
+          Inquiry.afterRestart(
+              roll.inherited(), members.self.name, disks.lineage.wasUnbroken(), nowNanos);
+    }
+    disks.noteInFleet(false);
+    review(nowNanos);
   }
 
-  private void enter(State next) {
-    state = next;
-    disks.noteInFleet(next != State.WAITING);
-  }
-
-  /** Returns the roll to pass on, which is empty once its wait has ended. */
-  ByteBuffer toPassOn() {
-    return hasDisk && state == State.WAITING ? own.roll() : ByteBuffer.allocate(0);
-  }
-
-  void passedOnBy(String peer, ByteBuffer itsRoll) {
-    if (state == State.WAITING && itsRoll.hasRemaining()) {
-      passedOn.put(hashOf(peer), read(itsRoll));
+  /** Any thread may call it. */
+  private void flushSoon() {
+    if (!flushDue.getAndSet(true)) {
+      flushIn.accept(GATHER_NANOS);
     }
   }
 
-  /** A peer that is not awaited may have an old disk, and list servers that have long gone. */
-  private void awaitThoseThatPeersAwait() {
-    List<Long> due = passedOn.keySet().stream().filter(awaited::containsKey).toList();
-    due.forEach(peer -> requireNonNull(passedOn.remove(peer)).forEach(awaited::putIfAbsent));
-    awaited.remove(hashOf(members.self.name));
-    if (!due.isEmpty()) {
-      awaitThoseThatPeersAwait();
+  void tick(long nowNanos) {
+    if (unread.tick(nowNanos, !members.peers().isEmpty())) {
+      afterPause = Inquiry.afterPause(lastPeers, members.self.name, nowNanos);
+      askSinceNanos = nowNanos;
+      boolean suspended = clock.wokeNanos() > nowNanos - PATIENCE_NANOS;
+      doubtIfOutvoted(suspended ? clock.sleptNanos() : 0, nowNanos);
+    } else if (!unread.areLikely(nowNanos)) {
+      afterPause = null;
+      lastPeers = members.peers();
     }
+    members.peers().stream().filter(members::hasTurn).forEach(it -> it.hearing.owesAnswer = false);
+    flush(nowNanos);
   }
 
-  State state() {
-    return state;
-  }
-
-  /** Takes note of an offer, which is a probe if it names no stream. */
-  void offeredBy(String peer, ByteBuffer streams) {
-    if (state != State.WAITING) {
-      return;
-    }
-    if (streams.hasRemaining()) {
-      haveOffered.add(peer);
-      probing.remove(peer);
-    } else if (!haveOffered.contains(peer)) {
-      probing.add(peer);
-    }
-    for (ByteBuffer in = streams.duplicate(); in.hasRemaining(); ) {
-      offered.putIfAbsent(in.getLong(), in.getLong());
-      long unusedLost = in.getLong();
-    }
-  }
-
-  /** Returns whether the wait has just ended. The entries must heed that before the next call. */
-  boolean tick(long nowNanos) {
-    if (state != State.WAITING) {
+  void flush(long nowNanos) {
+    flushDue.set(false);
+    review(nowNanos);
+    if (!quarantine.isClosed()) {
       keepRoll(nowNanos);
-      return false;
     }
-    awaitThoseThatPeersAwait();
-    enter(call(nowNanos));
-    long patienceNanos = hasDisk ? DISK_PATIENCE_NANOS : PATIENCE_NANOS;
-    if (state == State.WAITING && nowNanos - startedNanos > patienceNanos) {
-      enter(State.GIVEN_UP);
-    }
-    return state != State.WAITING;
+    members.peers().forEach(peer -> askIfDue(peer, nowNanos));
   }
 
-  private State call(long nowNanos) {
-    long waitNanos = OFFERS_WITHIN_NANOS * (awaited.size() > MANY_PEERS ? MANY_PEERS_FACTOR : 1);
-    int heard = 0;
-    boolean anyLivedOn = false;
-    boolean allInLine = true;
-    for (Peer peer : members.peers()) {
-      Listed listed = awaited.get(hashOf(peer.name));
-      if (listed != null
-          && peer.health.isPrompt()
-          && nowNanos - firstPromptNanos.computeIfAbsent(peer.name, unused -> nowNanos) >= waitNanos
-          && !probing.contains(peer.name)) {
-        heard += lacksLineage(peer) ? 0 : 1;
-        anyLivedOn |= listed.process == (int) peer.hearing.process;
-        allInLine &= listed.lineage != Lineage.UNKNOWN && listed.lineage == peer.hearing.lineage;
+  /** Ends each inquiry that the answers and the log now settle. */
+  void review(long nowNanos) {
+    Inquiry paused = afterPause;
+    if (paused != null && paused.settle(log) == Result.PROVED) {
+      afterPause = null;
+      unread.caughtUp();
+      flushSoon();
+    }
+    Inquiry restarted = afterRestart;
+    if (restarted != null) {
+      Result result = restarted.settle(log);
+      long patienceNanos = disks.hasDisk() ? Roll.DISK_PATIENCE_NANOS : PATIENCE_NANOS;
+      if (result != Result.UNSETTLED || nowNanos - restarted.beganNanos > patienceNanos) {
+        endQuarantine(restarted, result == Result.PROVED, nowNanos);
       }
     }
-    if ((!anyLivedOn && heard < awaited.size())
-        || offered.entrySet().stream().anyMatch(it -> log.heard(it.getKey()) < it.getValue())) {
-      return State.WAITING;
+  }
+
+  private void endQuarantine(Inquiry inquiry, boolean proved, long nowNanos) {
+    afterRestart = null;
+    if (proved) {
+      quarantine.open();
+    } else {
+      quarantine.giveUp();
     }
-    return anyLivedOn || allInLine ? State.HEARD : State.GIVEN_UP;
+    inquiry.heard().forEach(peer -> roll.list(peer, nowNanos));
+    flushSoon();
   }
 
-  /** Returns whether a peer should be asked for its lineage, or told of this server's. */
-  boolean mustCompareLineages(Peer peer) {
-    return lacksLineage(peer) || (hasLineage(peer) && peer.hearing.toldLineage != own.name());
-  }
-
-  private boolean lacksLineage(Peer peer) {
-    return hasLineage(peer) && peer.hearing.lineage == Lineage.UNKNOWN;
-  }
-
-  /** A server that keeps no notes has no use for them. */
-  private boolean hasLineage(Peer peer) {
-    return own.keepsRoll() && peer.canBeRanked();
-  }
-
+  /** A server that no peer will list takes itself for the whole fleet in the end. */
   private void keepRoll(long nowNanos) {
-    if (!own.keepsRoll()) {
+    doubtIfOutvoted(0, nowNanos);
+    roll.update(nowNanos);
+    listed =
+        listed
+            || nowNanos - doubtedNanos > Roll.DISK_PATIENCE_NANOS
+            || startsAFleet()
+            || (!roll.isOutvoted(nowNanos) && members.peers().stream().anyMatch(this::listsUs));
+    if (listed || !roll.isEmpty()) {
+      roll.save();
+    }
+    disks.noteInFleet(listed);
+  }
+
+  private boolean startsAFleet() {
+    return roll.inherited().isEmpty()
+        && roll.isEmpty()
+        && members.peers().isEmpty()
+        && !disks.expectsPeers.getAsBoolean();
+  }
+
+  private void doubtIfOutvoted(long uncountedNanos, long nowNanos) {
+    if (listed && disks.hasDisk() && roll.isOutvoted(nowNanos + uncountedNanos)) {
+      listed = false;
+      doubtedNanos = nowNanos;
+      askSinceNanos = nowNanos;
+    }
+  }
+
+  private boolean listsUs(Peer peer) {
+    return peer.hearing.askedNanos >= doubtedNanos && peer.hearing.standing.listsYou();
+  }
+
+  private Standing standingFor(String peer, long nowNanos) {
+    boolean vouches = !quarantine.isClosed() && !unread.areLikely(nowNanos);
+    return new Standing(disks.lineage.name(), disks.hasDisk(), vouches, roll.lists(peer));
+  }
+
+  void askIfDue(Peer peer, long nowNanos) {
+    Hearing hearing = peer.hearing;
+    Standing own = standingFor(peer.name, nowNanos);
+    if (Roll.isRunning(peer, nowNanos)
+        && !hearing.owesAnswer
+        && (hearing.askedNanos < askSinceNanos || !hearing.told.equals(own))) {
+      hearing.owesAnswer = true;
+      begin(MessageKind.DROP, VERSION, nowNanos);
+      own.writeTo(frame);
+      boolean wantsProof = afterRestart != null || afterPause != null;
+      frame.room(Long.BYTES + 1).putLong(process(members.self)).put((byte) (wantsProof ? 1 : 0));
+      network.send(peer.name, frame);
+    }
+  }
+
+  private static long process(Peer self) {
+    return self.run >>> Integer.SIZE;
+  }
+
+  /** Returns whether a frame about drops is a question or an answer, and leaves it unread. */
+  static boolean owns(ByteBuffer in) {
+    return in.remaining() > Long.BYTES && in.get(in.position() + Long.BYTES) == FORM;
+  }
+
+  void receive(String from, MessageKind kind, ByteBuffer in, BackendTable all, long nowNanos) {
+    boolean isOld = in.getLong() == 0;
+    byte unusedForm = in.get();
+    long sentNanos = in.getLong();
+    Peer peer = members.get(from);
+    if (kind == MessageKind.DROP && isOld) {
+      answerOldPeer(from, peer, sentNanos, in.getInt());
+    } else if (kind == MessageKind.DROP) {
+      answer(from, peer, sentNanos, in, all, nowNanos);
+    } else if (peer != null && sentNanos >= peer.hearing.sinceNanos && sentNanos <= nowNanos) {
+      if (isOld) {
+        takeOldAnswer(peer, sentNanos, in, nowNanos);
+      } else {
+        takeAnswer(peer, sentNanos, in, all, nowNanos);
+      }
+      flushSoon();
+    }
+  }
+
+  private void answer(
+      String to, @Nullable Peer peer, long sentNanos, ByteBuffer in, BackendTable all, long nanos) {
+    Standing theirs = Standing.read(in);
+    long process = in.getLong();
+    Standing own = standingFor(to, nanos);
+    begin(MessageKind.DROPS_HEARD, VERSION, sentNanos);
+    theirs.writeTo(frame);
+    own.writeTo(frame);
+    if (in.get() != 0) {
+      ByteBuffer passedOn = own.vouches() ? ByteBuffer.allocate(0) : disks.lineage.roll();
+      frame.room(Integer.BYTES + passedOn.remaining()).putInt(passedOn.remaining()).put(passedOn);
+      long heard = peer != null && peer.hearing.process == process ? peer.hearing.through : 0;
+      Collection<Stream> streams = log.grownAfter(heard);
+      frame.room(Integer.BYTES).putInt(streams.size());
+      streams.forEach(it -> frame.room(2 * Long.BYTES).putLong(it.id).putLong(it.newest));
+      verdicts.writeAll(all, nanos);
+    }
+    network.send(to, frame);
+    if (peer != null && !peer.hearing.standing.equals(theirs)) {
+      askAgain(peer);
+    }
+  }
+
+  private void askAgain(Peer peer) {
+    peer.hearing.askedNanos = Long.MIN_VALUE;
+    flushSoon();
+  }
+
+  private void takeAnswer(Peer peer, long sentNanos, ByteBuffer in, BackendTable all, long nanos) {
+    peer.hearing.told = Standing.read(in);
+    peer.hearing.standing = Standing.read(in);
+    peer.hearing.askedNanos = sentNanos;
+    peer.hearing.owesAnswer = false;
+    if (!in.hasRemaining()) {
       return;
     }
-    for (Peer peer : members.peers()) {
-      if (peer.health.isPrompt()) {
-        list(peer, nowNanos);
-      }
+    ByteBuffer passedOn = ByteBuffer.wrap(Frame.readBytes(in, in.getInt(), Integer.MAX_VALUE));
+    Map<Long, Long> streams = new HashMap<>();
+    for (int count = in.getInt(); count > 0; count--) {
+      streams.put(in.getLong(), in.getLong());
     }
-    long prompt = roll.values().stream().filter(each -> each.promptNanos == nowNanos).count();
-    // A server that has lost most of its peers may be cut off, and its disk outlasts the reason.
-    long listedNanos = hasDisk && 2 * prompt < roll.size() ? DISK_PATIENCE_NANOS : LISTED_NANOS;
-    rollIsKept &= !roll.values().removeIf(each -> nowNanos - each.promptNanos > listedNanos);
-    // A server that has only just started may not have met its peers yet.
-    if (!rollIsKept && (!roll.isEmpty() || nowNanos - startedNanos > LISTED_NANOS)) {
-      ByteBuffer out = ByteBuffer.allocate(roll.size() * 2 * Long.BYTES);
-      roll.forEach(
-          (name, listed) ->
-              out.putLong(hashOf(name))
-                  .putLong(
-                      (long) listed.lineage << Integer.SIZE
-                          | Integer.toUnsignedLong(listed.process)));
-      rollIsKept = own.replaceRoll(out.flip());
-      if (rollIsKept) {
-        disks.sync(() -> {}); // A peer that has just joined will soon count on being listed.
+    verdicts.hearAll(in, all, nanos);
+    Answer answer = new Answer(peer, peer.hearing.standing, passedOn, streams);
+    if (afterRestart != null) {
+      afterRestart.take(answer);
+    }
+    if (afterPause != null && sentNanos >= afterPause.beganNanos) {
+      afterPause.take(answer);
+    }
+  }
+
+  private void answerOldPeer(String to, @Nullable Peer peer, long sentNanos, int itsLineage) {
+    begin(MessageKind.DROPS_HEARD, 0, sentNanos)
+        .putInt(itsLineage)
+        .putInt(disks.lineage.name())
+        .put((byte) (disks.hasDisk() ? 1 : 0));
+    if (quarantine.isClosed()) {
+      frame.room(disks.lineage.roll().remaining()).put(disks.lineage.roll());
+    }
+    network.send(to, frame);
+    if (peer != null && peer.hearing.standing.lineage() != itsLineage) {
+      askAgain(peer);
+    }
+  }
+
+  /** Such a peer does not say when its wait ends, so it is asked on each turn until it has. */
+  private void takeOldAnswer(Peer peer, long sentNanos, ByteBuffer in, long nowNanos) {
+    int toldLineage = in.getInt();
+    int lineage = in.getInt();
+    boolean hasDisk = in.get() != 0;
+    boolean waits = in.hasRemaining();
+    peer.hearing.standing = new Standing(lineage, hasDisk, false, !waits);
+    if (!waits && toldLineage == disks.lineage.name()) {
+      peer.hearing.askedNanos = sentNanos;
+      peer.hearing.told = standingFor(peer.name, nowNanos);
+    }
+    if (afterRestart != null) {
+      if (waits) {
+        afterRestart.take(
+            new Answer(peer, Standing.UNKNOWN, ByteBuffer.allocate(0), new HashMap<>()));
+      } else {
+        endQuarantine(afterRestart, false, nowNanos);
       }
     }
   }
 
-  /** Until a peer has given its lineage, it is listed with the last that it gave. */
-  private void list(Peer peer, long nowNanos) {
-    Listed before = roll.get(peer.name);
-    int lineage = peer.hearing.lineage;
-    if (lacksLineage(peer)) {
-      Listed last = before == null ? awaited.get(hashOf(peer.name)) : before;
-      lineage = last == null ? lineage : last.lineage;
-    }
-    int process = (int) peer.hearing.process;
-    roll.put(peer.name, new Listed(lineage, process, nowNanos));
-    rollIsKept &= before != null && before.process == process && before.lineage == lineage;
-  }
-
-  private static long hashOf(String name) {
-    return Key.of("=" + name).hash();
+  private ByteBuffer begin(MessageKind kind, long version, long sentNanos) {
+    return frame.begin(kind).putLong(version).put(FORM).putLong(sentNanos);
   }
 }

@@ -3,35 +3,55 @@ package io.tailblame.internal.peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.time.Clock;
 
 /**
- * Tells when peers' drops may be overdue here because the pool has not been running, as in a pause.
- * The pool's lock guards changes, and any thread may ask.
+ * Tells when peers' drops may be overdue here because the pool has not been running, as in a pause
+ * or a suspend. The pool's lock guards changes, and any thread may ask.
  *
- * <p>On waking, the drops are in sockets, or with peers whose links have closed. The server is then
- * like one whose cut has just healed, and has heard them within the usual bound. Until then it must
- * not rely on evidence that outlasts a pause by itself.
+ * <p>On waking, the drops are in sockets, or with peers whose links have closed. No entry is
+ * renewed until the {@link RollCall} shows that they have been heard. A server that still cannot
+ * show that after the usual bound is cut off.
  */
 final class UnreadDrops {
   /** A shorter stall leaves a drop time to arrive within its bound. */
   private static final long STALL_NANOS = SECONDS.toNanos(1);
 
+  private final Clock clock;
   private volatile long caughtUpNanos = Long.MIN_VALUE;
   private volatile long stalledAfterNanos = Long.MAX_VALUE;
+  private volatile long heededWokeNanos = Long.MAX_VALUE;
 
-  void tick(long nowNanos, boolean hasPeers) {
-    if (nowNanos > stalledAfterNanos) {
+  UnreadDrops(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Returns whether the pool has just woken. */
+  boolean tick(long nowNanos, boolean hasPeers) {
+    long wokeNanos = clock.wokeNanos();
+    boolean woke = nowNanos > stalledAfterNanos || wokeNanos > heededWokeNanos;
+    if (woke) {
       caughtUpNanos = nowNanos + Lease.USUAL_BOUND_NANOS;
     }
-    stalledAfterNanos = hasPeers ? nowNanos + STALL_NANOS : Long.MAX_VALUE;
+    boolean watches = hasPeers || nowNanos < caughtUpNanos;
+    heededWokeNanos = watches ? wokeNanos : Long.MAX_VALUE;
+    stalledAfterNanos = watches ? nowNanos + STALL_NANOS : Long.MAX_VALUE;
+    return woke;
   }
 
   /** Reads the fields in the reverse of the order in which a tick writes them. */
   boolean areLikely(long nowNanos) {
-    return nowNanos > stalledAfterNanos || nowNanos < caughtUpNanos;
+    return nowNanos > stalledAfterNanos
+        || clock.wokeNanos() > heededWokeNanos
+        || nowNanos < caughtUpNanos;
+  }
+
+  void caughtUp() {
+    caughtUpNanos = Long.MIN_VALUE;
   }
 
   void close() {
+    heededWokeNanos = Long.MAX_VALUE;
     stalledAfterNanos = Long.MAX_VALUE;
   }
 }

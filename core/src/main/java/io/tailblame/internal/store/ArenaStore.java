@@ -211,6 +211,7 @@ public final class ArenaStore implements Store {
     if (!head.recover(inArena, inAnnex)) {
       head.discardNotes();
       head.release();
+      note(Note.Topic.DROPS).clear(); // That names a line of processes that has lost no drop.
       return false;
     }
     if (onlyDrops) {

@@ -1,0 +1,134 @@
+package io.tailblame.internal.peer;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * One attempt to prove that this server has heard every confirmed drop, after a restart or a pause.
+ * Guarded by the pool's lock.
+ *
+ * <p>A peer has been <em>heard</em> once this server's log has all that the peer's had as it
+ * answered. It takes one awaited peer that vouches, or else every awaited peer. After a restart, a
+ * peer counts only if it is of the lineage with which it was listed, and the servers on its own
+ * roll are then awaited too.
+ */
+final class Inquiry {
+  enum Result {
+    UNSETTLED,
+    PROVED,
+    /** Every peer has been heard, but one may have lost a drop. */
+    BROKEN
+  }
+
+  /**
+   * A peer's answer.
+   *
+   * @param roll is empty if it vouches
+   * @param streams how far it had heard each stream that this server may lack. They are removed as
+   *     this server catches up.
+   */
+  record Answer(Peer peer, Standing standing, ByteBuffer roll, Map<Long, Long> streams) {}
+
+  final long beganNanos;
+
+  /** The lineage that each awaited peer must have, by the hash of its name. */
+  private final Map<Long, Integer> awaited;
+
+  private final boolean afterRestart;
+  private final long self;
+  private final Map<String, Answer> pending = new LinkedHashMap<>();
+
+  private final Queue<Answer> due = new ArrayDeque<>();
+
+  /** The answers of those that have been heard, until they are awaited. */
+  private final Map<Long, Answer> spare = new HashMap<>();
+
+  /** Whether each awaited peer that has been heard was of its lineage. */
+  private final Map<Long, Boolean> inLine = new HashMap<>();
+
+  private final Set<Peer> heard = new LinkedHashSet<>();
+  private boolean vouchedFor;
+
+  private Inquiry(Map<Long, Integer> awaited, String self, boolean afterRestart, long nowNanos) {
+    this.awaited = new HashMap<>(awaited);
+    this.self = Roll.hashOf(self);
+    this.afterRestart = afterRestart;
+    this.beganNanos = nowNanos;
+    this.awaited.remove(this.self);
+  }
+
+  /** Takes whether this server has all the drops that its own last process had recorded. */
+  static Inquiry afterRestart(Map<Long, Integer> roll, String self, boolean unbroken, long nanos) {
+    Inquiry inquiry = new Inquiry(roll, self, true, nanos);
+    inquiry.inLine.put(inquiry.self, unbroken || inquiry.awaited.isEmpty());
+    return inquiry;
+  }
+
+  static Inquiry afterPause(Collection<Peer> peers, String self, long nowNanos) {
+    Map<Long, Integer> names = new HashMap<>();
+    peers.forEach(peer -> names.put(Roll.hashOf(peer.name), 0));
+    return new Inquiry(names, self, false, nowNanos);
+  }
+
+  void take(Answer answer) {
+    pending.put(answer.peer.name, answer);
+  }
+
+  /** Returns the awaited peers that have been heard. */
+  Set<Peer> heard() {
+    return heard;
+  }
+
+  Result settle(DropLog log) {
+    for (Answer answer : List.copyOf(pending.values())) {
+      answer.streams.entrySet().removeIf(it -> log.heard(it.getKey()) >= it.getValue());
+      if (answer.streams.isEmpty()) {
+        pending.remove(answer.peer.name);
+        due.add(answer);
+      }
+    }
+    while (!due.isEmpty()) {
+      count(due.remove());
+    }
+    if (vouchedFor) {
+      return Result.PROVED;
+    }
+    if (!inLine.keySet().containsAll(awaited.keySet())) {
+      return Result.UNSETTLED;
+    }
+    return inLine.containsValue(false) ? Result.BROKEN : Result.PROVED;
+  }
+
+  private void count(Answer answer) {
+    long name = Roll.hashOf(answer.peer.name);
+    Integer lineage = awaited.get(name);
+    if (lineage == null) {
+      spare.put(name, answer);
+      return;
+    }
+    boolean sameLine = !afterRestart || lineage == answer.standing.lineage();
+    heard.add(answer.peer);
+    inLine.merge(name, sameLine, Boolean::logicalOr);
+    vouchedFor |= sameLine && answer.standing.vouches();
+    if (afterRestart && sameLine) {
+      Roll.read(answer.roll).forEach(this::await);
+    }
+  }
+
+  private void await(long name, int lineage) {
+    if (name != self && awaited.putIfAbsent(name, lineage) == null) {
+      Answer early = spare.remove(name);
+      if (early != null) {
+        due.add(early);
+      }
+    }
+  }
+}

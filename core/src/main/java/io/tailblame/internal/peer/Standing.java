@@ -1,0 +1,29 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.internal.disk.Lineage;
+import java.nio.ByteBuffer;
+
+/**
+ * What a server tells one peer of itself in a {@link RollCall}. It is written as the lineage (4
+ * bytes) and a bit for each of the rest (1).
+ *
+ * @param lineage the name of its {@link Lineage}
+ * @param vouches whether it has heard all that a running server can
+ * @param listsYou whether that peer is on its {@link Roll}, and would be after a power cut. A
+ *     server lists nobody while it waits.
+ */
+record Standing(int lineage, boolean hasDisk, boolean vouches, boolean listsYou) {
+  /** That of a peer that has not answered. */
+  static final Standing UNKNOWN = new Standing(Lineage.UNKNOWN, false, false, false);
+
+  static Standing read(ByteBuffer in) {
+    int lineage = in.getInt();
+    int bits = in.get();
+    return new Standing(lineage, (bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0);
+  }
+
+  void writeTo(Frame frame) {
+    int bits = (hasDisk ? 1 : 0) | (vouches ? 2 : 0) | (listsYou ? 4 : 0);
+    frame.room(Integer.BYTES + 1).putInt(lineage).put((byte) bits);
+  }
+}

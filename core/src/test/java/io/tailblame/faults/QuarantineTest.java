@@ -1,0 +1,504 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.disk.SimulatedDrive;
+import io.tailblame.disk.SimulatedDrive.Fault;
+import io.tailblame.internal.store.ArenaStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a server kept is not served until it is proved to have every confirmed drop. */
+class QuarantineTest {
+  private static final String[] KEYS = keys("k", 60);
+  private static final String[] OTHERS = keys("other", 60);
+  private static final long SMALL_DRIVE_BYTES = 1 << 20;
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+  private final Box a = new Box(cell, "a");
+  private final Box b = new Box(cell, "b");
+  private final Box c = new Box(cell, "c");
+  private final Box d = new Box(cell, "d");
+  private final Box e = new Box(cell, "e");
+  private List<Box> fleet = List.of(a, b, c);
+  private boolean withDisks = true;
+
+  private static String[] keys(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(rank -> prefix + rank).toArray(String[]::new);
+  }
+
+  private void start(Box... boxes) {
+    for (Box box : boxes) {
+      if (withDisks) {
+        box.start(1, settings -> settings, this::join);
+      } else {
+        join(box.startWithNoDisk());
+      }
+    }
+    time.pass(2 * SECOND);
+  }
+
+  private void join(Server server) {
+    if (cell.pools) {
+      server.pool.setMembers(fleet.stream().map(box -> box.name).toList());
+    }
+  }
+
+  private void fill(Box... boxes) {
+    start(boxes);
+    time.pass(5 * SECOND);
+    for (Box box : boxes) {
+      box.server.send(origin, KEYS);
+      box.server.send(origin, OTHERS);
+      time.pass(SECOND);
+    }
+    time.pass(6 * SECOND);
+  }
+
+  /** Ends their processes, and breaks their links as that does. */
+  private void kill(Box... boxes) {
+    Stream.of(boxes).forEach(box -> box.end(false));
+    Stream.of(boxes).forEach(this::breakLinksTo);
+  }
+
+  private void cutPower(Box... boxes) {
+    Stream.of(boxes).forEach(Box::cutPower);
+    Stream.of(boxes).forEach(this::breakLinksTo);
+  }
+
+  private void breakLinksTo(Box gone) {
+    for (Box box : fleet) {
+      if (box.server != null && cell.pools) {
+        box.server.pool.unreachable(gone.name);
+      }
+    }
+  }
+
+  private void setWires(Box box, double loss) {
+    for (Box other : fleet) {
+      cell.peerWire(box.name, other.name).lose(loss);
+      cell.peerWire(other.name, box.name).lose(loss);
+    }
+  }
+
+  /** Writes every key unannounced, drops them, and returns whether that was confirmed. */
+  private boolean drop(Box box) {
+    Stream.of(KEYS).forEach(origin::writeUnannounced);
+    Stream.of(KEYS).forEach(key -> box.server.drop(origin, key));
+    return confirm(box);
+  }
+
+  private boolean confirm(Box box) {
+    List<Boolean> answers = new ArrayList<>();
+    box.server.engine.confirmDrops(answers::add);
+    time.pass(3 * SECOND);
+    assertThat(answers).hasSize(1);
+    return answers.get(0);
+  }
+
+  private void assertNoOldValueAt(Box... boxes) {
+    for (Box box : boxes) {
+      var reads = box.server.send(origin, KEYS);
+      time.pass(200 * MS);
+      assertThat(reads).allMatch(read -> read.content.matches("v[1-9]"));
+    }
+  }
+
+  private int fetchesToReadOthersAt(Box box) {
+    int before = fetches();
+    box.server.send(origin, OTHERS);
+    time.pass(200 * MS);
+    return fetches() - before;
+  }
+
+  private int fetches() {
+    return cell.servers.values().stream().mapToInt(server -> server.fetches).sum();
+  }
+
+  /** Fills the disks' logs with another backend's values, more than once over. */
+  private void wrapLogs(Origin filler, Box... boxes) {
+    filler.paddingBytes = key -> 8000;
+    for (int page = 0; page < 200; page++) {
+      boxes[page % boxes.length].server.send(filler, keys("p" + page + "-", 6));
+      time.pass(50 * MS);
+    }
+  }
+
+  @ParameterizedTest(name = "its backend is removed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDropOutlivesALapOfTheLogAndAPowerCut(boolean removed) {
+    Origin filler = cell.addOrigin("filler");
+    Stream.of(a, b).forEach(box -> box.replaceDrive(SMALL_DRIVE_BYTES));
+    fill(a, b, c);
+    cutPower(c);
+    assertThat(drop(a)).isTrue();
+    if (removed) {
+      Stream.of(a, b).forEach(box -> box.server.engine.removeBackend(origin.name));
+    }
+    wrapLogs(filler, a, b);
+    cutPower(a, b);
+    cell.origins.remove(origin.name);
+    start(a, b);
+    Stream.of(a, b).forEach(box -> box.server.add(origin, settings -> settings));
+    cell.origins.put(origin.name, origin);
+    start(c);
+
+    assertNoOldValueAt(c, a, b);
+  }
+
+  @Test
+  void aVerdictOutlivesTheRemovalOfItsBackendAndAPowerCut() {
+    fleet = List.of(a, b);
+    fill(a, b);
+    cutPower(b);
+    Stream.of(KEYS).forEach(origin::writeUnannounced);
+    a.server.accusesFeeds = true;
+    time.pass(3 * SECOND);
+    a.server.engine.removeBackend(origin.name);
+    time.pass(SECOND);
+    assertThat(confirm(a)).isTrue();
+    cutPower(a);
+    start(a, b);
+
+    assertNoOldValueAt(b, a);
+  }
+
+  @Test
+  void aDropThatNoNoteHasRoomForIsNotUndone() {
+    List<Origin> grouped = IntStream.range(0, 8).mapToObj(it -> cell.addOrigin("g" + it)).toList();
+    fleet.forEach(box -> box.replaceDrive(SMALL_DRIVE_BYTES));
+    fill(a, b, c);
+    grouped.forEach(each -> a.server.send(each, keys("k", 20)));
+    time.pass(3 * SECOND);
+    for (int group = 0; group < 250; group++) {
+      String wildcard = "{g" + group + "}*";
+      grouped.forEach(each -> each.announce(wildcard));
+      time.pass(20 * MS);
+    }
+    time.pass(SECOND);
+    cutPower(c);
+    assertThat(drop(a)).isTrue();
+    cutPower(a, b);
+    start(a, b, c);
+
+    assertNoOldValueAt(c, b, a);
+  }
+
+  @Test
+  void aServerPassesOnAfterItsRestartTheDropsOfABackendThatItLacks() {
+    fill(a, b, c);
+    b.server.engine.removeBackend(origin.name);
+    cutPower(c);
+    assertThat(drop(a)).isTrue();
+    cutPower(a);
+    fleet = List.of(b, c);
+    time.pass(700 * SECOND);
+    cutPower(b);
+    cell.origins.clear();
+    start(b);
+    cell.origins.put(origin.name, origin);
+    start(c);
+
+    assertNoOldValueAt(c);
+    assertThat(fetchesToReadOthersAt(c)).isLessThan(OTHERS.length);
+  }
+
+  @Test
+  void keptEntriesAreNeitherServedNorWrittenToDiskBeforeTheServerJoinsItsPool() {
+    fleet.forEach(box -> box.drive.setFault(Fault.FULL));
+    fill(a, b, c);
+    c.drive.setFault(Fault.NONE);
+    kill(c);
+    Stream.of(a, b).forEach(box -> box.drive.setFault(Fault.NONE));
+    time.pass(10 * SECOND);
+    assertThat(drop(a)).isTrue();
+    kill(a, b);
+    cell.pools = false;
+    start(c);
+    time.pass(10 * SECOND);
+
+    assertThat(c.server.peek(origin, KEYS)).isEmpty();
+    assertThat(c.heldDiskBytes()).isZero();
+  }
+
+  @Test
+  void aServerThatNoLongerPoolsDiscardsWhatItKeptOnlyOnce() {
+    fill(a, b, c);
+    kill(c);
+    assertThat(drop(a)).isTrue();
+    cell.pools = false;
+    start(c);
+    c.server.engine.stayAlone();
+    assertNoOldValueAt(c);
+    assertThat(fetchesToReadOthersAt(c)).isEqualTo(OTHERS.length);
+    assertThat(confirm(c)).isTrue();
+
+    kill(c);
+    start(c);
+    assertThat(fetchesToReadOthersAt(c)).isZero();
+  }
+
+  @Test
+  void aDiskThatWasNotMountedForOneBootIsEmptied() {
+    cell.pools = false;
+    fill(a);
+    cutPower(a);
+    SimulatedDrive ssd = a.drive;
+    a.replaceDrive();
+    start(a);
+    assertThat(drop(a)).isTrue();
+    cutPower(a);
+    a.drive = ssd;
+    start(a);
+
+    assertNoOldValueAt(a);
+  }
+
+  @Test
+  void sharedMemoryThatWasNotMountedForOneRunIsEmptied() {
+    cell.pools = false;
+    withDisks = false;
+    fill(a);
+    kill(a);
+    ArenaStore unmounted = a.swapMemory(Server.emptyStore());
+    start(a);
+    drop(a);
+    kill(a);
+    a.swapMemory(unmounted);
+    start(a);
+
+    assertNoOldValueAt(a);
+  }
+
+  @Test
+  void aRestartDoesNotUndoADropThatTheDiskOfALoneServerNeverGot() {
+    cell.pools = false;
+    fill(a);
+    a.drive.setFault(Fault.HUNG);
+    assertThat(drop(a)).isFalse();
+    a.end(true);
+    a.drive.cutPower();
+    a.drive.setFault(Fault.NONE);
+    start(a);
+
+    assertNoOldValueAt(a);
+  }
+
+  @Test
+  void aLoneServerKeepsItsDiskThroughACrashThatFollowsADrop() {
+    cell.pools = false;
+    fill(a);
+    assertThat(drop(a)).isTrue();
+    kill(a);
+    start(a);
+    cutPower(a);
+    start(a);
+
+    assertThat(fetchesToReadOthersAt(a)).isZero();
+  }
+
+  @Test
+  void aNewServerConfirmsNoDropUntilAPeerListsIt() {
+    fill(a, b, c);
+    cutPower(a, b, c);
+    fleet = List.of(a, b, c, d);
+    start(d);
+    assertThat(drop(d)).isFalse();
+    start(a);
+    assertThat(confirm(d)).as("that peer is still waiting").isFalse();
+
+    start(b, c);
+    Stream.of(a, b, c).forEach(box -> box.drive.setFault(Fault.HUNG));
+    assertThat(confirm(d)).isTrue();
+    cutPower(a, b, c, d);
+    Stream.of(a, b, c).forEach(box -> box.drive.setFault(Fault.NONE));
+    start(a, b, c);
+    assertNoOldValueAt(a, b, c);
+  }
+
+  @Test
+  void aServerThatMostOfItsPeersMayHaveLetGoConfirmsNoDrop() {
+    fill(a, b, c);
+    setWires(c, 1);
+    breakLinksTo(c);
+    Stream.of(a, b).forEach(box -> c.server.pool.unreachable(box.name));
+    time.pass(15 * SECOND);
+    c.server.drop(origin, "any");
+    assertThat(confirm(c)).isFalse();
+    assertThat(confirm(a)).isTrue();
+
+    setWires(c, 0);
+    time.pass(SECOND);
+    assertThat(confirm(c)).isTrue();
+  }
+
+  @Test
+  void aServerWhosePeersHaveStoppedCleanlyConfirmsDrops() {
+    fill(a, b, c);
+    for (Box box : List.of(b, c)) {
+      var unused = box.server.pool.handOver();
+      time.pass(SECOND);
+      box.shutDown();
+      breakLinksTo(box);
+    }
+    time.pass(30 * SECOND);
+
+    assertThat(drop(a)).isTrue();
+  }
+
+  @Test
+  void aServerWhosePeersNeverReturnConfirmsDropsInTheEnd() {
+    fill(a, b, c);
+    cutPower(b, c);
+    time.pass(610 * SECOND);
+
+    assertThat(drop(a)).isTrue();
+  }
+
+  @ParameterizedTest(name = "{0} of five outlive the rest")
+  @ValueSource(ints = {1, 3})
+  void serversThatOutlivedTheirPeersWaitForThem(int outliving) {
+    withDisks = false;
+    fleet = List.of(a, b, c, d, e);
+    Box[] last = fleet.subList(0, outliving).toArray(Box[]::new);
+    Box[] first = fleet.subList(outliving, 5).toArray(Box[]::new);
+    fill(a, b, c, d, e);
+    kill(first);
+    time.pass(60 * SECOND);
+    kill(last);
+    start(first);
+    drop(e);
+    kill(first);
+    start(last);
+
+    assertNoOldValueAt(last);
+  }
+
+  @Test
+  void serversThatWereReplacedInTurnWaitForTheirSuccessors() {
+    withDisks = false;
+    fleet = List.of(a, b, c, d);
+    fill(a, b);
+    kill(a);
+    start(c);
+    kill(b);
+    start(d);
+    drop(d);
+    kill(c, d);
+    start(a, b);
+
+    assertNoOldValueAt(a, b);
+  }
+
+  @Test
+  void aPeerThatWasHeardCountsThoughItStopsAgain() {
+    fill(a, b, c);
+    cutPower(a, b, c);
+    start(a, b);
+    kill(b);
+    start(c);
+
+    assertThat(fetchesToReadOthersAt(a)).isLessThan(OTHERS.length);
+    assertThat(drop(a)).isTrue();
+  }
+
+  @Test
+  void aPeerThatHasRestartedAndCaughtUpIsEnough() {
+    withDisks = false;
+    fill(a, b, c);
+    kill(a);
+    drop(c);
+    kill(b);
+    start(b);
+    kill(c);
+    start(a);
+
+    assertNoOldValueAt(a);
+    assertThat(a.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @Test
+  void aPeerThatIsTooFarAwayToPoolWithIsOnTheRoll() {
+    withDisks = false;
+    fleet = List.of(a, b);
+    cell.peerWire(a.name, b.name).delay(200 * MS, 0);
+    cell.peerWire(b.name, a.name).delay(200 * MS, 0);
+    fill(a, b);
+    kill(a);
+    drop(b);
+    kill(b);
+    start(a);
+    assertNoOldValueAt(a);
+
+    start(b);
+    time.pass(3 * SECOND);
+    assertThat(a.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @Test
+  void newServersVouchForNoOldOne() {
+    withDisks = false;
+    fleet = List.of(a, b, c, d);
+    fill(a, b);
+    kill(a);
+    drop(b);
+    kill(b);
+    start(c, d);
+    start(a);
+
+    assertNoOldValueAt(a);
+  }
+
+  @Test
+  void aServerThatWakesRenewsNothingUntilItHasHeardAPeer() {
+    withDisks = false;
+    fill(a, b, c);
+    c.server.host.pause();
+    setWires(c, 1);
+    breakLinksTo(c);
+    drop(a);
+    c.server.host.resume(cell.random);
+
+    for (int step = 0; step < 50; step++) {
+      setWires(c, step < 25 ? 1 : 0);
+      time.pass(20 * MS);
+      assertThat(c.server.peek(origin, KEYS)).doesNotContain("v0");
+    }
+    time.pass(300 * MS);
+    assertThat(c.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @Test
+  void aServerThatWakesFromASuspendWaitsForItsPeersToo() {
+    withDisks = false;
+    fill(a, b, c);
+    setWires(c, 1);
+    time.after(MS, () -> Stream.of(KEYS).forEach(key -> a.server.drop(origin, key)));
+    c.server.host.suspendFor(5 * SECOND);
+    c.server.host.resume(cell.random);
+    time.pass(SECOND);
+
+    assertThat(c.server.peek(origin, KEYS)).isEmpty();
+  }
+
+  @Test
+  void serversThatStallTogetherSoonRenewTheirEntries() {
+    withDisks = false;
+    fill(a, b, c);
+    fleet.forEach(box -> box.server.host.pause());
+    time.pass(5 * SECOND);
+    fleet.forEach(box -> box.server.host.resume(cell.random));
+    time.pass(300 * MS);
+
+    assertThat(fleet).allMatch(box -> box.server.peek(origin, OTHERS).size() == OTHERS.length);
+  }
+}
