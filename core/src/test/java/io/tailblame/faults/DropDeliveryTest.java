@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops on a1 reach every server that has a backend of that name. A first letter names a cell. */
 class DropDeliveryTest {
@@ -374,6 +375,27 @@ class DropDeliveryTest {
     time.pass(SECOND);
 
     assertEndedInTimeAt("a2", "a3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Any drop makes every server offer its log to every peer",
+      withExceptions = AssertionError.class)
+  void aDropCostsEachServerNoMoreFramesInALargerFleet() {
+    assertThat(framesEachForADropAmong(24)).isLessThan(2 * framesEachForADropAmong(6));
+  }
+
+  private static int framesEachForADropAmong(int servers) {
+    Cell cell = new Cell(1);
+    Origin prices = cell.addOrigin("prices");
+    IntStream.range(0, servers).forEach(nth -> cell.start("s" + nth, UnaryOperator.identity()));
+    cell.join();
+    cell.time.pass(3 * SECOND);
+    List<byte[]> frames = new ArrayList<>();
+    cell.servers.values().forEach(server -> server.tap = frames::add);
+    cell.servers.get("s0").drop(prices, "k");
+    cell.time.pass(2 * SECOND);
+    return frames.size() / servers;
   }
 
   private void stopDropper(boolean heard) {

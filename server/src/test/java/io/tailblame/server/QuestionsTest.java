@@ -18,8 +18,8 @@ import io.tailblame.Page;
 import io.tailblame.Tailblame;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
-import io.tailblame.cluster.link.Protocol;
 import io.tailblame.data.Key;
 import io.tailblame.server.Daemon.Running;
 import io.tailblame.server.config.Fleet;
@@ -122,9 +122,9 @@ class QuestionsTest {
         running.own(new Network(Fleet.read(directory.resolve("fleet.yaml")).security(), 1));
     List<Address> to = List.of(controller.address());
     network.identifyServer(to, List.of());
-    running.own(
-        network.dial(
-            to, new Protocol("control", 5, 4 << 20), "old", (link, frame) -> link.close()));
+    LinkHandler knowsNoQuestion =
+        (link, frame) -> link.send(11, out -> out.writeBytes(frame, 10).writeBoolean(false));
+    running.own(network.dial(to, ControlCodec.PROTOCOL, "old", knowsNoQuestion));
     running.own(network.dial(to, ControlCodec.PROTOCOL, "hung", (link, frame) -> {}));
     eventually(() -> run("slow").text().contains("1 of 3 servers answered"));
 
@@ -154,6 +154,36 @@ class QuestionsTest {
     sidecar("two", "");
     awaitServers(2);
     assertThat(run("drop", "a:1").code()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new controller does not know which servers stopped before it started",
+      withExceptions = AssertionError.class)
+  void aDropFailsWhileAServerWithNoPeersIsAwayThoughTheControllerHasRestarted() throws Exception {
+    startFleet("pool: false\n");
+    sidecar("one", "");
+    Running two = start(new ServerCommand(), "fleet.yaml", "two", "");
+    awaitServers(2);
+    two.close();
+    awaitServers(1);
+    int port = controller.address().port();
+    controller.close();
+    controller = start(new ControllerCommand(), "controller.yaml", "controller", port, "--http 0");
+    awaitServers(1);
+    eventually(() -> run("drop", "a:1").text().contains("heard the drop"));
+
+    assertThat(run("drop", "a:1").code()).isOne();
+  }
+
+  @Test
+  void aControllerThatHasJustStartedConfirmsNoDropUntilItKnowsTheFleet() throws Exception {
+    startFleet("pool: false\n");
+    sidecar("one", "");
+
+    eventually(() -> run("drop", "a:1").code() == 0);
+
+    assertThat(run("status", "--json").json().at("/role").asText()).isNotEqualTo("LISTENING");
   }
 
   @Test
@@ -562,7 +592,12 @@ class QuestionsTest {
   }
 
   private Running start(Daemon command, String file, String id, String flags) {
-    String all = directory.resolve(file) + " --id " + id + " --listen 0 --threads 1 " + flags;
+    return start(command, file, id, 0, flags);
+  }
+
+  private Running start(Daemon command, String file, String id, int port, String flags) {
+    String all =
+        "%s --id %s --listen %d --threads 1 %s".formatted(directory.resolve(file), id, port, flags);
     Main.configure(new CommandLine(command)).parseArgs(all.strip().split(" "));
     return running.own(command.open());
   }

@@ -10,6 +10,7 @@ public record Answers<A>(Map<String, A> given, Map<String, Silence> missing) {
     NO_LINK,
     TIMED_OUT,
     AWAY_WITH_NO_PEERS,
-    REFUSED
+    REFUSED,
+    NOT_ASKED
   }
 }

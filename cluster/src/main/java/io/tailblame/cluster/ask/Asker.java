@@ -52,8 +52,7 @@ public final class Asker {
   }
 
   public boolean canAsk(String server) {
-    Link link = links.get(server);
-    return link != null && link.format() >= QuestionFrames.FORMAT;
+    return links.containsKey(server);
   }
 
   /** Asks each server once. The result comes within 3 s, and on no event loop. */
@@ -89,8 +88,8 @@ public final class Asker {
       this.question = question;
       for (String server : servers) {
         Link link = links.get(server);
-        if (link == null || link.format() < QuestionFrames.FORMAT) {
-          missing.put(server, link == null ? Silence.NO_LINK : Silence.OLDER_RELEASE);
+        if (link == null) {
+          missing.put(server, Silence.NO_LINK);
         } else {
           awaited.add(link);
           missing.put(server, Silence.TIMED_OUT);

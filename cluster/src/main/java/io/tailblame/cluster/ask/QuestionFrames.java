@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * answer has whether the server knew that sort (1), and then its fields.
  */
 public final class QuestionFrames {
-  /** The first format of the control link that has questions. */
-  static final int FORMAT = 6;
-
   private static final short MARK = -1;
   private static final int EXPECTED_BYTES = 1024;
 

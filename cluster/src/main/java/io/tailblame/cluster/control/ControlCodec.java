@@ -20,8 +20,8 @@ import java.util.function.Function;
 
 /** The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do. */
 public final class ControlCodec {
-  /** Format 6 adds questions and answers to the reports and directives of format 5. */
-  public static final Protocol PROTOCOL = new Protocol("control", 6, 4 << 20).since(5);
+  /** Carries reports and directives, and questions and their answers. */
+  public static final Protocol PROTOCOL = new Protocol("control", 6, 4 << 20).since(6);
 
   /** In the order of their numbers on the wire. */
   private static final List<Allocation.Mode> MODES =
@@ -84,7 +84,6 @@ public final class ControlCodec {
     out.writeBoolean(directive.informed());
     writeByBackend(out, directive.grants(), ByteBuf::writeFloat);
     writeByBackend(out, directive.reaches(), ControlCodec::writeReach);
-    // This comes last, where a server of release 0.8.0 does not look.
     out.writeBoolean(directive.pacing());
   }
 
@@ -103,7 +102,7 @@ public final class ControlCodec {
         in.readBoolean(),
         readByBackend(in, ControlCodec::readFetches),
         readByBackend(in, ControlCodec::readReach),
-        !in.isReadable() || in.readBoolean());
+        in.readBoolean());
   }
 
   public static void writePolicy(ByteBuf out, Policy policy) {

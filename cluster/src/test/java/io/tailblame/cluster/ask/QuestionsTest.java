@@ -14,8 +14,8 @@ import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
+import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
-import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Key;
@@ -113,13 +113,13 @@ class QuestionsTest {
       Inspector inspector = new Inspector(engine);
       List<Dialer> dialers = new ArrayList<>();
       for (int i = 0; i < 1000; i++) {
-        Protocol protocol = i < 100 ? new Protocol("control", 5, 4 << 20) : ControlCodec.PROTOCOL;
+        LinkHandler server =
+            i < 100
+                ? (link, frame) ->
+                    link.send(11, out -> out.writeBytes(frame, 10).writeBoolean(false))
+                : (link, frame) -> QuestionFrames.answer(link, frame, inspector, Runnable::run);
         dialers.add(
-            network.dial(
-                List.of(controller.address()),
-                protocol,
-                "s" + i,
-                (link, frame) -> QuestionFrames.answer(link, frame, inspector, Runnable::run)));
+            network.dial(List.of(controller.address()), ControlCodec.PROTOCOL, "s" + i, server));
       }
       Asker asker = controller.asker();
       Await.until("all have links", () -> asker.linked().size() == 1000);

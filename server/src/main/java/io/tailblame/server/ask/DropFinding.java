@@ -54,6 +54,12 @@ public record DropFinding(
     return new DropFinding(backends, controllers);
   }
 
+  static Outcome notMade(int keys, Set<String> known) {
+    Map<String, Answers.Silence> missing = new TreeMap<>();
+    known.forEach(server -> missing.put(server, Answers.Silence.NOT_ASKED));
+    return new Outcome(keys, false, false, new Turnout(0, missing), List.of());
+  }
+
   /** Combines the answers of the servers that were told to drop, out of all those known. */
   static Outcome outcome(
       DropQuestion question,

@@ -2,6 +2,8 @@ package io.tailblame.server.ask;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -11,6 +13,7 @@ import io.tailblame.cluster.ask.DropQuestion;
 import io.tailblame.cluster.ask.HotQuestion;
 import io.tailblame.cluster.ask.KeyQuestion;
 import io.tailblame.cluster.ask.SlowQuestion;
+import io.tailblame.cluster.control.Role;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.data.Key;
 import io.tailblame.internal.watch.KeyRates;
@@ -42,6 +45,10 @@ public final class FleetQuestions {
 
   /** A key that no server has among its very busiest may still be among the fleet's. */
   private static final int CANDIDATES_A_ROW = 3;
+
+  // A drop waits 3.5 s for a controller that has just started. Its two rounds may take 6 s more.
+  private static final int LISTENING_POLLS = 35;
+  private static final long POLL_MILLIS = 100;
 
   private final Asker asker;
   private final Supplier<Map<String, Answers.Silence>> unlinked;
@@ -101,7 +108,16 @@ public final class FleetQuestions {
       keys.computeIfAbsent(name.backend(), unused -> new ArrayList<>()).add(name.key());
     }
     Map<String, CompletableFuture<DropFinding.Outcome>> drops = new TreeMap<>();
-    keys.forEach((backend, its) -> drops.put(backend, drop(new DropQuestion(backend, its))));
+    CompletableFuture<Boolean> known = knowsTheFleet(LISTENING_POLLS);
+    keys.forEach(
+        (backend, its) ->
+            drops.put(
+                backend,
+                known.thenCompose(
+                    knows ->
+                        knows
+                            ? drop(new DropQuestion(backend, its))
+                            : completedFuture(DropFinding.notMade(its.size(), servers())))));
     return CompletableFuture.allOf(drops.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(
             done -> {
@@ -109,6 +125,16 @@ public final class FleetQuestions {
               drops.forEach((backend, drop) -> outcomes.put(backend, drop.join()));
               return new DropFinding(outcomes, List.of());
             });
+  }
+
+  /** A controller that is still listening may have heard only some of the servers. */
+  private CompletableFuture<Boolean> knowsTheFleet(int pollsLeft) {
+    boolean knows = status.get().role() != Role.LISTENING;
+    return knows || pollsLeft == 0
+        ? completedFuture(knows)
+        : completedFuture(pollsLeft - 1)
+            .thenComposeAsync(
+                this::knowsTheFleet, CompletableFuture.delayedExecutor(POLL_MILLIS, MILLISECONDS));
   }
 
   /**
@@ -192,7 +218,7 @@ public final class FleetQuestions {
 
   /** The servers' reports have all that this needs. */
   CompletableFuture<PlanFinding> plan(Request.Plan request) {
-    return CompletableFuture.completedFuture(PlanFinding.of(sizing.get(), request));
+    return completedFuture(PlanFinding.of(sizing.get(), request));
   }
 
   private String listed(@Nullable String kind) {
