@@ -205,7 +205,7 @@ public final class Tailblame implements AutoCloseable {
    */
   @Override
   public void close() {
-    engine.passDropsOn(/* expectsPeers= */ false);
+    engine.passDropsOn();
     engine.close();
     closed = true;
     sender.close();

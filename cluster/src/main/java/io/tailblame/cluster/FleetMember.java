@@ -29,7 +29,6 @@ public final class FleetMember implements AutoCloseable {
   private final ControlLink control;
   private final FleetPresence presence;
   private final Engine engine;
-  private final boolean expectsPeers;
 
   private FleetMember(
       Engine engine, Network network, FleetSettings settings, @Nullable Path sparePolicyFile) {
@@ -44,9 +43,6 @@ public final class FleetMember implements AutoCloseable {
     Consumer<Policy> peerPolicies = controlled ? keeper::offerFromPeer : policy -> {};
     CellSettings pooling = settings.cell();
     this.engine = engine;
-    expectsPeers =
-        controlled
-            || (pooling != null && !(pooling.seeds().isEmpty() && pooling.otherSeeds().isEmpty()));
     settings.identify(network);
     if (pooling == null) {
       engine.stayAlone();
@@ -126,7 +122,7 @@ public final class FleetMember implements AutoCloseable {
   @Override
   public void close() {
     handOver();
-    engine.passDropsOn(expectsPeers);
+    engine.passDropsOn();
     control.close();
     if (cell != null) {
       cell.close();

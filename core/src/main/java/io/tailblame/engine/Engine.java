@@ -405,10 +405,10 @@ public final class Engine implements AutoCloseable {
   }
 
   /** Waits until its peers, if any, have heard its drops: see {@link Pool#awaitDropsPassedOn}. */
-  public void passDropsOn(boolean expectsPeers) {
+  public void passDropsOn() {
     Pool current = pool;
     if (current != null) {
-      current.awaitDropsPassedOn(expectsPeers);
+      current.awaitDropsPassedOn(disks.expectsPeers.getAsBoolean());
     }
   }
 
@@ -475,6 +475,18 @@ public final class Engine implements AutoCloseable {
     } else {
       confirmer.confirm(done);
     }
+  }
+
+  /**
+   * Returns the backend of that name. If there is none, it gives up whatever is kept under that
+   * name, and runs {@code givenUp} once that would survive a power cut.
+   */
+  synchronized @Nullable Backend backendOrGiveUp(String name, Runnable givenUp) {
+    Backend backend = backends.get(name);
+    if (backend == null) {
+      disks.giveUpUnopened(name, givenUp);
+    }
+    return backend;
   }
 
   private boolean askToKeepDrops(Runnable kept) {

@@ -143,12 +143,14 @@ public final class Inspector {
 
   /**
    * Drops keys as an app does, and waits until every peer has shown that it has heard, or for 2 s.
-   * It gives nothing if there is no such backend.
+   * It gives nothing if there is no such backend, and gives up any entries that an earlier process
+   * kept for one.
    */
   public CompletableFuture<Optional<Dropped>> drop(String name, List<Key> keys) {
-    Backend backend = engine.backend(name);
+    CompletableFuture<Optional<Dropped>> none = new CompletableFuture<>();
+    Backend backend = engine.backendOrGiveUp(name, () -> none.complete(Optional.empty()));
     if (backend == null) {
-      return CompletableFuture.completedFuture(Optional.empty());
+      return none;
     }
     List<Key> meant = keys.stream().map(key -> toDrop(name, key)).toList();
     meant.forEach(backend::drop);

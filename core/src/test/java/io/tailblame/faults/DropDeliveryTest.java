@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Inspector;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.source.ForwardingSource;
 import java.util.ArrayList;
@@ -67,6 +68,27 @@ class DropDeliveryTest {
     server("b1").add(origin, UnaryOperator.identity());
 
     assertEndedInTimeAt("b1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerWithNoPeersHeedsAnOperatorsDropInABackendThatItOpensLater(boolean dropped) {
+    fleet.pools = false;
+    fleet.start("a1", UnaryOperator.identity());
+    fill();
+    ArenaStore kept = server("a1").stop();
+    fleet.origins.clear();
+    Server back = fleet.start("a1", 1, kept, UnaryOperator.identity());
+    back.engine.stayAlone();
+    origin.writeUnannounced(KEYS[0]);
+
+    var answer =
+        new Inspector(back.engine).drop(dropped ? origin.name : "other", List.of(Key.of(KEYS[0])));
+    back.add(origin, UnaryOperator.identity());
+    time.pass(1500 * MS);
+
+    assertThat(answer).isCompleted();
+    assertThat(back.peek(origin, KEYS[0]).contains("v0")).isEqualTo(!dropped);
   }
 
   @ParameterizedTest

@@ -189,10 +189,29 @@ public final class DiskTier {
 
   /** Starts a new line too, since the drops that could not be heard may be lost. */
   private void discardUnopened() {
-    store.clearUnopenedNotes(Topic.PROOF);
-    forEachUnopened((backend, shelf) -> new ShelfNote(shelf, Topic.PROOF).clear());
+    endProofsOfUnopened(backend -> true);
     lineage.renew();
     sync(() -> {});
+  }
+
+  /** Gives up the entries kept for a backend that is not open, and runs a task once that lasts. */
+  public void giveUpUnopened(String backend, Runnable done) {
+    endProofsOfUnopened(backend::equals);
+    if (disk == null) {
+      done.run();
+    } else {
+      sync(done);
+    }
+  }
+
+  private void endProofsOfUnopened(Predicate<String> backends) {
+    store.clearUnopenedNotes(Topic.PROOF, backends);
+    forEachUnopened(
+        (backend, shelf) -> {
+          if (backends.test(backend)) {
+            new ShelfNote(shelf, Topic.PROOF).clear();
+          }
+        });
   }
 
   /**

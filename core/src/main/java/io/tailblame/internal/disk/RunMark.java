@@ -39,7 +39,7 @@ public final class RunMark {
     // The third place may be the old copy, and the disk with it.
     boolean disagree = last != NONE && read(inMemory) != NONE && read(inMemory) != last;
     if (disagree) {
-      store.clearUnopenedNotes(Topic.PROOF);
+      store.clearUnopenedNotes(Topic.PROOF, backend -> true);
       store.note(Topic.DROPS).clear();
     }
     write(inMemory, next);

@@ -273,9 +273,9 @@ public final class ArenaStore implements Store {
   }
 
   @Override
-  public void clearUnopenedNotes(Note.Topic topic) {
+  public void clearUnopenedNotes(Note.Topic topic, Predicate<String> backends) {
     partitions().stream()
-        .filter(each -> each.state() == State.INHERITED)
+        .filter(each -> each.state() == State.INHERITED && backends.test(each.backend))
         .forEach(each -> each.note(topic).clear());
   }
 

@@ -34,8 +34,8 @@ public interface Store {
     return Map.of();
   }
 
-  /** Clears those notes. */
-  default void clearUnopenedNotes(Note.Topic topic) {}
+  /** Clears those notes, of the backends whose names pass a test. */
+  default void clearUnopenedNotes(Note.Topic topic, Predicate<String> backends) {}
 
   /** Says that the process has run for so long that a crash would not be its cache's doing. */
   default void passTrial() {}
