@@ -155,21 +155,30 @@ class QuarantineTest {
     assertNoOldValueAt(c, a, b);
   }
 
-  @Test
-  void aVerdictOutlivesTheRemovalOfItsBackendAndAPowerCut() {
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"added again", "still absent", "absent after a power cut"})
+  void aVerdictOutlivesTheRemovalOfItsBackend(String backend) {
     fleet = List.of(a, b);
     fill(a, b);
     cutPower(b);
     Stream.of(KEYS).forEach(origin::writeUnannounced);
     a.server.accusesFeeds = true;
-    time.pass(3 * SECOND);
+    time.pass(SECOND);
+    a.server.accusesFeeds = false;
+    time.pass(8 * SECOND);
     a.server.engine.removeBackend(origin.name);
     time.pass(SECOND);
-    assertThat(confirm(a)).isTrue();
-    cutPower(a);
-    start(a, b);
+    if (backend.equals("added again")) {
+      a.server.add(origin, settings -> settings);
+    } else if (backend.endsWith("power cut")) {
+      cutPower(a);
+      cell.origins.clear();
+      start(a);
+      cell.origins.put(origin.name, origin);
+    }
+    start(b);
 
-    assertNoOldValueAt(b, a);
+    assertNoOldValueAt(b);
   }
 
   @Test

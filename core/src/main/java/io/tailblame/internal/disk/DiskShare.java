@@ -191,11 +191,6 @@ public final class DiskShare {
     tier.lineage.requireNextSync();
   }
 
-  /** Says whether its notes have the latest verdict on its feed. */
-  public void noteVerdictRecorded(boolean recorded) {
-    tier.lineage.noteRecorded(this, recorded);
-  }
-
   /** Returns a number that is higher than any earlier process got. */
   public long countStart() {
     ByteBuffer last = shelf.note(STARTS_TOPIC);
@@ -207,12 +202,13 @@ public final class DiskShare {
   }
 
   /**
-   * Removes its values and closes it, unless it has been closed. Its drops and its verdict stay,
-   * since a peer that is away may have yet to hear them.
+   * Removes its values and closes it, unless it has been closed. Its drops stay, since a peer that
+   * is away may have yet to hear them.
    */
   public void discard() {
     if (!closed) {
       clear();
+      note(Topic.PROOF).clear();
       note(Topic.GROUPS).clear();
       close();
     }

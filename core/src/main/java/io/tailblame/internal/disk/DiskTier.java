@@ -37,8 +37,9 @@ public final class DiskTier {
   /** The shelf of the whole server's notes. No backend has this name. */
   private static final String SERVER = "";
 
-  /** The whole server has no other use for this topic. */
+  // The whole server has no other use for these topics.
   private static final Topic STRAY_DROPS = Topic.GROUPS;
+  private static final Topic VERDICTS = Topic.DICTIONARY;
 
   /** A sync that has taken this long shows that the disk hangs, so no more are started. */
   private static final long HUNG_NANOS = SECONDS.toNanos(2);
@@ -60,6 +61,9 @@ public final class DiskTier {
 
   /** The place for the drops of the backends that are not open here. */
   public final Note strayDrops;
+
+  /** The place for the verdicts on all feeds. */
+  public final Note verdicts;
 
   /** Tells whether the fleet may have servers that this one has yet to meet. */
   public volatile BooleanSupplier expectsPeers = () -> false;
@@ -92,6 +96,7 @@ public final class DiskTier {
     Function<Topic, Note> notes = topic -> disk == null ? Note.NONE : serverNote(disk, topic);
     this.lineage = new Lineage(store, notes, seed);
     this.strayDrops = MirroredNote.of(store.note(STRAY_DROPS), notes.apply(STRAY_DROPS));
+    this.verdicts = MirroredNote.of(store.note(VERDICTS), notes.apply(VERDICTS));
     if (!lineage.diskIsInLine()) {
       forEachUnopened((backend, shelf) -> empty(shelf));
     }

@@ -218,8 +218,7 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
     boolean resumes = run.first() == null && next.firstNanos() == Lease.NO_EVIDENCE;
     if (!closed && !resumes && !isOneRun(run, next)) {
       clear();
-      // The old position says nothing of the new run's values, but a verdict still holds.
-      latest = latest != null && latest.hasVerdict() ? latest.coveringNothing() : null;
+      latest = null; // The old position says nothing of the new run's values.
       writeProof();
     }
     run = next;
@@ -253,13 +252,9 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
   private void writeProof() {
     Proof next = latest;
     if (next != null && !groups.areAllLogged()) {
-      next = next.coveringNothing();
+      next = new Proof(next.datasetHash(), next.position(), Long.MAX_VALUE, next.verdict());
     }
-    boolean taken = next != null && (next.equals(written) || proof.replace(next.write()));
-    if (next != null) {
-      share.noteVerdictRecorded(taken || !next.hasVerdict());
-    }
-    if (!taken) {
+    if (next == null || (!next.equals(written) && !proof.replace(next.write()))) {
       proof.clear();
       next = null;
     }

@@ -59,10 +59,6 @@ record Proof(long datasetHash, Position position, long renewsAfterNanos, Verdict
     return renewsAfterNanos == earlier.renewsAfterNanos && position.covers(earlier.position);
   }
 
-  Proof coveringNothing() {
-    return new Proof(datasetHash, position, Long.MAX_VALUE, verdict);
-  }
-
   boolean hasVerdict() {
     return verdict.mark() != 0 || verdict.leftNanos() > 0;
   }

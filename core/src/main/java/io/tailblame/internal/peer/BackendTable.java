@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a backend by the id that peers know it by. Immutable. */
 final class BackendTable {
+  static final BackendTable EMPTY = new BackendTable(List.of());
+
   final List<PooledBackend> all;
 
   private final @Nullable PooledBackend[] slots;

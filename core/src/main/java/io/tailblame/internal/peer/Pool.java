@@ -94,7 +94,7 @@ public final class Pool implements Pooling {
         new Route(members, setbacks -> new PeerClient(members, network, frame, watchIn, setbacks));
     client = route.client;
     spares = new Spares(members, network);
-    news = new SpotCheckNews(members, network, frame);
+    news = new SpotCheckNews(members, network, frame, new KnownVerdicts(disks, scheduler.nanos()));
     drops =
         new DropNews(
             members,
@@ -131,11 +131,11 @@ public final class Pool implements Pooling {
       rebalancer.setBackends(shared);
       allBackends = new BackendTable(all);
       drops.setBackends(allBackends, scheduler.nanos());
+      news.known().setBackends(allBackends, scheduler.nanos());
       for (PooledBackend backend : all) {
         backend.shared = backends.get(backend.id) == backend;
         if (backend.cell != this) {
           drops.open(backend, scheduler.nanos());
-          news.open(backend, scheduler.nanos());
           backend.cell = this;
         }
       }
@@ -280,7 +280,7 @@ public final class Pool implements Pooling {
     if (!RollCall.owns(in)) {
       drops.receive(from, kind, in, nowNanos);
     } else if (!closed) {
-      rollCall.receive(from, kind, in, allBackends, nowNanos);
+      rollCall.receive(from, kind, in, nowNanos);
     }
     if (!closed) {
       rollCall.review(nowNanos);
@@ -540,6 +540,7 @@ public final class Pool implements Pooling {
     scheduler.schedule(StallHistory.TICK_NANOS, () -> owned(this::tick));
     members.tick(nowNanos);
     rollCall.tick(nowNanos);
+    news.known().save(nowNanos);
     client.tick(nowNanos);
 
     spares.tick();

@@ -230,7 +230,7 @@ final class RollCall {
     return in.remaining() > Long.BYTES && in.get(in.position() + Long.BYTES) == FORM;
   }
 
-  void receive(String from, MessageKind kind, ByteBuffer in, BackendTable all, long nowNanos) {
+  void receive(String from, MessageKind kind, ByteBuffer in, long nowNanos) {
     boolean isOld = in.getLong() == 0;
     byte unusedForm = in.get();
     long sentNanos = in.getLong();
@@ -238,19 +238,18 @@ final class RollCall {
     if (kind == MessageKind.DROP && isOld) {
       answerOldPeer(from, peer, sentNanos, in.getInt());
     } else if (kind == MessageKind.DROP) {
-      answer(from, peer, sentNanos, in, all, nowNanos);
+      answer(from, peer, sentNanos, in, nowNanos);
     } else if (peer != null && sentNanos >= peer.hearing.sinceNanos && sentNanos <= nowNanos) {
       if (isOld) {
         takeOldAnswer(peer, sentNanos, in, nowNanos);
       } else {
-        takeAnswer(peer, sentNanos, in, all, nowNanos);
+        takeAnswer(peer, sentNanos, in, nowNanos);
       }
       flushSoon();
     }
   }
 
-  private void answer(
-      String to, @Nullable Peer peer, long sentNanos, ByteBuffer in, BackendTable all, long nanos) {
+  private void answer(String to, @Nullable Peer peer, long sentNanos, ByteBuffer in, long nanos) {
     Standing theirs = Standing.read(in);
     long process = in.getLong();
     Standing own = standingFor(to, nanos);
@@ -264,7 +263,7 @@ final class RollCall {
       Collection<Stream> streams = log.grownAfter(heard);
       frame.room(Integer.BYTES).putInt(streams.size());
       streams.forEach(it -> frame.room(2 * Long.BYTES).putLong(it.id).putLong(it.newest));
-      verdicts.writeAll(all, nanos);
+      verdicts.writeAll(nanos);
     }
     network.send(to, frame);
     if (peer != null && !peer.hearing.standing.equals(theirs)) {
@@ -277,7 +276,7 @@ final class RollCall {
     flushSoon();
   }
 
-  private void takeAnswer(Peer peer, long sentNanos, ByteBuffer in, BackendTable all, long nanos) {
+  private void takeAnswer(Peer peer, long sentNanos, ByteBuffer in, long nanos) {
     peer.hearing.told = Standing.read(in);
     peer.hearing.standing = Standing.read(in);
     peer.hearing.askedNanos = sentNanos;
@@ -290,7 +289,7 @@ final class RollCall {
     for (int count = in.getInt(); count > 0; count--) {
       streams.put(in.getLong(), in.getLong());
     }
-    verdicts.hearAll(in, all, nanos);
+    verdicts.hearAll(in, nanos);
     Answer answer = new Answer(peer, peer.hearing.standing, passedOn, streams);
     if (afterRestart != null) {
       afterRestart.take(answer);

@@ -7,8 +7,6 @@ import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.freshness.Trust;
 import io.tailblame.internal.freshness.Verdict;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -16,37 +14,18 @@ import java.util.Set;
  * Tells the cell of this server's spot checks, so that one check serves for all, and tells the
  * fleet of a verdict on a feed. Guarded by the pool's lock.
  */
-final class SpotCheckNews {
+record SpotCheckNews(Members members, PeerNetwork network, Frame frame, KnownVerdicts known) {
   /** Is taken off a verdict's time, so that passing it to and fro cannot prolong it. */
   private static final long TRANSIT_NANOS = SECONDS.toNanos(1);
 
   private static final byte PAUSE = 2;
   private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
 
-  /** Bounds the verdicts that it holds for backends that are not open here. */
-  private static final int MOST_HELD = 4096;
-
-  private record Heard(Verdict verdict, long nanos) {}
-
-  private final Members members;
-  private final PeerNetwork network;
-  private final Frame frame;
-  private final Map<Long, Heard> forUnopened = new HashMap<>();
-
-  SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
-    this.members = members;
-    this.network = network;
-    this.frame = frame;
-  }
-
   /** Adds every verdict that it knows to the frame, each as its backend, mark and time left. */
-  void writeAll(BackendTable backends, long nowNanos) {
-    Map<Long, Verdict> known = new LinkedHashMap<>();
-    forUnopened.forEach((id, heard) -> known.put(id, aged(heard, nowNanos)));
-    backends.all.forEach(it -> known.put(it.id, it.freshness.checks().verdict(nowNanos)));
-    known.values().removeIf(it -> it.mark() == 0 && it.leftNanos() <= 0);
-    frame.room(Integer.BYTES).putInt(known.size());
-    known.forEach(
+  void writeAll(long nowNanos) {
+    Map<Long, Verdict> all = known.all(nowNanos);
+    frame.room(Integer.BYTES).putInt(all.size());
+    all.forEach(
         (id, it) ->
             frame
                 .room(3 * Long.BYTES)
@@ -55,34 +34,10 @@ final class SpotCheckNews {
                 .putLong(it.leftNanos() - TRANSIT_NANOS));
   }
 
-  void hearAll(ByteBuffer in, BackendTable backends, long nowNanos) {
+  void hearAll(ByteBuffer in, long nowNanos) {
     for (int count = in.getInt(); count > 0; count--) {
-      hear(in.getLong(), new Verdict(in.getLong(), in.getLong()), backends, nowNanos);
+      known.hear(in.getLong(), new Verdict(in.getLong(), in.getLong()), nowNanos);
     }
-  }
-
-  private void hear(long id, Verdict verdict, BackendTable backends, long nowNanos) {
-    PooledBackend backend = backends.get(id);
-    Heard before = forUnopened.get(id);
-    if (backend != null) {
-      backend.freshness.hear(verdict, nowNanos);
-    } else if (before == null
-        ? forUnopened.size() < MOST_HELD
-        : before.verdict.mark() <= verdict.mark()) {
-      forUnopened.put(id, new Heard(verdict, nowNanos));
-    }
-  }
-
-  /** Tells a backend of a verdict that came before it was opened. */
-  void open(PooledBackend backend, long nowNanos) {
-    Heard heard = forUnopened.remove(backend.id);
-    if (heard != null) {
-      backend.freshness.hear(aged(heard, nowNanos), nowNanos);
-    }
-  }
-
-  private static Verdict aged(Heard heard, long nowNanos) {
-    return new Verdict(heard.verdict.mark(), heard.verdict.leftNanos() - (nowNanos - heard.nanos));
   }
 
   void sendCheck(PooledBackend backend) {
@@ -130,7 +85,7 @@ final class SpotCheckNews {
     if (backend == null) {
       if (kind == 1) {
         long leftNanos = in.getLong();
-        hear(id, new Verdict(in.getLong(), leftNanos), backends, nowNanos);
+        known.hear(id, new Verdict(in.getLong(), leftNanos), nowNanos);
       }
       return;
     }
