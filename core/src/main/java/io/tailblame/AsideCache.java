@@ -1,5 +1,7 @@
 package io.tailblame;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.Aside;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsideCache {
   private static final long NOT_LOADING = Long.MIN_VALUE;
+
+  /** A request's workers are done with its parts within this time. */
+  private static final long LATELY_NANOS = SECONDS.toNanos(30);
 
   private final Tailblame cache;
   private final Backend backend;
@@ -103,6 +108,11 @@ public final class AsideCache {
         mayBeOld ? Math.min(spanNanos, unsettledNanos) : spanNanos);
   }
 
+  /** Returns whether the feed may have named a key at or after an instant. */
+  public boolean wasNamedSince(String text, long nanos) {
+    return changes.lastNanos(TextKeys.toKey(text)) >= nanos;
+  }
+
   /** Forgets a key or a wildcard on this server, and bars what was loaded before now. */
   public void drop(String change) {
     backend.dropHere(TextKeys.toKey(change));
@@ -132,10 +142,13 @@ public final class AsideCache {
 
     /**
      * Returns whether a load may lack a part: its page has left one out, or its thread has read
-     * such a part of any page since its own began.
+     * such a part of any page since its own began. A thread with no page may be working for any
+     * page, so then it is enough that one has lately left a part out.
      */
     public boolean mayLackAPart() {
-      return page.isThin() || Part.wasGapReadSince(page.beganNanos());
+      return page.isThin()
+          || Part.wasGapReadSince(page.beganNanos())
+          || (ownsPage && cache.leftOutNanos > askedNanos - LATELY_NANOS);
     }
 
     /** Returns the key's entry, if there is a fresh one. */

@@ -182,6 +182,7 @@ public final class Page implements AutoCloseable {
   private <V> Part<V> noted(Part<V> part) {
     if (part.isLeftOut()) {
       isThin = true;
+      cache.leftOutNanos = scheduler.nanos();
     }
     return part;
   }

@@ -47,6 +47,9 @@ public final class Tailblame implements AutoCloseable {
   @SuppressWarnings("ThreadLocalUsage") // A page belongs to one cache.
   final ThreadLocal<@Nullable Page> boundPage = new ThreadLocal<>();
 
+  /** When a page last left a part out. */
+  volatile long leftOutNanos = Long.MIN_VALUE;
+
   final @Nullable Executor executor;
   final PageSweeper<Page> unsent;
   final PageSweeper<PageWaiters> leftForCallers;

@@ -92,24 +92,20 @@ final class AppAnnotations {
     return Stream.concat(types(/* mayMakeBeans= */ false).values().stream(), unmade);
   }
 
-  List<CacheOperation> operationsOf(Class<?> type) {
-    return byMethod(type).values().stream().flatMap(Collection::stream).toList();
-  }
-
-  private Map<Method, Collection<CacheOperation>> byMethod(Class<?> type) {
+  Map<Method, Collection<CacheOperation>> byMethod(Class<?> type) {
     MetadataLookup<Collection<CacheOperation>> operationsOf =
         method -> source.getCacheOperations(method, type);
     return MethodIntrospector.selectMethods(type, operationsOf);
   }
 
   /** Returns the caches that JCache's {@code CacheResult} names. The app may lack that class. */
-  static Collection<String> jCacheResultsOf(Class<?> type) {
+  static Map<Method, String> jCacheResultsOf(Class<?> type) {
     MetadataLookup<String> cacheOf =
         method -> {
           String name = jCacheName(method, "CacheResult");
           return "".equals(name) ? jCacheName(method.getDeclaringClass(), "CacheDefaults") : name;
         };
-    return MethodIntrospector.selectMethods(type, cacheOf).values();
+    return MethodIntrospector.selectMethods(type, cacheOf);
   }
 
   private static @Nullable String jCacheName(AnnotatedElement place, String annotation) {

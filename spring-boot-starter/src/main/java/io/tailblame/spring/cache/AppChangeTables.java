@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The change table in the app's own database, which all caches share for their evictions, and the
@@ -36,7 +37,7 @@ final class AppChangeTables implements AutoCloseable {
     AppDatabase database;
     AppLogin login;
     String address;
-    try (Connection connection = sources.primary.getConnection()) {
+    try (Connection connection = KnownSettings.take(sources.primary.getConnection())) {
       database = AppDatabase.of(sources.pool, connection);
       readsUncommitted =
           connection.getTransactionIsolation() == Connection.TRANSACTION_READ_UNCOMMITTED;
@@ -47,8 +48,10 @@ final class AppChangeTables implements AutoCloseable {
     try {
       feeds = database.feeds(name, login, properties, connections);
       writer = new RowWriter(sources, connections, database, feeds, address);
-      queue = new EvictionQueue(evictions -> writer.commitApart(rowsOf(evictions)));
-      watches = new Watches(properties, sources.primary, database, connections, feeds);
+      queue =
+          new EvictionQueue(
+              evictions -> writer.commitApart(rowsOf(evictions, Eviction::signedRow)));
+      watches = new Watches(properties, sources, database, connections, feeds);
       flag = new UnsentFlag(database, connections, name);
       install();
       feed = feeds.followEvictions();
@@ -86,7 +89,9 @@ final class AppChangeTables implements AutoCloseable {
 
   /** Returns whether the rows are now in the thread's transaction. See {@link RowWriter#join}. */
   boolean insertInTransaction(Collection<Eviction> evictions, boolean committed) {
-    return sources.isOneDatabase && writer.join(rowsOf(evictions), committed);
+    // Nothing but the row itself will tell this instance of what a hook writes after the commit.
+    List<String> rows = rowsOf(evictions, committed ? Eviction::row : Eviction::signedRow);
+    return sources.isOneDatabase && writer.join(rows, committed);
   }
 
   /**
@@ -109,8 +114,9 @@ final class AppChangeTables implements AutoCloseable {
     queue.add(evictions);
   }
 
-  private static List<String> rowsOf(Collection<Eviction> evictions) {
-    return evictions.stream().map(Eviction::row).toList();
+  private static List<String> rowsOf(
+      Collection<Eviction> evictions, Function<Eviction, String> row) {
+    return evictions.stream().map(row).toList();
   }
 
   @Override

@@ -30,8 +30,19 @@ interface AppDatabase {
   /** Returns the name, in any session, of the table that the app's sessions know by this name. */
   String resolve(Connection apps, String table) throws SQLException;
 
-  /** Returns whether PostgreSQL's search path, which the app may set, decides what a name means. */
-  boolean followsSearchPath(Connection apps, String table) throws SQLException;
+  /**
+   * Returns whether a session's search path or database, which the app may set, decides what a name
+   * means.
+   */
+  boolean dependsOnSession(Connection apps, String table) throws SQLException;
+
+  /**
+   * Returns whether the login can read another table of that name. Takes a {@link #resolve
+   * resolved} name.
+   */
+  boolean hasNamesake(Connection connection, String fullName) throws SQLException;
+
+  String adviceOnNamesake(String table);
 
   /** Returns whether {@link AppFeeds#insert} gave up waiting. */
   boolean isLockTimeout(SQLException failure);

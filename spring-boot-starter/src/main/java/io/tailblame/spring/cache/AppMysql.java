@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** An app's MySQL or MariaDB. The feed uses MariaDB's driver, whichever the app uses. */
@@ -33,6 +34,20 @@ final class AppMysql implements AppDatabase {
           "enabledTLSProtocols", "enabledSslProtocolSuites",
           "tlsCiphersuites", "enabledSslCipherSuites",
           "enabledSSLCipherSuites", "enabledSslCipherSuites");
+
+  /** The only options that the feeds are given: how to reach the server, and to log in. */
+  private static final Pattern OF_LOGIN =
+      Pattern.compile(
+          "(?i).*(ssl|tls|trust|keyStore|publicKey).*|user|password|keyPassword|assumePrimary"
+              + "|credentialType|userKey|pwdKey|restrictedAuth|servicePrincipalName|jaas.*"
+              + "|accessKeyId|secretKey|region|localSocket(Address)?|pipe|tcp.*|initSql");
+
+  /** A login is shown only the tables on which it has some right. */
+  private static final String NAMESAKE =
+      """
+      SELECT 1 FROM information_schema.TABLES WHERE TABLE_NAME = ? AND TABLE_SCHEMA <> ?
+        AND TABLE_SCHEMA NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema') LIMIT 1
+      """;
 
   /** Each of the two databases takes the other's limit on the wait for a comment. */
   private static final String BRIEF =
@@ -75,6 +90,7 @@ final class AppMysql implements AppDatabase {
     } else {
       poolsOptions.forEach(options::putIfAbsent);
     }
+    options.keySet().removeIf(name -> !OF_LOGIN.matcher(name).matches());
     options.forEach(
         (name, value) -> {
           if (value.contains("&")) {
@@ -179,8 +195,19 @@ final class AppMysql implements AppDatabase {
   }
 
   @Override
-  public boolean followsSearchPath(Connection apps, String table) {
-    return false;
+  public boolean dependsOnSession(Connection apps, String table) {
+    return true;
+  }
+
+  @Override
+  public boolean hasNamesake(Connection connection, String fullName) throws SQLException {
+    return !Jdbc.rows(connection, NAMESAKE, fullName.replace("`", ""), database).isEmpty();
+  }
+
+  @Override
+  public String adviceOnNamesake(String table) {
+    return "the app's user can also read a table %s in another database, which is not watched. If the app does not use it, take that right away"
+        .formatted(table);
   }
 
   @Override

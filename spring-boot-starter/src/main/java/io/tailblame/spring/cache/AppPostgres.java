@@ -46,6 +46,27 @@ final class AppPostgres implements AppDatabase {
       WHERE state = 'active' AND query_start IS NOT NULL
       """;
 
+  /**
+   * PostgreSQL itself says whether a role may read a table. A login may be able to take thousands
+   * of roles, so only some are asked about: any other has its rights through one of these.
+   */
+  private static final String NAMESAKE =
+      """
+      WITH everywhere(id) AS MATERIALIZED (SELECT oid FROM pg_roles
+        WHERE (rolname = session_user OR rolsuper OR oid < 16384) AND pg_has_role(session_user, oid, 'MEMBER'))
+      SELECT 1 FROM pg_class found JOIN pg_class other USING (relname)
+      WHERE found.oid = to_regclass(?) AND other.oid <> found.oid
+        AND other.relkind IN ('r', 'p', 'f', 'm') AND other.relpersistence <> 't'
+        AND EXISTS (
+          SELECT FROM (TABLE everywhere UNION ALL SELECT refobjid FROM pg_shdepend
+            WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+              AND classid = other.tableoid AND objid = other.oid
+              AND refclassid = 'pg_authid'::regclass
+              AND pg_has_role(session_user, refobjid, 'MEMBER')) roles
+          WHERE has_any_column_privilege(id, other.oid, 'SELECT'))
+      LIMIT 1
+      """;
+
   /** The first half of the key of our advisory locks, which spells "tail". */
   static final int LOCKS = 0x7461696c;
 
@@ -71,8 +92,19 @@ final class AppPostgres implements AppDatabase {
   }
 
   @Override
-  public boolean followsSearchPath(Connection apps, String table) throws SQLException {
+  public boolean dependsOnSession(Connection apps, String table) throws SQLException {
     return Jdbc.ask(apps, "SELECT cardinality(parse_ident(?))", table).equals("1");
+  }
+
+  @Override
+  public boolean hasNamesake(Connection connection, String fullName) throws SQLException {
+    return !Jdbc.rows(connection, NAMESAKE, fullName).isEmpty();
+  }
+
+  @Override
+  public String adviceOnNamesake(String table) {
+    return "several schemas have a table %1$s. Watch it in each schema that the app reads, as in watch.[public.%1$s]"
+        .formatted(table);
   }
 
   @Override

@@ -28,9 +28,10 @@ import org.springframework.core.env.Environment;
 final class Backends {
   private static final Duration USUAL_BOUND = Duration.ofSeconds(2);
   private static final Duration DEFAULT_TIME_TO_LIVE = Duration.ofMinutes(10);
-  private static final long DEFAULT_MAX_ON_HEAP = 10_000;
+  private static final long DEFAULT_MAX_ON_HEAP = 100_000;
 
   private final Tailblame tailblame;
+  private final ServedCaches served;
   private final CacheableProperties properties;
   private final @Nullable AppChangeTables table;
   private final @Nullable Duration timeToLive;
@@ -43,7 +44,7 @@ final class Backends {
 
   Backends(
       Tailblame tailblame,
-      CacheableProperties properties,
+      ServedCaches served,
       Environment environment,
       @Nullable AppChangeTables table) {
     Policy<Object, Object> before =
@@ -51,7 +52,8 @@ final class Backends {
             .build(key -> key)
             .policy();
     this.tailblame = tailblame;
-    this.properties = properties;
+    this.served = served;
+    this.properties = served.properties();
     this.table = table;
     this.maxOnHeap = before.eviction().map(Policy.Eviction::getMaximum).orElse(DEFAULT_MAX_ON_HEAP);
     this.timeToLive =
@@ -69,17 +71,18 @@ final class Backends {
       ManagerFront front,
       ConfigurableListableBeanFactory beans)
       throws SQLException {
-    Set<String> served = new TreeSet<>(named);
+    Set<String> all = new TreeSet<>(named);
     properties.caches().keySet().stream()
         .filter(name -> properties.of(name).enabled())
-        .forEach(served::add);
-    front.requirePlain(served);
+        .forEach(all::add);
+    front.requirePlain(all);
+    HeldStores held = new HeldStores(beans, front.beanName);
     judge =
         cache -> {
           String flaw = survey.flawOf(cache.name());
           judge(
               cache,
-              flaw != null ? flaw : front.wayPast(cache.name(), beans),
+              flaw != null ? flaw : front.wayPast(cache.name(), beans, held),
               expiryOf(front.appsCache(cache.name())));
         };
     if (table != null) {
@@ -87,7 +90,7 @@ final class Backends {
       table.flag.afterDoubt(() -> caches.keySet().forEach(this::dropAll));
     }
     caches.values().forEach(judge);
-    for (String name : served) {
+    for (String name : all) {
       TailblameCache cache = of(name);
       if (!named.contains(name)) {
         cache.explain("has properties, but may be misspelt", "annotations name " + named);
@@ -104,7 +107,10 @@ final class Backends {
     TailblameCache cache = caches.get(name);
     if (cache == null) {
       Duration bound = boundOf(name);
-      CacheFeed feed = table == null ? null : feedOf(name, table);
+      Puts puts = new Puts();
+      KeySpelling spelling =
+          new KeySpelling(name, served.annotations, served::hasUsualKeyGenerator);
+      CacheFeed feed = table == null ? null : feedOf(name, table, puts, spelling);
       AsideCache entries = new AsideCache(tailblame, name, feed, bound);
       entries.spellKeysBy(CacheKey::meantBy);
       cache =
@@ -112,6 +118,8 @@ final class Backends {
               name,
               bound,
               entries,
+              puts,
+              spelling,
               whyOnHeap -> new EntryCodec(plain, maxOnHeap, spanOf(name).plus(bound), whyOnHeap),
               table);
       judge.accept(cache);
@@ -120,7 +128,7 @@ final class Backends {
     return cache;
   }
 
-  private CacheFeed feedOf(String name, AppChangeTables tables) {
+  private CacheFeed feedOf(String name, AppChangeTables tables, Puts puts, KeySpelling spelling) {
     Runnable drop = () -> dropAll(name);
     Holds holds =
         new Holds(
@@ -129,7 +137,7 @@ final class Backends {
               drop.run(); // The hold stops limiting the evidence now, before the next look.
               tables.flag.stragglers.follow(drop);
             });
-    return new CacheFeed(tables.feedOf(name), name, holds, tables.flag);
+    return new CacheFeed(tables.feedOf(name), name, holds, tables.flag, puts, spelling);
   }
 
   /** Returns how long an entry lasts with no renewal. */
@@ -204,10 +212,9 @@ final class Backends {
     if (table.readsUncommitted) {
       return "the pool reads uncommitted rows, and no rollback evicts those. Use READ_COMMITTED";
     }
-    String ambiguous = table.watches.namesakes.ambiguousNameOf(name);
-    if (ambiguous != null) {
-      return "several schemas have a table %1$s. Watch it in each schema that the app reads, as in watch.[public.%1$s]"
-          .formatted(ambiguous);
+    String doubt = table.watches.doubtOf(name);
+    if (doubt != null) {
+      return doubt;
     }
     String flaw =
         table.sources().isOneDatabase

@@ -1,63 +1,62 @@
 package io.tailblame.spring.cache;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.Method;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.springframework.asm.ClassReader;
-import org.springframework.asm.ClassVisitor;
 import org.springframework.asm.MethodVisitor;
 import org.springframework.asm.Opcodes;
 import org.springframework.asm.SpringAsmInfo;
 import org.springframework.asm.Type;
-import org.springframework.util.ClassUtils;
 
-/** Reads the code of {@code Bean} methods, since to call a lazy one could have any effect. */
-final class BeanMethods {
-  private BeanMethods() {}
+/** What the code of a {@code Bean} method shows. */
+final class BeanMethods extends MethodVisitor {
+  private final Set<String> constructed = new LinkedHashSet<>();
+  private final Set<String> usedStatically = new LinkedHashSet<>();
+
+  private BeanMethods(Method method) {
+    super(SpringAsmInfo.ASM_VERSION);
+    var unused =
+        Bytecode.visit(
+            method.getDeclaringClass(), method.getName(), Type.getMethodDescriptor(method), this);
+  }
 
   /** Returns the classes that a method constructs itself, and that it could return. */
   static List<Class<?>> constructedBy(Method method) {
-    Class<?> owner = method.getDeclaringClass();
-    Set<String> names = new LinkedHashSet<>();
-    ClassVisitor visitor =
-        new ClassVisitor(SpringAsmInfo.ASM_VERSION) {
-          @Override
-          public @Nullable MethodVisitor visitMethod(
-              int access, String name, String type, String signature, String[] thrown) {
-            if (!name.equals(method.getName()) || !type.equals(Type.getMethodDescriptor(method))) {
-              return null;
-            }
-            return new MethodVisitor(api) {
-              @Override
-              public void visitTypeInsn(int opcode, String made) {
-                if (opcode == Opcodes.NEW) {
-                  names.add(Type.getObjectType(made).getClassName());
-                }
-              }
-            };
-          }
-        };
-    try (InputStream file = owner.getResourceAsStream(ClassUtils.getClassFileName(owner))) {
-      new ClassReader(file).accept(visitor, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
-    } catch (IOException generated) {
-      return List.of();
-    }
-    return names.stream()
-        .flatMap(name -> load(name, owner))
+    return load(new BeanMethods(method).constructed, method)
         .filter(method.getReturnType()::isAssignableFrom)
         .toList();
   }
 
-  private static Stream<Class<?>> load(String name, Class<?> beside) {
-    try {
-      return Stream.of(ClassUtils.forName(name, beside.getClassLoader()));
-    } catch (ClassNotFoundException | LinkageError absent) {
-      return Stream.empty();
+  /** Returns the classes whose static fields or methods a method uses. */
+  static List<Class<?>> usedStaticallyBy(Method method) {
+    return load(new BeanMethods(method).usedStatically, method).toList();
+  }
+
+  private static Stream<Class<?>> load(Set<String> names, Method beside) {
+    return names.stream().flatMap(name -> Bytecode.load(name, beside.getDeclaringClass()));
+  }
+
+  @Override
+  public void visitTypeInsn(int opcode, String made) {
+    if (opcode == Opcodes.NEW) {
+      constructed.add(made);
+    }
+  }
+
+  @Override
+  public void visitFieldInsn(int opcode, String owner, String name, String type) {
+    if (opcode == Opcodes.GETSTATIC || opcode == Opcodes.PUTSTATIC) {
+      usedStatically.add(owner);
+    }
+  }
+
+  @Override
+  public void visitMethodInsn(
+      int opcode, String owner, String name, String type, boolean ofInterface) {
+    if (opcode == Opcodes.INVOKESTATIC) {
+      usedStatically.add(owner);
     }
   }
 }

@@ -87,6 +87,23 @@ record CacheKey(Object original, String text, String change, @Nullable Object id
     return !change.endsWith("*");
   }
 
+  /** Returns the text from which its change is made. */
+  String spelling() {
+    String whole = spell(original);
+    return whole != null ? whole : spellPlain(id);
+  }
+
+  /** Returns how each plain value in an argument is spelt. */
+  static List<String> plainPartsOf(@Nullable Object argument) {
+    if (argument == null || isPlain(argument)) {
+      return List.of(spellPlain(argument));
+    }
+    List<?> parts = isMadeOfPlain(argument) ? partsOf(argument) : null;
+    return parts == null
+        ? List.of()
+        : parts.stream().flatMap(it -> plainPartsOf(it).stream()).toList();
+  }
+
   /** Returns the change that names each key whose first part is this column's value. */
   static String groupOf(String id) {
     return braces(id) + '*';

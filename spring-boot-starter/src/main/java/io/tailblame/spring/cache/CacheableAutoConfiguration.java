@@ -8,7 +8,6 @@ import io.micrometer.core.instrument.config.MeterFilter;
 import io.tailblame.Tailblame;
 import io.tailblame.spring.SpringTransactions;
 import io.tailblame.spring.TailblameAutoConfiguration;
-import io.tailblame.spring.TailblameProperties;
 import java.sql.SQLException;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.Advisor;
@@ -62,12 +61,12 @@ public class CacheableAutoConfiguration {
   @Bean
   @ConditionalOnProperty(PREFIX + ".change-table")
   @DependsOnDatabaseInitialization
-  AppChangeTables tailblameChangeTables(
-      TailblameProperties properties, ConfigurableListableBeanFactory beans) throws SQLException {
+  AppChangeTables tailblameChangeTables(ServedCaches caches, ConfigurableListableBeanFactory beans)
+      throws SQLException {
     require("org.springframework.jdbc.core.JdbcTemplate", "spring-boot-starter-jdbc");
     require("com.zaxxer.hikari.HikariDataSource", "HikariCP");
     require("io.tailblame.sources.support.OpenFeed", "tailblame-source-postgres or -mysql");
-    return new AppChangeTables(properties.cacheable(), new AppSources(beans));
+    return new AppChangeTables(caches.properties(), new AppSources(beans));
   }
 
   static void require(String className, String artifact) {
@@ -108,10 +107,10 @@ public class CacheableAutoConfiguration {
   @Bean(BACKENDS)
   Backends tailblameBackends(
       Tailblame cache,
-      TailblameProperties properties,
+      ServedCaches caches,
       Environment environment,
       ObjectProvider<AppChangeTables> table) {
-    return new Backends(cache, properties.cacheable(), environment, table.getIfAvailable());
+    return new Backends(cache, caches, environment, table.getIfAvailable());
   }
 
   @Bean
@@ -136,6 +135,7 @@ public class CacheableAutoConfiguration {
       ConfigurableListableBeanFactory beans,
       Environment environment,
       CacheOperationSource annotations) {
+    CacheNames.refuseUnbound(environment);
     // It is too early for the bean of the properties.
     var properties = Binder.get(environment).bindOrCreate(PREFIX, CacheableProperties.class);
     return new ServedCaches(beans, properties, annotations);

@@ -2,6 +2,7 @@ package io.tailblame.spring.cache;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.bind.DefaultValue;
 
@@ -81,5 +82,22 @@ public record CacheableProperties(
 
   OneCache of(String cache) {
     return caches.getOrDefault(cache, USUAL);
+  }
+
+  /** Returns these properties with each cache's name spelt as the app spells it. */
+  CacheableProperties spelt(Set<String> names) {
+    return new CacheableProperties(
+        enabled,
+        changeTable,
+        timeToLive,
+        leaveUnnamedCaches,
+        mysql,
+        CacheNames.respelt(caches, names));
+  }
+
+  /** Returns the name of a cache's {@code enabled} property. */
+  static String switchOf(String cache) {
+    return "%s.caches.%s.enabled"
+        .formatted(PREFIX, cache.matches("[\\w-]+") ? cache : '[' + cache + ']');
   }
 }

@@ -22,7 +22,8 @@ record CaffeineStore(ServedStore asMap, Cache<Object, Object> apps)
   static org.springframework.cache.Cache cacheOver(
       ServedStore store, org.springframework.cache.Cache plain) {
     CaffeineCache apps = (CaffeineCache) plain;
-    var ours = new CaffeineStore(store, apps.getNativeCache());
+    @SuppressWarnings("unchecked")
+    var ours = new CaffeineStore(store, (Cache<Object, Object>) store.appsStore);
     return new CaffeineCache(apps.getName(), ours, apps.isAllowNullValues()) {
       /** Spring would pass the value off as a load, though its age is unknown. */
       @Override

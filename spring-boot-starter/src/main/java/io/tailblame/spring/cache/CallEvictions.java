@@ -32,6 +32,17 @@ final class CallEvictions {
   /** Whether a write may have committed while an eviction was in doubt. */
   private boolean mayHaveWritten;
 
+  private boolean mayHaveRolledBack;
+
+  /** Says that a transaction in this call may have ended without its write. */
+  void noteRollback() {
+    mayHaveRolledBack = true;
+  }
+
+  boolean mayHaveRolledBack() {
+    return mayHaveRolledBack;
+  }
+
   /** Says that Spring's interceptor is at work in this call. It is not while the app starts. */
   void noteIntercepted() {
     isIntercepted = true;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 
 import io.tailblame.spring.SpringTransactions;
+import io.tailblame.time.Clock;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class CallScope {
     @Nullable Object run() throws Throwable;
   }
 
+  final long beganNanos = Clock.SYSTEM.nanos();
   final CallEvictions evictions = new CallEvictions();
   private final @Nullable CallScope outer = INNERMOST.get();
   private final @Nullable MethodInvocation call;
@@ -45,7 +47,9 @@ final class CallScope {
       isActualTransactionActive() || SpringTransactions.beganNanos().isPresent();
   private final List<OpenLoad> loads = new ArrayList<>();
   private final Map<OpenLoad, Runnable> unstored = new HashMap<>();
+  private final List<List<Object>> uncachedMisses = new ArrayList<>();
   private Place place = Place.OUTSIDE_INTERCEPTOR;
+  private boolean hasReadCached;
 
   private CallScope(@Nullable MethodInvocation call) {
     this.call = call;
@@ -135,6 +139,7 @@ final class CallScope {
   /** Tells each of the thread's loads that it depends on something cached. */
   static void noteRead(String source, long evidenceNanos) {
     for (CallScope scope = INNERMOST.get(); scope != null; scope = scope.outer) {
+      scope.hasReadCached = true;
       for (OpenLoad load : scope.loads) {
         load.read(source, evidenceNanos);
       }
@@ -143,6 +148,10 @@ final class CallScope {
     if (byHand != null) {
       byHand.read(source, evidenceNanos);
     }
+  }
+
+  boolean hasReadCached() {
+    return hasReadCached;
   }
 
   /** Returns whether other threads may be waiting for this one. */
@@ -161,6 +170,20 @@ final class CallScope {
     } else {
       scope.loads.add(load);
     }
+  }
+
+  /** Notes an annotation's miss in a cache that stores nothing. */
+  static void noteUncachedMiss(Object cache, Object key) {
+    CallScope scope = ofAnnotation();
+    if (scope != null) {
+      scope.uncachedMisses.add(List.of(cache, key));
+    }
+  }
+
+  /** Returns whether a {@code put} is the result of such a miss. */
+  static boolean takeUncachedMiss(Object cache, Object key) {
+    CallScope scope = ofAnnotation();
+    return scope != null && scope.uncachedMisses.remove(List.of(cache, key));
   }
 
   /** Removes and returns the load that a {@code put} completes, if there is one. */

@@ -89,6 +89,9 @@ final class EarlyEvictions implements MethodInterceptor {
       this.before = new ArrayList<>(evictions.heard());
       for (CacheOperation operation : all.stream().filter(EarlyEvictions::evicts).toList()) {
         for (TailblameCache cache : caches.backendsOf(operation)) {
+          if (operation instanceof CachePutOperation) {
+            cache.puts.expect();
+          }
           if (!(operation instanceof CacheEvictOperation evict && evict.isBeforeInvocation())) {
             after.add(new Target(operation, cache));
           } else if (!evictions.isIntercepted()) {

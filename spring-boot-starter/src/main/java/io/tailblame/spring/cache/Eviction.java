@@ -7,13 +7,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/** A change to one cache: a {@link CacheKey#change}, every key, or one of {@link Holds}. */
-record Eviction(TailblameCache cache, String change) {
+/**
+ * A change to one cache: a {@link CacheKey#change}, every key, or one of {@link Holds}.
+ *
+ * @param isHeardHere whether this instance too learns of it only from its row
+ */
+record Eviction(TailblameCache cache, String change, boolean isHeardHere) {
   /** Begins a change that may prove too wide, or needless. Such a change is never sent. */
   private static final String DOUBT = "~";
 
   /** Stands for a key that cannot be worked out yet. */
   static final String UNKNOWN = DOUBT + CacheKey.EVERY_KEY;
+
+  Eviction(TailblameCache cache, String change) {
+    this(cache, change, /* isHeardHere= */ false);
+  }
 
   /** Returns how a cache's rows in the change table begin. */
   static String prefixOf(String cacheName) {
@@ -48,6 +56,11 @@ record Eviction(TailblameCache cache, String change) {
 
   String row() {
     return prefixOf(cache.name()) + change;
+  }
+
+  /** This instance will pass over such a row, so it must drop the key itself after the write. */
+  String signedRow() {
+    return !isHeardHere && cache.puts.areMade() ? SignedRow.of(cache.puts.signer, this) : row();
   }
 
   Eviction ofWholeCache() {

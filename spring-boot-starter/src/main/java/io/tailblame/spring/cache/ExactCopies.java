@@ -21,9 +21,11 @@ final class ExactCopies {
   static final class OfRecord extends Serializer<Object> {
     private final List<Field> fields;
     private final Constructor<?> constructor;
+    private final Constants constants;
 
     OfRecord(Class<?> type) {
       fields = CacheKey.fieldsOfRecord(type);
+      constants = new Constants(type);
       try {
         constructor =
             type.getDeclaredConstructor(
@@ -35,6 +37,7 @@ final class ExactCopies {
 
     @Override
     public void write(Kryo kryo, Output out, Object record) {
+      constants.refuse(record);
       if (record instanceof Part<?> part) {
         var unused = part.isLeftOut(); // A part must know that it was read.
       }

@@ -69,7 +69,7 @@ final class Forewarning {
   /** Says that the transaction has ended. */
   void end() {
     synchronized (this) {
-      Eviction.queue(settled());
+      send(settled());
       holds.clear();
       owed.clear();
     }
@@ -82,6 +82,11 @@ final class Forewarning {
     return rows;
   }
 
+  private static void send(List<Eviction> rows) {
+    rows.forEach(Eviction::dropHere);
+    Eviction.queue(rows);
+  }
+
   private void repeatLater() {
     delayedExecutor(PAUSE_MILLIS, MILLISECONDS, Runnable::run).execute(this::repeat);
   }
@@ -92,7 +97,7 @@ final class Forewarning {
       holds.replaceAll((cache, old) -> Eviction.newHold(cache));
       List<Eviction> rows = new ArrayList<>(holds.values());
       rows.addAll(last);
-      Eviction.queue(rows);
+      send(rows);
       owed.retainAll(lasting);
       repeatLater();
     }

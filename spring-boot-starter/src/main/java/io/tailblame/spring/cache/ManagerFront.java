@@ -3,12 +3,14 @@ package io.tailblame.spring.cache;
 import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
@@ -23,8 +25,8 @@ import org.springframework.cache.support.NoOpCache;
 
 /**
  * Stands in front of the app's plain manager, as its bean, so that every way to a cache passes
- * here. The manager is never changed, and still makes each cache. If that cache is served, the
- * caller gets one of the same kind over a {@link ServedStore}. Thread-safe.
+ * here. The manager still makes each cache. If that cache is served, the caller gets one of the
+ * same kind over a {@link ServedStore}. Thread-safe.
  */
 final class ManagerFront implements MethodInterceptor {
   private static final Logger LOG = LoggerFactory.getLogger(ManagerFront.class);
@@ -68,10 +70,19 @@ final class ManagerFront implements MethodInterceptor {
     if (method.equals("getCacheNames") && caches.hasStarted()) {
       // The manager keeps a cache that was refused. A loop that clears each cache must not end
       // there.
-      return manager.getCacheNames().stream().filter(name -> !isUndeclared(name)).toList();
-    } else if (method.equals("resetCaches")) {
-      served.values().forEach(it -> it.ours().clear());
+      return Stream.concat(manager.getCacheNames().stream(), served.keySet().stream())
+          .distinct()
+          .filter(name -> !isUndeclared(name))
+          .toList();
     } else if (call.getMethod().getReturnType() == void.class) {
+      if (method.equals("resetCaches")) {
+        served.values().forEach(it -> it.ours().clear());
+        caches.copies.names().stream()
+            .filter(name -> !hasServed(name))
+            .forEach(caches::clearElsewhere);
+      } else if (method.equals("removeCache")) {
+        caches.clearElsewhere((String) requireNonNull(call.getArguments()[0]));
+      }
       served.keySet().forEach(this::getCache); // The call may have replaced or removed some.
       refuseUnlessPlain(required);
     }
@@ -87,14 +98,20 @@ final class ManagerFront implements MethodInterceptor {
       known = null;
     }
     if (known == null) {
-      if (apps == null || isNothing(apps) || !serves(name, apps)) {
+      if (apps == null || !(isNothing(apps) ? caches.isWanted(name) : serves(name, apps))) {
         return manager.getCache(name);
       }
-      ServedStore store = new ServedStore(apps, caches.copies, () -> caches.backendOf(name));
-      known = served.computeIfAbsent(name, it -> new Served(apps, PlainKinds.over(store, apps)));
+      known = served.computeIfAbsent(name, it -> new Served(apps, inPlaceOf(name, apps)));
     }
     CallScope.noteServed();
     return known.ours();
+  }
+
+  private Cache inPlaceOf(String name, Cache apps) {
+    Supplier<@Nullable TailblameCache> backend = () -> caches.backendOf(name);
+    return isNothing(apps)
+        ? new AnnouncingCache(name, backend)
+        : PlainKinds.over(new ServedStore(apps, caches.copies, backend), apps);
   }
 
   private boolean serves(String name, Cache apps) {
@@ -124,6 +141,10 @@ final class ManagerFront implements MethodInterceptor {
     return served.containsKey(name);
   }
 
+  Collection<String> appsNames() {
+    return manager.getCacheNames();
+  }
+
   /** Returns the cache that the manager itself has for a name. */
   @Nullable Cache appsCache(String name) {
     Cache given = manager.getCache(name);
@@ -134,13 +155,14 @@ final class ManagerFront implements MethodInterceptor {
   void requirePlain(Set<String> names) {
     refuseUnlessPlain(names);
     required = Set.copyOf(names);
+    names.forEach(this::getCache); // The app may change a cache that it has never used here.
   }
 
   private void refuseUnlessPlain(Set<String> names) {
     List<String> cures =
         names.stream()
             .filter(name -> !canServe(appsCache(name)))
-            .map(name -> "%n%s.caches.%s.enabled=false".formatted(PREFIX, name))
+            .map(name -> "%n%s=false".formatted(CacheableProperties.switchOf(name)))
             .toList();
     if (!cures.isEmpty()) {
       throw new IllegalStateException(
@@ -176,17 +198,22 @@ final class ManagerFront implements MethodInterceptor {
   }
 
   /** Returns how the app can evict from its own cache of this name unheard, if it can. */
-  @Nullable String wayPast(String name, ConfigurableListableBeanFactory beans) {
+  @Nullable String wayPast(String name, ConfigurableListableBeanFactory beans, HeldStores held) {
     Cache apps = appsCache(name);
     if (apps == null) {
       return null;
     }
     if (leftAlone.contains(name)) {
-      return "a bean took it before its annotations were known. Set %s.caches.%s.enabled=true"
-          .formatted(PREFIX, name);
+      return "a bean took it before its annotations were known. Set %s=true"
+          .formatted(CacheableProperties.switchOf(name));
     }
     Set<Object> ways = Collections.newSetFromMap(new IdentityHashMap<>());
-    ways.addAll(List.of(apps, apps.getNativeCache()));
+    ways.addAll(List.of(apps, PlainKinds.storeOf(apps)));
+    String field = held.fieldOf(PlainKinds.storeOf(apps));
+    if (field != null) {
+      return "the app may evict from its native cache unheard, through the field %s. Evict through the CacheManager, and remove that field"
+          .formatted(field);
+    }
     return Stream.of(beans.getSingletonNames())
         .filter(other -> !other.equals(beanName) && !beans.isCurrentlyInCreation(other))
         .filter(other -> ways.contains(cacheIn(beans.getSingleton(other), name)))

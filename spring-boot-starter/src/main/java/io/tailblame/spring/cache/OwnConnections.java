@@ -41,7 +41,7 @@ final class OwnConnections implements AutoCloseable {
   Connection any() throws SQLException {
     try {
       if (pool.getIdleConnections() > 0) {
-        return pool.getConnection(IDLE_WAIT_MILLIS);
+        return KnownSettings.take(pool.getConnection(IDLE_WAIT_MILLIS));
       }
     } catch (SQLException justTaken) {
       // The spare is for this.
@@ -49,7 +49,7 @@ final class OwnConnections implements AutoCloseable {
     try {
       return spare();
     } catch (SQLException lost) {
-      return apps.getConnection();
+      return KnownSettings.take(apps.getConnection());
     }
   }
 
@@ -66,7 +66,7 @@ final class OwnConnections implements AutoCloseable {
     Connection connection = spare.getConnection();
     try {
       connection.setNetworkTimeout(Runnable::run, SILENCE_MILLIS);
-      return connection;
+      return KnownSettings.take(connection);
     } catch (SQLException broken) {
       spare.evictConnection(connection);
       throw broken;

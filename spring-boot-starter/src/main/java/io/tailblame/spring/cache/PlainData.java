@@ -18,7 +18,6 @@ import com.esotericsoftware.kryo.util.DefaultInstantiatorStrategy;
 import com.esotericsoftware.kryo.util.Pool;
 import io.tailblame.Codec;
 import io.tailblame.data.Value;
-import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -46,9 +45,9 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.objenesis.instantiator.ObjectInstantiator;
 import org.objenesis.strategy.StdInstantiatorStrategy;
+import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.util.ClassUtils;
 
 /**
@@ -203,24 +202,33 @@ final class PlainData implements Codec<Object> {
     var everyField = new FieldSerializer.FieldSerializerConfig();
     everyField.setSerializeTransient(true);
     everyField.setIgnoreSyntheticFields(false);
-    if (requireNonNull(findMethod(type, "equals", Object.class)).getDeclaringClass()
-        != Object.class) {
-      return new FieldSerializer<>(kryo, type, everyField);
+    boolean hasEquals =
+        requireNonNull(findMethod(type, "equals", Object.class)).getDeclaringClass()
+            != Object.class;
+    if (!hasEquals && !isEntity(type)) {
+      throw new IllegalArgumentException(
+          type.getName()
+              + " has no equals, so no copy would equal it. Give it one, or make it a record");
     }
-    if (Stream.of(type.getDeclaredFields())
-        .anyMatch(it -> it.getType() == type && Modifier.isStatic(it.getModifiers()))) {
-      throw new IllegalArgumentException(type.getName() + " has constants that no copy equals");
-    }
+    Constants constants = new Constants(type);
     return new FieldSerializer<Object>(kryo, type, everyField) {
       @Override
       @SuppressWarnings("unchecked")
       public void write(Kryo writer, Output out, Object bean) {
-        if (writer.getGraphContext().put(bean, true) != null) {
+        constants.refuse(bean);
+        if (!hasEquals && writer.getGraphContext().put(bean, true) != null) {
           throw new IllegalArgumentException("it holds one " + type.getName() + " twice");
         }
         super.write(writer, out, bean);
       }
     };
+  }
+
+  /** JPA makes these anew in each session, so no app relies on their identity. */
+  private static boolean isEntity(Class<?> type) {
+    MergedAnnotations marks = MergedAnnotations.from(type);
+    return marks.isPresent("jakarta.persistence.Entity")
+        || marks.isPresent("jakarta.persistence.Embeddable");
   }
 
   /** Lazy collections, proxies and singletons are more than their fields. */

@@ -10,6 +10,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.stream.Stream;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.cache.Cache;
@@ -57,14 +58,32 @@ final class PlainKinds {
 
   static boolean isPlain(Cache cache) {
     if (cache.getClass() == ConcurrentMapCache.class) {
-      return cache.getNativeCache().getClass() == ConcurrentHashMap.class
+      return storeOf(cache).getClass() == ConcurrentHashMap.class
           && !((ConcurrentMapCache) cache).isStoreByValue();
     }
     return cache.getClass().getName().equals(CAFFEINE)
-        && cache.getNativeCache().getClass().getPackage().equals(LoadingCache.class.getPackage())
-        && !(cache.getNativeCache() instanceof LoadingCache)
+        && storeOf(cache).getClass().getPackage().equals(LoadingCache.class.getPackage())
+        && !(storeOf(cache) instanceof LoadingCache)
         && new DirectFieldAccessor(cache).getPropertyValue("asyncCache") == null
-        && !hasListener(cache.getNativeCache());
+        && !hasListener(storeOf(cache));
+  }
+
+  /**
+   * Returns the native store that the app gave a cache, even if tailblame's has taken its place.
+   */
+  static Object storeOf(Cache cache) {
+    Object store = cache.getNativeCache();
+    if (store instanceof MapStore map) {
+      return map.store.appsStore;
+    }
+    return store instanceof CaffeineStore caffeine ? caffeine.apps() : store;
+  }
+
+  @SuppressWarnings("unchecked")
+  static ConcurrentMap<Object, Object> asMap(Object store) {
+    return store instanceof com.github.benmanes.caffeine.cache.Cache<?, ?> caffeine
+        ? (ConcurrentMap<Object, Object>) caffeine.asMap()
+        : (ConcurrentMap<Object, Object>) store;
   }
 
   /** A listener may save each entry as it leaves. Caffeine has no method that tells of one. */
@@ -77,11 +96,20 @@ final class PlainKinds {
     return listeners.stream().anyMatch(it -> fields.getPropertyValue(it.getName()) != null);
   }
 
-  /** Returns a cache of the same kind as a plain one, over another store. */
+  /**
+   * Returns a cache of the same kind as a plain one, over another store. The plain one gets that
+   * store too, since the app may hold it, or its manager, from before either was a bean.
+   */
   static Cache over(ServedStore store, Cache plain) {
-    return plain instanceof ConcurrentMapCache map
-        ? new ConcurrentMapCache(map.getName(), store, map.isAllowNullValues())
-        : CaffeineStore.cacheOver(store, plain);
+    Cache ours =
+        plain instanceof ConcurrentMapCache map
+            ? new ConcurrentMapCache(map.getName(), new MapStore(store), map.isAllowNullValues())
+            : CaffeineStore.cacheOver(store, plain);
+    String field = plain instanceof ConcurrentMapCache ? "store" : "cache";
+    Field slot = requireNonNull(ReflectionUtils.findField(plain.getClass(), field));
+    ReflectionUtils.makeAccessible(slot);
+    ReflectionUtils.setField(slot, plain, ours.getNativeCache());
+    return ours;
   }
 
   /** Takes off the decorator that waits for a commit, as tailblame does anyway. */

@@ -1,6 +1,5 @@
 package io.tailblame.spring.cache;
 
-import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_MANDATORY;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_NESTED;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRED;
@@ -46,8 +45,8 @@ final class RenewalSurvey {
       String cache = caches.namesOf(each.operation()).findFirst().orElse(null);
       if (cache != null && !EarlyEvictions.evicts(each.operation()) && isAsync(each.method())) {
         throw new IllegalStateException(
-            "tailblame cannot tell how old the result of %s is, since that comes on another thread. Cache a method that returns the value, or leave the cache as it is, with no bound, by setting %s.caches.%s.enabled=false"
-                .formatted(nameOf(each.method()), PREFIX, cache));
+            "tailblame cannot tell how old the result of %s is, since that comes on another thread. Cache a method that returns the value, or leave the cache as it is, with no bound, by setting %s=false"
+                .formatted(nameOf(each.method()), CacheableProperties.switchOf(cache)));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.tailblame.spring.cache;
 
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getResource;
 
+import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -21,6 +22,8 @@ import org.springframework.jdbc.support.SQLExceptionSubclassTranslator;
 final class RowWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RowWriter.class);
   private static final int ROWS_PER_STATEMENT = 500;
+  private static final String SAVEPOINT = "SAVEPOINT tailblame";
+  private static final String RELEASE = "RELEASE " + SAVEPOINT;
   private static final String TASK = "inserting evictions in the change table";
 
   /** PostgreSQL's answer to any statement after one that failed. */
@@ -57,7 +60,7 @@ final class RowWriter {
   void checkMayInsert() throws SQLException {
     for (int triesLeft = 30; ; triesLeft--) {
       try {
-        commitApart(List.of(Eviction.prefixOf("")));
+        rehearse(List.of(Eviction.prefixOf("")));
         return;
       } catch (SQLException e) {
         if (triesLeft == 0 || !database.isLockTimeout(e)) {
@@ -67,15 +70,36 @@ final class RowWriter {
     }
   }
 
-  /** Commits the rows by themselves. The pool undoes what this sets, and rolls back a failure. */
+  /** Takes the steps of {@link #join} in a transaction of its own, with the app's options. */
+  private void rehearse(List<String> rows) throws SQLException {
+    try (Connection connection = beginApart()) {
+      Jdbc.execute(connection, SAVEPOINT);
+      insert(connection, rows);
+      Jdbc.execute(connection, RELEASE);
+      connection.commit();
+    }
+  }
+
+  /** Commits the rows by themselves. */
   void commitApart(List<String> rows) throws SQLException {
-    try (Connection connection = connections.any()) {
+    try (Connection connection = beginApart()) {
+      insert(connection, rows);
+      connection.commit();
+    }
+  }
+
+  /** The pool undoes what this sets, and rolls back a failure. */
+  private Connection beginApart() throws SQLException {
+    Connection connection = connections.any();
+    try {
       if (connection.isReadOnly()) {
         connection.setReadOnly(false);
       }
       connection.setAutoCommit(false);
-      insert(connection, rows);
-      connection.commit();
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
     }
   }
 
@@ -95,18 +119,18 @@ final class RowWriter {
         || (committed && !(holder.getConnectionHandle() instanceof SimpleConnectionHandle))) {
       return false;
     }
-    Connection connection = holder.getConnection();
     // Plain SQL, so that no driver can skip a step that must prove the transaction alive.
-    try (Statement marks = connection.createStatement()) {
+    try (Connection connection = KnownSettings.borrow(holder.getConnection());
+        Statement marks = connection.createStatement()) {
       if (connection.getAutoCommit() || !address.equals(addressOf(connection))) {
         return false;
       }
       String proofOfLife = "SELECT 1";
       try {
-        marks.execute("SAVEPOINT tailblame");
-        proofOfLife = "ROLLBACK TO SAVEPOINT tailblame";
+        marks.execute(SAVEPOINT);
+        proofOfLife = "ROLLBACK TO " + SAVEPOINT;
         insert(connection, rows);
-        marks.execute("RELEASE SAVEPOINT tailblame");
+        marks.execute(RELEASE);
         return true;
       } catch (SQLException e) {
         if (!ALREADY_ABORTED.equals(e.getSQLState()) && !connection.isClosed()) {
@@ -129,13 +153,14 @@ final class RowWriter {
   void show(UnsentFlag flag, Map<Connection, Runnable> marks) {
     ConnectionHolder holder = transactionsHolder();
     if (holder != null) {
-      Connection connection = holder.getConnection();
-      try (Statement probe = connection.createStatement()) {
+      Connection apps = holder.getConnection();
+      try (Connection connection = KnownSettings.borrow(apps);
+          Statement probe = connection.createStatement()) {
         try {
           if (!connection.getAutoCommit() && address.equals(addressOf(connection))) {
             // The mark comes first, so that whoever sees the flag will find the transaction.
-            if (!marks.containsKey(connection)) {
-              marks.put(connection, database.markTransaction(connection));
+            if (!marks.containsKey(apps)) {
+              marks.put(apps, database.markTransaction(connection));
             }
             flag.show(connection);
           }

@@ -3,7 +3,10 @@ package io.tailblame.spring.cache;
 import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
 import static org.springframework.beans.factory.annotation.BeanFactoryAnnotationUtils.isQualifierMatch;
 
+import io.tailblame.spring.cache.KnownCopies.Filler;
+import java.lang.reflect.Method;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,7 +51,7 @@ final class ServedCaches {
   final KnownCopies copies;
 
   private final ConfigurableListableBeanFactory beans;
-  private final CacheableProperties properties;
+  private final SingletonSupplier<CacheableProperties> properties;
   private final SingletonSupplier<CacheInterceptor> interceptor;
   private final Map<String, Boolean> namesDefault = new ConcurrentHashMap<>();
   private volatile @Nullable ManagerFront front;
@@ -66,15 +70,36 @@ final class ServedCaches {
       CacheableProperties properties,
       CacheOperationSource source) {
     this.beans = beans;
-    this.properties = properties;
     annotations = new AppAnnotations(beans, source);
+    this.properties =
+        SingletonSupplier.of(
+            () -> properties.caches().isEmpty() ? properties : properties.spelt(annotatedNames()));
     copies =
         new KnownCopies(
-            properties.caches().keySet(),
-            call -> filledBy(AppAnnotations.typeOf(call)),
-            () -> annotations.likelyTypes().flatMap(type -> filledBy(type).stream()).toList());
+            call -> fillersOf(AppAnnotations.typeOf(call)),
+            () -> annotations.likelyTypes().flatMap(type -> fillersOf(type).stream()).toList());
     interceptor = SingletonSupplier.of(() -> beans.getBean(CacheInterceptor.class));
     named = SingletonSupplier.of(() -> namesIn(annotations.all(/* mayMakeBeans= */ false)));
+  }
+
+  CacheableProperties properties() {
+    return properties.obtain();
+  }
+
+  /** Returns every name that an annotation has, on a bean that is made or yet to be. */
+  private Set<String> annotatedNames() {
+    Set<String> names = new HashSet<>();
+    annotations
+        .likelyTypes()
+        .forEach(
+            type -> {
+              annotations
+                  .byMethod(type)
+                  .values()
+                  .forEach(all -> all.forEach(it -> names.addAll(it.getCacheNames())));
+              names.addAll(AppAnnotations.jCacheResultsOf(type).values());
+            });
+    return names;
   }
 
   /** Returns the bean that the app gets for one of its managers. Only the default has a front. */
@@ -125,7 +150,7 @@ final class ServedCaches {
   /** Returns those of an annotation's caches that are to be served. */
   Stream<String> namesOf(CacheOperation operation) {
     return usesDefaultManager(operation)
-        ? operation.getCacheNames().stream().filter(name -> properties.of(name).enabled())
+        ? operation.getCacheNames().stream().filter(name -> properties().of(name).enabled())
         : Stream.empty();
   }
 
@@ -134,15 +159,26 @@ final class ServedCaches {
   }
 
   boolean isWanted(String name) {
-    return properties.of(name).enabled()
-        && (properties.caches().containsKey(name) || named.get().contains(name) || isCalled(name));
+    return properties().of(name).enabled()
+        && (properties().caches().containsKey(name)
+            || named.get().contains(name)
+            || isCalled(name));
   }
 
   /** Returns whether nothing says if a cache holds copies, or data that exists nowhere else. */
   boolean isUndeclared(String name) {
-    return !properties.leaveUnnamedCaches()
-        && !properties.caches().containsKey(name)
+    return !properties().leaveUnnamedCaches()
+        && !properties().caches().containsKey(name)
+        && !isTurnedOffInOtherSpelling(name)
         && !named.get().contains(name);
+  }
+
+  private boolean isTurnedOffInOtherSpelling(String name) {
+    return properties().caches().entrySet().stream()
+        .anyMatch(
+            it ->
+                !it.getValue().enabled()
+                    && CacheNames.uniform(it.getKey()).equals(CacheNames.uniform(name)));
   }
 
   /** JCache's annotations, and those of beans that are made late, show only as they are called. */
@@ -194,6 +230,15 @@ final class ServedCaches {
     return open == null ? null : open.of(name);
   }
 
+  /** Clears a cache that other instances may serve, though this one has not. */
+  void clearElsewhere(String name) {
+    TailblameCache cache =
+        copies.names().contains(name) && properties().of(name).enabled() ? backendOf(name) : null;
+    if (cache != null) {
+      cache.announce(CacheKey.EVERY_KEY);
+    }
+  }
+
   List<TailblameCache> backendsOf(CacheOperation operation) {
     return namesOf(operation).map(this::backendOf).filter(Objects::nonNull).toList();
   }
@@ -216,10 +261,14 @@ final class ServedCaches {
     List<AppAnnotations.Found> found = annotations.all(/* mayMakeBeans= */ true);
     Set<String> names = namesIn(found);
     named = () -> names;
+    if (!properties().caches().isEmpty()) {
+      CacheNames.refuseMisspelt(properties().caches(), annotatedNames(), proven.appsNames());
+    }
     proven.requireDeclared();
     copies.start(
+        properties().caches().keySet(),
         annotations.types(/* mayMakeBeans= */ true).values().stream()
-            .flatMap(type -> filledBy(type).stream())
+            .flatMap(type -> fillersOf(type).stream())
             .toList(),
         namesIn(only(CachePutOperation.class, found)));
     RenewalSurvey survey = new RenewalSurvey(beans, found, this);
@@ -238,14 +287,21 @@ final class ServedCaches {
     }
   }
 
-  /** Returns the served caches that a class's cached methods fill. */
-  private List<String> filledBy(Class<?> type) {
-    return Stream.concat(
-            annotations.operationsOf(type).stream()
-                .filter(CacheableOperation.class::isInstance)
-                .flatMap(this::namesOf),
-            AppAnnotations.jCacheResultsOf(type).stream())
-        .toList();
+  /** Returns those of a class's cached methods that fill served caches. */
+  private List<Filler> fillersOf(Class<?> type) {
+    List<Filler> fillers = new ArrayList<>();
+    BiConsumer<Method, String> add =
+        (method, cache) -> fillers.add(new Filler(cache, SourceSearch.mayHaveOne(type, method)));
+    annotations
+        .byMethod(type)
+        .forEach(
+            (method, all) ->
+                all.stream()
+                    .filter(CacheableOperation.class::isInstance)
+                    .flatMap(this::namesOf)
+                    .forEach(cache -> add.accept(method, cache)));
+    AppAnnotations.jCacheResultsOf(type).forEach(add);
+    return fillers;
   }
 
   private static List<AppAnnotations.Found> only(Class<?> type, List<AppAnnotations.Found> found) {

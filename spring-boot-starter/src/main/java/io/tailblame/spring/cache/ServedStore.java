@@ -25,29 +25,41 @@ import org.springframework.cache.Cache;
  */
 final class ServedStore extends AbstractMap<Object, Object>
     implements ConcurrentMap<Object, Object> {
-  private final Cache apps;
+  /** The native store of the app's own cache, which holds only what exists nowhere else. */
+  final Object appsStore;
+
+  private final String name;
+  private final ConcurrentMap<Object, Object> own;
   private final KnownCopies copies;
   private final Supplier<@Nullable TailblameCache> backend;
 
   /**
-   * Makes the store that takes the place of the app's cache.
+   * Makes the store that takes the place of that of the app's cache.
    *
-   * @param apps gets the evictions too, since the app may hold it
    * @param backend gives null if it is too early in the app's start. The cache is then cleared
    *     later.
    */
   ServedStore(Cache apps, KnownCopies copies, Supplier<@Nullable TailblameCache> backend) {
-    this.apps = apps;
+    this.name = apps.getName();
+    this.appsStore = PlainKinds.storeOf(apps);
+    this.own = PlainKinds.asMap(appsStore);
     this.copies = copies;
     this.backend = backend;
   }
 
+  private @Nullable Object ownValue(Object key) {
+    return copies.mayHoldOwnData(name) ? own.get(key) : null;
+  }
+
   @Override
   public @Nullable Object get(Object key) {
-    TailblameCache cache = backend.get();
-    Object value = cache == null ? null : cache.get(key);
+    Object value = ownValue(key);
+    TailblameCache cache = value == null ? backend.get() : null;
+    if (cache != null) {
+      value = cache.get(key);
+    }
     if (value == null) {
-      copies.noteLookup(apps.getName());
+      copies.noteLookup(name);
     }
     return value;
   }
@@ -59,33 +71,77 @@ final class ServedStore extends AbstractMap<Object, Object>
 
   @Override
   public @Nullable Object computeIfAbsent(Object key, Function<? super Object, ?> loader) {
-    copies.noteLookup(apps.getName());
+    copies.noteLookup(name);
+    Object value = ownValue(key);
+    if (value != null) {
+      return value;
+    }
     TailblameCache cache = backend.get();
     return cache == null ? loader.apply(key) : cache.get(key, () -> loader.apply(key));
   }
 
   @Override
   public @Nullable Object put(Object key, Object value) {
-    requireCopies(key);
+    requireKnown(key);
     TailblameCache cache = backend.get();
-    return cache != null && cache.completeLoad(key, value) ? null : remove(key);
+    if (cache != null && cache.completeLoad(key, value)) {
+      return null;
+    }
+    if (copies.mayHoldOwnData(name)) {
+      return changeOwn(key, () -> own.put(key, value));
+    }
+    if (cache != null) {
+      cache.put(key, value);
+    }
+    return null;
+  }
+
+  /** Changes a value that exists nowhere else, and evicts its key on other instances. */
+  private <T extends @Nullable Object> T changeOwn(Object key, Supplier<T> change) {
+    TailblameCache cache = backend.get();
+    if (cache == null) {
+      return change.get();
+    }
+    CacheKey spelt = CacheKey.of(key);
+    cache.puts.expect();
+    cache.puts.noteKept(own, spelt);
+    T result = change.get();
+    cache.announce(spelt.change());
+    return result;
+  }
+
+  /** Returns whether a key's value is in the app's own cache, or would go there. */
+  private boolean isOwn(Object key) {
+    requireKnown(key);
+    return copies.mayHoldOwnData(name);
   }
 
   @Override
   public @Nullable Object putIfAbsent(Object key, Object value) {
     Object present = get(key);
-    return present != null ? present : put(key, value);
+    if (present != null) {
+      return present;
+    }
+    return isOwn(key) ? changeOwn(key, () -> own.putIfAbsent(key, value)) : put(key, value);
   }
 
   /**
-   * This and the next methods evict whatever the value is, since other instances have their own.
+   * This and the next methods evict a copy whatever its value is, since other instances have their
+   * own.
    */
   @Override
   public @Nullable Object compute(
       Object key, BiFunction<? super Object, ? super @Nullable Object, ?> change) {
-    Object value = change.apply(key, get(key));
+    Object present = get(key);
+    if (copies.mayHoldOwnData(name) && isOwn(key)) {
+      Object loaded = own.containsKey(key) ? null : present;
+      return changeOwn(
+          key,
+          () -> own.compute(key, (same, old) -> change.apply(key, old != null ? old : loaded)));
+    }
+    Object value = change.apply(key, present);
     if (value != null) {
-      requireCopies(key);
+      requireKnown(key);
     }
     remove(key);
     return value;
@@ -98,44 +154,72 @@ final class ServedStore extends AbstractMap<Object, Object>
   }
 
   @Override
+  public @Nullable Object merge(
+      Object key, Object value, BiFunction<? super Object, ? super Object, ?> change) {
+    return compute(key, (same, old) -> old == null ? value : change.apply(old, value));
+  }
+
+  @Override
   public @Nullable Object replace(Object key, Object value) {
-    requireCopies(key);
-    return remove(key);
+    return isOwn(key) ? changeOwn(key, () -> own.replace(key, value)) : remove(key);
   }
 
   @Override
   public boolean replace(Object key, Object expected, Object value) {
-    requireCopies(key);
-    return remove(key, expected);
+    return (isOwn(key) && own.containsKey(key))
+        ? changeOwn(key, () -> own.replace(key, expected, value))
+        : replaceCopy(key, value);
+  }
+
+  private boolean replaceCopy(Object key, Object value) {
+    remove(key);
+    if (copies.mayHoldOwnData(name)) {
+      put(key, value);
+    }
+    return true;
   }
 
   @Override
   public boolean remove(Object key, Object expected) {
-    remove(key);
-    return true;
+    boolean removed = !copies.mayHoldOwnData(name) || own.remove(key, expected);
+    if (removed || !own.containsKey(key)) {
+      remove(key);
+    }
+    return removed;
   }
 
   @Override
   public @Nullable Object remove(Object key) {
     announce(CacheKey.of(key).change());
-    apps.evict(key);
-    return null;
+    Object old = own.remove(key);
+    return copies.mayHoldOwnData(name) ? old : null;
   }
 
   @Override
   public void clear() {
     announce(CacheKey.EVERY_KEY);
-    apps.clear();
+    own.clear();
   }
 
   /** A put that is refused may still follow a write, so it evicts. */
-  private void requireCopies(Object key) {
+  private void requireKnown(Object key) {
     try {
-      copies.requireForPut(apps.getName());
+      copies.requireForPut(name);
     } catch (IllegalStateException refused) {
       remove(key);
       throw refused;
     }
+  }
+
+  /** Takes the app's going through the keys for an eviction of them all. */
+  void list() {
+    TailblameCache cache = backend.get();
+    if (cache != null) {
+      cache.explain(
+          "is cleared on every instance when the app goes through its keys",
+          "they cannot be listed, and may be wanted for an eviction. Call evict");
+    }
+    clear();
   }
 
   private void announce(String change) {
@@ -173,13 +257,7 @@ final class ServedStore extends AbstractMap<Object, Object>
 
     @Override
     public Iterator<T> iterator() {
-      TailblameCache cache = backend.get();
-      if (cache != null) {
-        cache.explain(
-            "is cleared on every instance when the app goes through its keys",
-            "they cannot be listed, and may be wanted for an eviction. Call evict");
-      }
-      ServedStore.this.clear();
+      list();
       return Collections.emptyIterator();
     }
 
@@ -204,6 +282,6 @@ final class ServedStore extends AbstractMap<Object, Object>
 
   @Override
   public String toString() {
-    return "tailblame's cache " + apps.getName();
+    return "tailblame's cache " + name;
   }
 }

@@ -1,6 +1,5 @@
 package io.tailblame.spring.cache;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getResourceMap;
@@ -31,8 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One of Spring's caches, as a backend. Thread-safe.
  *
- * <p>Only a value that follows its own miss is stored, since only then is its age known. Any other
- * {@code put} is a write, and evicts.
+ * <p>A value that follows its own miss is a load, and is as old as that miss. Any other {@code put}
+ * is a write: it evicts its key everywhere, and is then stored here as one of the {@link Puts}.
  */
 final class TailblameCache {
   private static final Logger LOG = LoggerFactory.getLogger(TailblameCache.class);
@@ -51,9 +50,17 @@ final class TailblameCache {
    */
   private static final long LEAST_SPAN_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * A put that is stored so soon after its write began can be dated now, with what a hit has to
+   * spare.
+   */
+  private static final long QUICK_WRITE_NANOS = MILLISECONDS.toNanos(250);
+
   /** What a lookup comes to: a value, or else the load that the caller must now make. */
   private record Found(@Nullable Object value, @Nullable OpenLoad load) {}
 
+  final Puts puts;
+  private final KeySpelling spelling;
   private final String name;
   private final long boundNanos;
   private final AsideCache entries;
@@ -72,11 +79,15 @@ final class TailblameCache {
       String name,
       Duration bound,
       AsideCache entries,
+      Puts puts,
+      KeySpelling spelling,
       Function<Consumer<String>, EntryCodec> codec,
       @Nullable AppChangeTables changeTables) {
     this.name = name;
     this.boundNanos = bound.toNanos();
     this.entries = entries;
+    this.puts = puts;
+    this.spelling = spelling;
     this.changeTables = changeTables;
     this.codec =
         codec.apply(why -> explain("keeps some values on the heap, outside its capacity", why));
@@ -104,6 +115,7 @@ final class TailblameCache {
   }
 
   void drop(String change) {
+    puts.noteDrop(change);
     entries.drop(change);
   }
 
@@ -152,6 +164,7 @@ final class TailblameCache {
     for (boolean patient = !mustLoad;
         value == null;
         patient = sync && uselessLoads < MAX_USELESS_LOADS) {
+      checkSpelling(key);
       OpenLoad load = new OpenLoad(this, key, lookup, snapshotNanos(lookup));
       if (UncommittedReads.arePossible()) {
         load.read(OpenLoad.UNCOMMITTED, OpenLoad.UNDATED);
@@ -187,6 +200,17 @@ final class TailblameCache {
     }
     lookup.close();
     return new Found(value, null);
+  }
+
+  private void checkSpelling(CacheKey key) {
+    CallScope scope = CallScope.ofAnnotation();
+    if (scope != null && changeTables != null && spelling.findsDoubt(scope.call(), key)) {
+      explain(
+          "is cleared by each of another instance's evictions",
+          "a key of %s may be a hash or a set, which other instances spell differently. Make it of the arguments themselves"
+              .formatted(scope.call().getMethod().getName()));
+      drop(CacheKey.EVERY_KEY);
+    }
   }
 
   /** Waits past the limit if the load's value will be fresh enough, and it needs no row's lock. */
@@ -241,34 +265,79 @@ final class TailblameCache {
         : null;
   }
 
-  /** Returns false if the value follows no miss, so that it must be taken for a write. */
+  /** Returns false unless the value is that of a cached method which has just missed. */
   boolean completeLoad(Object key, Object value) {
-    OpenLoad load = CallScope.take(open -> open.isFor(this, key));
-    if (load == null) {
-      return false;
+    OpenLoad load =
+        CallScope.ofAnnotation() == null ? null : CallScope.take(open -> open.isFor(this, key));
+    if (load != null) {
+      finish(load, value);
     }
-    if (spanNanos > 0 && CallScope.ofAnnotation() == null) {
-      return completeAppsOwn(load, value);
+    return load != null;
+  }
+
+  /** Takes any other put, in a cache that has a source. */
+  void put(Object original, Object value) {
+    CallScope scope = CallScope.ofAnnotation();
+    OpenLoad miss = scope == null ? CallScope.take(open -> open.isFor(this, original)) : null;
+    if (miss != null && !(isActualTransactionActive() && !isCurrentTransactionReadOnly())) {
+      putAfterMiss(miss, value);
+      return;
     }
-    finish(load, value);
-    return true;
+    CacheKey key = codec.keyOf(original);
+    checkSpelling(key);
+    puts.expect();
+    announce(key.change());
+    long beganNanos;
+    try (AsideLookup lookup = entries.open(key.text())) {
+      if (lookup.mayLackAPart() || (scope != null && scope.evictions.mayHaveRolledBack())) {
+        return;
+      }
+      beganNanos = writeBeganNanos(lookup, scope);
+    }
+    boolean lasts = scope != null && !scope.hasReadCached() && spanNanos > 0 && watchedIds == null;
+    if (!lasts && boundNanos <= SECONDS.toNanos(2)) {
+      explain(
+          "keeps some puts for under 2 s, and then runs the cached method",
+          "only a transaction's @CachePut is known to be current. If the cache holds data that exists nowhere else, set %s=false"
+              .formatted(CacheableProperties.switchOf(name)));
+    }
+    TransactionEvictions.putOnceCommitted(
+        new Eviction(this, key.change()), () -> keep(key, value, beganNanos, lasts));
+  }
+
+  /** Returns when the thread began to read what a put's value may be made from. */
+  private static long writeBeganNanos(AsideLookup lookup, @Nullable CallScope scope) {
+    long nanos = scope == null ? Clock.SYSTEM.nanos() : scope.beganNanos;
+    Long pageNanos = getResourceMap().isEmpty() ? null : lookup.pageBeganNanos();
+    return Math.min(
+        SpringTransactions.beganNanos().orElse(nanos),
+        pageNanos == null ? nanos : Math.min(nanos, pageNanos));
+  }
+
+  /** Stores a put, unless another write may have overtaken it. */
+  private void keep(CacheKey key, Object value, long beganNanos, boolean lasts) {
+    long nowNanos = Clock.SYSTEM.nanos(); // The store bars it for any change from now on.
+    if ((lasts || nowNanos - beganNanos < QUICK_WRITE_NANOS)
+        && !puts.othersDroppedSince(key, beganNanos)
+        && !entries.wasNamedSince(key.text(), beganNanos)) {
+      long span = Math.max(LEAST_SPAN_NANOS, lasts ? spanNanos : 0);
+      entries.store(key.text(), codec.encode(key, value), nowNanos, span);
+    }
   }
 
   /**
    * The app's own put may be a write, though it follows a miss. So its value is never renewed, and
-   * other instances are told of it. If another value has got in first, it must evict.
+   * all instances are told of it. If another value has got in first, it must evict.
    */
-  private boolean completeAppsOwn(OpenLoad load, Object value) {
-    if (isActualTransactionActive() && !isCurrentTransactionReadOnly()) {
-      return false;
-    }
+  private void putAfterMiss(OpenLoad load, Object value) {
     store(load, value, LEAST_SPAN_NANOS);
     FreshEntry kept = load.lookup.read();
     if (kept == null || !Arrays.equals(kept.value().bytes(), load.result())) {
-      return false;
+      announce(load.key.change());
+    } else if (changeTables != null) {
+      changeTables.insertLater(
+          List.of(new Eviction(this, load.key.change(), /* isHeardHere= */ true)));
     }
-    requireNonNull(changeTables).insertLater(List.of(new Eviction(this, load.key.change())));
-    return true;
   }
 
   /** Ends a load, and stores its value once the call's own transaction has committed. */
@@ -336,6 +405,7 @@ final class TailblameCache {
 
   void announce(String change) {
     Eviction eviction = new Eviction(this, change);
+    TransactionEvictions.forgetPuts(eviction);
     CallScope scope = CallScope.ofAnnotation();
     if (scope != null && !scope.evictions.hear(eviction)) {
       eviction.dropHere();

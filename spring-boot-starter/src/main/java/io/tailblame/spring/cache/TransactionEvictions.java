@@ -1,6 +1,7 @@
 package io.tailblame.spring.cache;
 
 import static io.tailblame.spring.cache.Eviction.queue;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.getResourceMap;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isCurrentTransactionReadOnly;
@@ -10,12 +11,17 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.springframework.expression.Expression;
+import org.springframework.expression.spel.standard.SpelExpressionParser;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.support.ResourceHolderSupport;
 import org.springframework.transaction.support.TransactionSynchronization;
 
 /**
@@ -45,9 +51,12 @@ final class TransactionEvictions implements TransactionSynchronization {
         }
       };
 
+  private static final Expression JPA_IS_ACTIVE =
+      new SpelExpressionParser().parseExpression("entityManager.transaction.active");
+
   private enum Phase {
     OPEN,
-    /** JPA flushes during the commit, and its callbacks may evict. */
+    /** JPA's callbacks may evict now, before the database has committed or after. */
     COMMITTING,
     COMMITTED
   }
@@ -57,6 +66,13 @@ final class TransactionEvictions implements TransactionSynchronization {
   private final Set<Eviction> evenAtRollback = new LinkedHashSet<>();
   private final Set<Eviction> unsent = new LinkedHashSet<>();
   private final List<Eviction> last = new ArrayList<>();
+
+  /** Those that came during the commit. Their rows may be in a transaction that nobody commits. */
+  private final Set<Eviction> late = new LinkedHashSet<>();
+
+  /** What stores each put, once its write is known to have committed. */
+  private final Map<Eviction, Runnable> puts = new LinkedHashMap<>();
+
   private final Forewarning forewarning = new Forewarning();
   private Phase phase = Phase.OPEN;
   private boolean hasListener;
@@ -71,6 +87,26 @@ final class TransactionEvictions implements TransactionSynchronization {
       // A hook that runs after a commit can still write on its connection, which commits later.
       var unused = insert(List.of(eviction), Phase.COMMITTED);
       queue(List.of(eviction));
+    }
+  }
+
+  /** Stores a put now, or else if the thread's transaction commits. */
+  static void putOnceCommitted(Eviction ofKey, Runnable store) {
+    TransactionEvictions transaction = hook();
+    if (transaction == null) {
+      store.run();
+    } else if (transaction.phase == Phase.OPEN) {
+      transaction.puts.put(ofKey, store);
+    }
+  }
+
+  /** Forgets those of the transaction's puts that an eviction covers. */
+  static void forgetPuts(Eviction eviction) {
+    TransactionEvictions transaction = current();
+    if (transaction != null && eviction.change().equals(CacheKey.EVERY_KEY)) {
+      transaction.puts.keySet().removeIf(put -> put.cache().equals(eviction.cache()));
+    } else if (transaction != null) {
+      transaction.puts.remove(eviction);
     }
   }
 
@@ -125,7 +161,29 @@ final class TransactionEvictions implements TransactionSynchronization {
     }
     unsent.add(eviction);
     if (phase == Phase.COMMITTING) {
-      carry(List.of(eviction));
+      late.add(eviction);
+      if (!hasJpaCommitted()) {
+        carry(List.of(eviction));
+      }
+    }
+  }
+
+  /** A statement would then begin a transaction, on a connection that the session may keep. */
+  private static boolean hasJpaCommitted() {
+    return getResourceMap().values().stream()
+        .filter(
+            it -> it.getClass().getName().equals("org.springframework.orm.jpa.EntityManagerHolder"))
+        .anyMatch(it -> Boolean.FALSE.equals(isActive(it)));
+  }
+
+  /** The app may lack JPA's classes. */
+  private static @Nullable Object isActive(Object session) {
+    try {
+      return ((ResourceHolderSupport) session).isSynchronizedWithTransaction()
+          ? JPA_IS_ACTIVE.getValue(session)
+          : null;
+    } catch (RuntimeException underJta) {
+      return null;
     }
   }
 
@@ -196,6 +254,12 @@ final class TransactionEvictions implements TransactionSynchronization {
   public void afterCommit() {
     CallScope.openCalls().forEach(call -> call.noteCommitOf(all));
     all.forEach(Eviction::dropHere);
+    if (unsent.stream().anyMatch(it -> it.cache().changeTables() != null)) {
+      doubtPuts(); // PostgreSQL refuses the rows, and yet takes the commit, of a failed
+      // transaction.
+    }
+    unsent.addAll(late);
+    late.clear();
     queue(unsent);
     if (hasListener) { // Otherwise Spring may only have joined it, and the real commit is to come.
       phase = Phase.COMMITTED;
@@ -209,11 +273,26 @@ final class TransactionEvictions implements TransactionSynchronization {
     forewarning.end();
     Set<Eviction> owed = status == STATUS_ROLLED_BACK ? evenAtRollback : all;
     owed.forEach(Eviction::dropHere);
+    unsent.addAll(late);
     // A hold that was inserted has shared the write's fate, whatever that was.
     queue(
         owed.stream()
             .filter(it -> unsent.contains(it) || (status != STATUS_COMMITTED && !it.isHold()))
             .toList());
     queue(last);
+    if (status != STATUS_COMMITTED) {
+      doubtPuts();
+    }
+    puts.values().forEach(Runnable::run);
+  }
+
+  @Override
+  public void savepointRollback(Object savepoint) {
+    doubtPuts();
+  }
+
+  private void doubtPuts() {
+    puts.clear();
+    CallScope.openCalls().forEach(CallEvictions::noteRollback);
   }
 }

@@ -23,14 +23,14 @@ final class WatchedIds {
   /** Returns the test of whether an id is spelt as each of these tables' columns can print. */
   static Predicate<Object> of(Connection connection, Map<String, String> watch)
       throws SQLException {
-    // MySQL's triggers quote every name, so a name there may be a reserved word.
-    String quote = connection.getMetaData().getIdentifierQuoteString().replace("\"", "");
-    Predicate<Object> named = id -> true;
+    boolean isMysql = !quoteOf(connection).isEmpty();
+    // Most of MySQL's collations, the binary ones too, find a row whatever spaces follow its id.
+    Predicate<Object> named = id -> !isMysql || !CacheKey.spellPlain(id).endsWith(" ");
     for (Map.Entry<String, String> table : watch.entrySet()) {
       String column = table.getValue().strip().replaceFirst("^exact +", "");
       if (!column.equals("*")) {
-        String name = table.getKey().replaceFirst("^\\w+$", quote + "$0" + quote);
-        if (!quote.isEmpty() && isPadded(connection, name, column)) {
+        String name = quoted(connection, table.getKey());
+        if (isMysql && isPadded(connection, name, column)) {
           return id -> false;
         }
         String query = "SELECT t.%s FROM %s t LIMIT 0".formatted(column, name);
@@ -41,6 +41,16 @@ final class WatchedIds {
       }
     }
     return named;
+  }
+
+  /** MySQL's triggers quote every name, so a name there may be a reserved word. */
+  static String quoted(Connection connection, String table) throws SQLException {
+    String quote = quoteOf(connection);
+    return table.replaceFirst("^\\w+$", quote + "$0" + quote);
+  }
+
+  private static String quoteOf(Connection connection) throws SQLException {
+    return connection.getMetaData().getIdentifierQuoteString().replace("\"", "");
   }
 
   /** JDBC does not show MySQL's {@code ZEROFILL}. */

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each cache that has {@code watch} a feed of the writes to its tables. Thread-safe. */
@@ -21,15 +20,18 @@ final class Watches implements AutoCloseable {
   final Namesakes namesakes;
 
   private final CacheableProperties properties;
-  private final DataSource apps;
+  private final AppSources apps;
   private final AppDatabase database;
   private final AppFeeds opener;
   private final Map<String, OpenFeed> feeds = new ConcurrentHashMap<>();
   private final Map<String, Predicate<Object>> ids = new ConcurrentHashMap<>();
 
+  /** Why, for each cache whose tables may also be behind another {@code DataSource}. */
+  private final Map<String, String> copied = new ConcurrentHashMap<>();
+
   Watches(
       CacheableProperties properties,
-      DataSource apps,
+      AppSources apps,
       AppDatabase database,
       OwnConnections connections,
       AppFeeds opener) {
@@ -37,7 +39,7 @@ final class Watches implements AutoCloseable {
     this.apps = apps;
     this.database = database;
     this.opener = opener;
-    namesakes = new Namesakes(connections);
+    namesakes = new Namesakes(database, connections);
   }
 
   boolean has(String cache) {
@@ -53,16 +55,29 @@ final class Watches implements AutoCloseable {
     for (Watch watch : describe()) {
       String cache = watch.cache();
       feeds.put(cache, open(watch));
-      try (Connection connection = apps.getConnection()) {
+      try (Connection connection = KnownSettings.take(apps.primary.getConnection())) {
         ids.put(cache, WatchedIds.of(connection, properties.of(cache).watch()));
         for (String table : properties.of(cache).watch().keySet()) {
-          if (database.followsSearchPath(connection, table)) {
+          if (database.dependsOnSession(connection, table)) {
             namesakes.add(connection, cache, table, database.resolve(connection, table));
           }
         }
       }
+      String other = apps.otherSourceOf(properties.of(cache).watch().keySet());
+      if (other != null) {
+        copied.put(
+            cache,
+            "the DataSource %s may have its tables too, as a replica does, and only the primary's are watched"
+                .formatted(other));
+      }
     }
     namesakes.follow(onNamesake);
+  }
+
+  /** Returns why a cache's methods may read another table than the one that it watches, if so. */
+  @Nullable String doubtOf(String cache) {
+    String ambiguous = namesakes.ambiguousNameOf(cache);
+    return ambiguous != null ? database.adviceOnNamesake(ambiguous) : copied.get(cache);
   }
 
   private OpenFeed open(Watch watch) throws SQLException {
@@ -82,7 +97,7 @@ final class Watches implements AutoCloseable {
       for (Map.Entry<String, String> watch : properties.of(cache).watch().entrySet()) {
         // The column names a group. On MySQL the word "exact" may come before it.
         String key = watch.getValue().strip().replaceFirst("^(exact )?([^*].*)", "$1{\\$$2}*");
-        try (Connection connection = apps.getConnection()) {
+        try (Connection connection = KnownSettings.take(apps.primary.getConnection())) {
           keys.put(database.resolve(connection, watch.getKey()), key);
         }
       }

@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -10,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,9 +50,10 @@ class AppMysqlTest {
                 ScratchMysql.USER,
                 "spring.datasource.hikari.maximum-pool-size=1",
                 "tailblame.cacheable.caches.watched.watch.sales=id")) {
+          long atStart = shop.carriedCount();
           shop.sales().write(1, () -> {});
 
-          assertThat(shop.carriedCount()).isOne();
+          assertThat(shop.carriedCount() - atStart).isOne();
         }
       }
     }
@@ -105,5 +108,30 @@ class AppMysqlTest {
 
   private static int countSales(Shop shop) {
     return shop.jdbc().queryForObject("SELECT count(*) FROM sales", Integer.class);
+  }
+
+  @Test
+  void aWatchRenewsNothingThatAWriteMayFailToName() {
+    try (ScratchMysql mariaDb =
+        new ScratchMysql(ScratchMysql.Flavour.MARIADB, "--binlog-format=ROW")) {
+      mariaDb.sql("CREATE TABLE coupons (code varchar(20) COLLATE utf8mb4_bin PRIMARY KEY)");
+      try (Shop shop =
+          Shop.start(
+              mariaDb.url(),
+              ScratchMysql.USER,
+              "tailblame.cacheable.caches.sales.watch.coupons=code")) {
+        shop.awaitRenewals();
+        Supplier<List<UUID>> lookups = () -> List.of(shop.find("HALF "), shop.find("FREE"));
+        List<UUID> before = lookups.get();
+
+        mariaDb.sql("INSERT INTO coupons VALUES ('HALF'), ('FREE ')");
+        letTheBoundPass();
+        assertThat(lookups.get()).doesNotContainAnyElementsOf(before);
+
+        mariaDb.sql("CREATE DATABASE tenant; CREATE TABLE tenant.coupons (code text)");
+        Watches watches = shop.context().getBean(AppChangeTables.class).watches;
+        eventually().until(() -> watches.doubtOf("sales") != null);
+      }
+    }
   }
 }

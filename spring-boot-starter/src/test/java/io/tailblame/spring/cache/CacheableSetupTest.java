@@ -13,6 +13,7 @@ import io.tailblame.engine.Inspector;
 import io.tailblame.spring.TailblameAutoConfiguration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentMap;
@@ -194,7 +195,9 @@ class CacheableSetupTest {
             context -> {
               codesOf(context).put("ann", "1234");
 
-              assertThat(codesOf(context).get("ann") == null).isEqualTo(holdsCopies);
+              assertThat(codesOf(context).get("ann", String.class)).isEqualTo("1234");
+              assertThat(codesOf(context).getNativeCache() instanceof MapStore)
+                  .isEqualTo(holdsCopies);
             });
   }
 
@@ -232,7 +235,7 @@ class CacheableSetupTest {
               codesOf(context).put("ann", "old");
 
               assertThat(context.getBeanFactory().containsSingleton("lookups")).isFalse();
-              assertThat(codesOf(context).get("ann")).isNull();
+              assertThat(codesOf(context).get("ann", String.class)).isEqualTo("old");
             });
   }
 
@@ -248,7 +251,7 @@ class CacheableSetupTest {
               context.getBean("lookups");
               codesOf(context).put("ann", "old");
 
-              assertThat(codesOf(context).get("ann")).isNull();
+              assertThat(codesOf(context).get("ann", String.class)).isEqualTo("old");
             });
   }
 
@@ -319,7 +322,7 @@ class CacheableSetupTest {
             context -> {
               context.getBean(StandardCodes.class).issue("ann", "1");
 
-              assertThat(context.getBean(StandardLookups.class).find("ann")).isEqualTo("1234");
+              assertThat(context.getBean(StandardLookups.class).find("ann")).isEqualTo("1");
             });
   }
 
@@ -334,6 +337,28 @@ class CacheableSetupTest {
     }
   }
 
+  @SuppressWarnings("try")
+  private static Object findInPage(Shop shop, int id, Callable<Object> load) {
+    try (Page page = shop.context().getBean(Tailblame.class).openPage();
+        Page.Binding binding = page.bind()) {
+      return shop.sales().find(id, load);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing ties text that an earlier page took from a part to that part",
+      withExceptions = AssertionError.class)
+  void aValueIsNotStoredIfAnEarlierPageReadAPartForIt() {
+    withAPartLeftOut(
+        (shop, tip) -> {
+          String text = supplyAsync(() -> tip.value().orElse("thin")).join();
+          var unused = findInPage(shop, 1, () -> text);
+
+          assertThat(findInPage(shop, 1, () -> "whole")).isEqualTo("whole");
+        });
+  }
+
   record Tipped(List<Part<String>> tips) {}
 
   @Test
@@ -341,9 +366,9 @@ class CacheableSetupTest {
   void aValueIsNotStoredIfItIsMadeFromAPartThatAnotherPageLeftOut() {
     withAPartLeftOut(
         (shop, tip) -> {
-          var unused = shop.sales().find(1, () -> tip.value().orElse("thin"));
-          unused = shop.sales().find(2, () -> tip.isNotFound() ? "absent" : "thin");
-          var unusedTipped = shop.sales().find(3, () -> new Tipped(List.of(tip)));
+          var unused = findInPage(shop, 1, () -> tip.value().orElse("thin"));
+          unused = findInPage(shop, 2, () -> tip.isNotFound() ? "absent" : "thin");
+          unused = findInPage(shop, 3, () -> new Tipped(List.of(tip)));
           try (Page page = shop.context().getBean(Tailblame.class).openPage();
               Page.Binding binding = page.bind()) {
             String readBefore = tip.isLeftOut() ? "thin" : "whole";
@@ -351,16 +376,13 @@ class CacheableSetupTest {
           }
 
           for (int id = 1; id <= 4; id++) {
-            assertThat(shop.sales().<Object>find(id, () -> "whole")).isEqualTo("whole");
-            assertThat(shop.sales().<Object>find(id, () -> "again")).isEqualTo("whole");
+            assertThat(findInPage(shop, id, () -> "whole")).isEqualTo("whole");
+            assertThat(findInPage(shop, id, () -> "again")).isEqualTo("whole");
           }
         });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing ties text that another thread took from a part to that part",
-      withExceptions = AssertionError.class)
   void aValueIsNotStoredIfAnotherThreadReadAnotherPagesPartForIt() {
     withAPartLeftOut(
         (shop, tip) -> {

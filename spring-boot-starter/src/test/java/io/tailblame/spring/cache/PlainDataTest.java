@@ -3,6 +3,7 @@ package io.tailblame.spring.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import jakarta.persistence.Embeddable;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.sql.Timestamp;
@@ -35,6 +36,7 @@ class PlainDataTest {
 
   record Offer(String sku, BigDecimal price, List<String> tags, Size size, Object stock) {}
 
+  @Embeddable
   static class Named {
     final String name;
 
@@ -43,6 +45,7 @@ class PlainDataTest {
     }
   }
 
+  @Embeddable
   static class Review extends Named {
     transient int stars = 5;
     Object detail = Map.of("a", Optional.of(1L));
@@ -109,6 +112,14 @@ class PlainDataTest {
     static final Discount NONE = new Discount();
   }
 
+  static class Shipping {
+    static final Shipping FREIGHT = new Shipping() {};
+  }
+
+  record Money(int cents) {
+    static final Money FREE = new Money(0);
+  }
+
   record Doubled(int amount) {
     Doubled {
       amount *= 2;
@@ -123,6 +134,9 @@ class PlainDataTest {
     return Stream.of(
         List.of(twice, Map.of(twice, 1)),
         Discount.NONE,
+        List.of(Shipping.FREIGHT),
+        new Shipping(),
+        Money.FREE,
         new PageOfRows(),
         new Doubled(1),
         loop,

@@ -14,12 +14,15 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.boot.jdbc.DataSourceBuilder;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.CacheEvict;
@@ -32,6 +35,9 @@ import org.springframework.cache.support.SimpleCacheManager;
 import org.springframework.cache.transaction.TransactionAwareCacheManagerProxy;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Primary;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.transaction.annotation.Transactional;
 
 /** The usual ways to set Caffeine up, each in two instances of an app. */
@@ -134,6 +140,39 @@ class PlainManagersTest {
     }
   }
 
+  static class NativeInAField {
+    final com.github.benmanes.caffeine.cache.Cache<Object, Object> store =
+        Caffeine.newBuilder().build();
+
+    @Bean
+    CacheManager custom() {
+      return NativeBean.custom(store);
+    }
+  }
+
+  static class ReadsOnAReplica {
+    @Bean
+    static DataSource pool() {
+      return DataSourceBuilder.create().url(postgres.url()).username(ScratchPostgres.USER).build();
+    }
+
+    @Bean
+    @Primary
+    static DataSource lazy(@Qualifier("pool") DataSource pool) {
+      var proxy = new LazyConnectionDataSourceProxy(pool);
+      proxy.setReadOnlyDataSource(new DelegatingDataSource(pool));
+      return proxy;
+    }
+  }
+
+  static class ReplicaBean {
+    @Bean(defaultCandidate = false)
+    static DataSource replica() {
+      return new DriverManagerDataSource(
+          postgres.url().replace("127.0.0.1", "localhost"), ScratchPostgres.USER, "");
+    }
+  }
+
   static class InnerManagerBean {
     @Bean
     static CaffeineCacheManager inner() {
@@ -172,10 +211,16 @@ class PlainManagersTest {
         Shop inner = start(InnerManagerBean.class);
         Shop resolver = start(EvictingResolver.class);
         Shop expiring = start(ExpiryForEachEntry.class);
+        Shop field = start(NativeInAField.class);
+        Shop lazy = start(ReadsOnAReplica.class);
+        Shop replica = start(ReplicaBean.class, "tailblame.cacheable.caches.sales.watch.sales=id");
         Shop plain = start()) {
       plain.awaitRenewals();
       Supplier<List<UUID>> lookups =
-          () -> Stream.of(bean, store, inner, resolver, expiring).map(it -> it.find(1L)).toList();
+          () ->
+              Stream.of(bean, store, inner, resolver, expiring, field, lazy, replica)
+                  .map(it -> it.find(1L))
+                  .toList();
       List<UUID> before = eventually().until(lookups::get, first -> lookups.get().equals(first));
 
       letTheBoundPass();

@@ -250,7 +250,8 @@ class UnservedCachesTest {
           Shop.withNoDatabase(listed, "tailblame.cacheable.caches.codes.enabled=" + served)) {
         Cache codes = requireNonNull(shop.context().getBean(CacheManager.class).getCache("codes"));
         codes.put("login", 17);
-        assertThat(codes.get("login") == null).isEqualTo(served);
+        assertThat(codes.get("login", Integer.class)).isEqualTo(17);
+        assertThat(codes.getNativeCache() instanceof CaffeineStore).isEqualTo(served);
       }
     }
   }

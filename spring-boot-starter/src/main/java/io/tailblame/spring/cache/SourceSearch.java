@@ -1,0 +1,101 @@
+package io.tailblame.spring.cache;
+
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.springframework.asm.Handle;
+import org.springframework.asm.MethodVisitor;
+import org.springframework.asm.Opcodes;
+import org.springframework.asm.SpringAsmInfo;
+import org.springframework.asm.Type;
+import org.springframework.core.BridgeMethodResolver;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
+
+/**
+ * Proves from its code that a cached method has no source: that it reads nothing outside this
+ * process, as when it only returns null or a default, or throws. No backend's write can then
+ * outdate a value that is put in its cache, and nothing could load that value again.
+ */
+final class SourceSearch extends MethodVisitor {
+  private static final int MAX_METHODS = 32;
+
+  /** Classes whose calls end in this process. An interface may have any code behind it. */
+  private static final Pattern LOCAL =
+      Pattern.compile(
+          "java/(lang/(Object|String(Builder)?|Math|System|Boolean|Character|Integer|Long|Double|Enum|Record|\\w*(Exception|Error))"
+              + "|(math|time)/\\w+|security/SecureRandom|io/PrintStream"
+              + "|util/(Optional|Objects|Collections|UUID|Random|ArrayList|\\w*Hash(Map|Set)"
+              + "|concurrent/(ThreadLocalRandom|atomic/Atomic(Integer|Long))))"
+              + "|org/slf4j/Logger|org/apache/commons/logging/Log|kotlin/jvm/internal/Intrinsics");
+
+  private static final Pattern FACTORIES = Pattern.compile("java/util/(List|Set|Map)");
+
+  private final Class<?> bean;
+  private final Set<String> seen = new HashSet<>();
+  private boolean mayHaveOne;
+
+  private SourceSearch(Class<?> bean) {
+    super(SpringAsmInfo.ASM_VERSION);
+    this.bean = bean;
+  }
+
+  /** Returns false only if a method of this class is seen to have no source. */
+  static boolean mayHaveOne(Class<?> bean, Method declared) {
+    Method method =
+        BridgeMethodResolver.findBridgedMethod(ClassUtils.getMostSpecificMethod(declared, bean));
+    if (Modifier.isAbstract(method.getModifiers()) || Modifier.isNative(method.getModifiers())) {
+      return true;
+    }
+    SourceSearch search = new SourceSearch(bean);
+    search.follow(method.getDeclaringClass(), method.getName(), Type.getMethodDescriptor(method));
+    return search.mayHaveOne;
+  }
+
+  private void follow(Class<?> owner, String name, String type) {
+    if (!mayHaveOne
+        && seen.add(owner.getName() + '.' + name + type)
+        && (seen.size() > MAX_METHODS || !Bytecode.visit(owner, name, type, this))) {
+      mayHaveOne = true;
+    }
+  }
+
+  @Override
+  public void visitMethodInsn(
+      int opcode, String owner, String name, String type, boolean ofInterface) {
+    if (LOCAL.matcher(owner).matches()
+        || (opcode == Opcodes.INVOKESTATIC && FACTORIES.matcher(owner).matches())) {
+      return;
+    }
+    Class<?> called =
+        owner.startsWith("java") ? null : Bytecode.load(owner, bean).findAny().orElse(null);
+    boolean isBound = opcode == Opcodes.INVOKESTATIC || opcode == Opcodes.INVOKESPECIAL;
+    if (called != null && name.equals("<init>") && Throwable.class.isAssignableFrom(called)) {
+      return;
+    }
+    if (called != null && (isBound || called == bean)) {
+      follow(called, name, type);
+    } else {
+      mayHaveOne = true;
+    }
+  }
+
+  /** A field may hold what another thread has read from a backend. */
+  @Override
+  public void visitFieldInsn(int opcode, String owner, String name, String type) {
+    boolean isRead = opcode == Opcodes.GETFIELD || opcode == Opcodes.GETSTATIC;
+    mayHaveOne |=
+        isRead
+            && Bytecode.load(owner, bean)
+                .map(it -> ReflectionUtils.findField(it, name))
+                .noneMatch(field -> field != null && Modifier.isFinal(field.getModifiers()));
+  }
+
+  /** The JDK's code may call a lambda. */
+  @Override
+  public void visitInvokeDynamicInsn(String name, String type, Handle maker, Object... arguments) {
+    mayHaveOne |= !maker.getOwner().equals("java/lang/invoke/StringConcatFactory");
+  }
+}

@@ -1,0 +1,81 @@
+package io.tailblame.spring.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.jdbc.core.JdbcTemplate;
+
+class SourceSearchTest {
+  record Cart(String user, List<String> items) {}
+
+  static class Lookups {
+    private static final Logger LOG = LoggerFactory.getLogger(Lookups.class);
+    final Map<String, String> rows = Map.of();
+    final JdbcTemplate jdbc = new JdbcTemplate();
+    volatile String polled = "";
+
+    Object nothing(String user) {
+      LOG.debug("No code for {}", user);
+      return Optional.empty();
+    }
+
+    Object emptyCart(String user) {
+      return new Cart(user, new ArrayList<>());
+    }
+
+    Object refusal(String user) {
+      throw new IllegalStateException("no code for " + user);
+    }
+
+    Object ownHelper(String user) {
+      return nothing(user);
+    }
+
+    Object query(String user) {
+      return jdbc.queryForObject("SELECT 1", Integer.class);
+    }
+
+    Object helpersQuery(String user) {
+      return query(user);
+    }
+
+    Object lambdasQuery(String user) {
+      return Optional.of(user).map(this::query);
+    }
+
+    Object anyMap(String user) {
+      return rows.get(user);
+    }
+
+    Object changingField(String user) {
+      return polled;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nothing, false",
+    "emptyCart, false",
+    "refusal, false",
+    "ownHelper, false",
+    "query, true",
+    "helpersQuery, true",
+    "lambdasQuery, true",
+    "anyMap, true",
+    "changingField, true"
+  })
+  void aMethodHasNoSourceOnlyIfAllItsCodeIsSeenToReadNone(String name, boolean mayHaveOne)
+      throws NoSuchMethodException {
+    Method method = Lookups.class.getDeclaredMethod(name, String.class);
+
+    assertThat(SourceSearch.mayHaveOne(Lookups.class, method)).isEqualTo(mayHaveOne);
+  }
+}
