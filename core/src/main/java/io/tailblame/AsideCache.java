@@ -15,6 +15,7 @@ import io.tailblame.source.Changes;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class AsideCache {
   private final Backend backend;
   private final Aside entries;
   private final ChangeTimes changes = new ChangeTimes();
+  private final ChangeTimes unnamed = new ChangeTimes();
 
   private final class TimedFeed implements ChangeFeed, NonBlocking {
     private final ChangeFeed inner;
@@ -94,11 +96,7 @@ public final class AsideCache {
    */
   public void store(String text, byte[] value, long asOfNanos, long spanNanos) {
     Key key = TextKeys.toKey(text);
-    long boundNanos =
-        cache.engine().backends().stream()
-            .mapToLong(each -> each.settings().maxStalenessNanos())
-            .max()
-            .orElse(0);
+    long boundNanos = longestBoundNanos();
     long unsettledNanos = changes.lastNanos(key) + boundNanos - asOfNanos;
     boolean mayBeOld = boundNanos > Lease.USUAL_BOUND_NANOS && unsettledNanos > 0;
     entries.store(
@@ -111,6 +109,34 @@ public final class AsideCache {
   /** Returns whether the feed may have named a key at or after an instant. */
   public boolean wasNamedSince(String text, long nanos) {
     return changes.lastNanos(TextKeys.toKey(text)) >= nanos;
+  }
+
+  /** Notes a change of this server's own, which its feed will not name. */
+  public void noteUnnamed(String change) {
+    Position any = new Position(0, 0);
+    var unused =
+        unnamed.note(new Changes(any, any, List.of(TextKeys.toKey(change)), 0, false), nanos());
+  }
+
+  /**
+   * Returns how long a load may be renewed. What is loaded soon after a named change may have been
+   * built from older values, and is not renewed. This does the same for an unnamed change.
+   */
+  public long spanAfterUnnamed(String text, long asOfNanos, long spanNanos) {
+    long changedNanos = unnamed.lastNanos(TextKeys.toKey(text));
+    if (changedNanos == 0 || changedNanos + longestBoundNanos() <= asOfNanos) {
+      return spanNanos;
+    }
+    return changedNanos + Lease.USUAL_BOUND_NANOS > asOfNanos
+        ? 0
+        : Math.min(spanNanos, changedNanos + longestBoundNanos() - asOfNanos);
+  }
+
+  private long longestBoundNanos() {
+    return cache.engine().backends().stream()
+        .mapToLong(each -> each.settings().maxStalenessNanos())
+        .max()
+        .orElse(0);
   }
 
   /** Forgets a key or a wildcard on this server, and bars what was loaded before now. */
@@ -165,6 +191,13 @@ public final class AsideCache {
     public void beginLoad() {
       loadBeganNanos = nanos();
       entries.loadBegan(key);
+    }
+
+    /** Ends it in place of {@link #close}, if it was only asked about its page. */
+    public void discard() {
+      if (ownsPage) {
+        page.close();
+      }
     }
 
     /** Says that the load threw. */

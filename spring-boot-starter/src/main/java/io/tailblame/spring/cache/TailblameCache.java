@@ -116,6 +116,9 @@ final class TailblameCache {
 
   void drop(String change) {
     puts.noteDrop(change);
+    if (puts.areMade()) {
+      entries.noteUnnamed(change); // Its row will be signed, and passed over.
+    }
     entries.drop(change);
   }
 
@@ -287,12 +290,12 @@ final class TailblameCache {
     checkSpelling(key);
     puts.expect();
     announce(key.change());
-    long beganNanos;
-    try (AsideLookup lookup = entries.open(key.text())) {
-      if (lookup.mayLackAPart() || (scope != null && scope.evictions.mayHaveRolledBack())) {
-        return;
-      }
-      beganNanos = writeBeganNanos(lookup, scope);
+    AsideLookup lookup = entries.open(key.text());
+    long beganNanos = writeBeganNanos(lookup, scope);
+    boolean mayBeThin = lookup.mayLackAPart();
+    lookup.discard();
+    if (mayBeThin || (scope != null && scope.evictions.mayHaveRolledBack())) {
+      return;
     }
     boolean lasts = scope != null && !scope.hasReadCached() && spanNanos > 0 && watchedIds == null;
     if (!lasts && boundNanos <= SECONDS.toNanos(2)) {
@@ -366,7 +369,9 @@ final class TailblameCache {
           "the value may lack that part");
     } else {
       load.succeed(encoded);
-      entries.store(load.key.text(), encoded, load.asOfNanos(), span);
+      long settled = entries.spanAfterUnnamed(load.key.text(), load.asOfNanos(), span);
+      entries.store(
+          load.key.text(), encoded, load.asOfNanos(), Math.max(LEAST_SPAN_NANOS, settled));
     }
   }
 

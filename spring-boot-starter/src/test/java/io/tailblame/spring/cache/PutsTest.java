@@ -215,7 +215,19 @@ class PutsTest {
               letTheBoundPass();
             });
 
-    assertThat(List.of(read(one, 7), read(one, 8))).containsOnly("loaded");
+    assertThat(read(one, 7)).isEqualTo("loaded");
+    eventually().until(() -> read(one, 8).equals("loaded"));
+  }
+
+  @Test
+  void aLoadJustAfterAnInstancesOwnEvictionIsNotRenewedThoughItsRowIsSigned() {
+    drafts(one).save(10, "so that rows are signed", () -> {});
+    one.cache().evict(11L);
+    var unused = one.sales().find(11L, () -> "from just before a write");
+
+    letTheBoundPass();
+
+    assertThat(read(one, 11)).isEqualTo("loaded");
   }
 
   @Test
