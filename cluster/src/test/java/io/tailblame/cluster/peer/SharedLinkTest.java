@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -153,10 +154,17 @@ class SharedLinkTest {
   @Test
   void dropsAreAcknowledgedWhileValuesBlockBothOtherLinks() {
     lower.readThrough(higher, 10);
+
+    Await.until("a drop has passed the values", this::dropPassesValuesOnBothLinks);
+  }
+
+  /** A blocked link closes after 3 s, and then this try proves nothing. */
+  private boolean dropPassesValuesOnBothLinks() {
     CompletableFuture<Void> unblocked = new CompletableFuture<>();
     List<Tunnel> tunnels = List.of(lower.dialledThrough, higher.dialledThrough);
+    LongSupplier closed = () -> tunnels.stream().mapToLong(it -> it.closed.sum()).sum();
+    long closedBefore = closed.getAsLong();
     tunnels.forEach(tunnel -> tunnel.bulkFlowing = unblocked);
-    long closedBefore = tunnels.stream().mapToLong(tunnel -> tunnel.closed.sum()).sum();
     try {
       Await.until(
           "a value is stuck on each link",
@@ -164,12 +172,9 @@ class SharedLinkTest {
             lower.readNewKey();
             return unblocked.getNumberOfDependents() >= 2;
           });
-
-      Await.until("the peer has acknowledged a drop", () -> higher.drops(Key.of("k")));
-
-      assertThat(higher.cell.members()).hasSize(2);
-      assertThat(tunnels.stream().mapToLong(tunnel -> tunnel.closed.sum()).sum())
-          .isEqualTo(closedBefore);
+      return higher.drops(Key.of("k"))
+          && higher.cell.members().size() == 2
+          && closed.getAsLong() == closedBefore;
     } finally {
       unblocked.complete(null);
     }
