@@ -19,7 +19,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -171,13 +170,10 @@ abstract class Daemon implements Callable<Integer> {
       Resources resources,
       Resources roleResources) {
     Network network = resources.own(new Network(watcher.first().security(), 1));
-    AtomicBoolean stopping = new AtomicBoolean();
     CompletableFuture<Void> ready = role.ready().toCompletableFuture();
     Prometheus prometheus = resources.own(new Prometheus());
     HttpPort port =
-        resources.own(
-            new HttpPort(
-                network, address, () -> ready.isDone() && !stopping.get() && !role.stepsAside()));
+        resources.own(new HttpPort(network, address, () -> ready.isDone() && !role.stepsAside()));
     port.route(
         "/metrics",
         Prometheus.CONTENT_TYPE,
@@ -186,7 +182,7 @@ abstract class Daemon implements Callable<Integer> {
     role.route(port);
     // Readiness is withdrawn first, and health is served until the role has drained.
     resources.own(roleResources);
-    resources.own(() -> stopping.set(true));
+    resources.own(port::announceStop);
     return port.address();
   }
 

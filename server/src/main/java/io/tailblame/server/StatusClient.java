@@ -30,6 +30,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Promise;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.ConfigException;
@@ -97,7 +98,7 @@ public final class StatusClient {
   /** Posts a question to one of the machines that the address stands for, and returns the JSON. */
   String ask(Address address, InetAddress machine, String path, Object question)
       throws IOException {
-    FullHttpRequest request = request(address, HttpMethod.POST, path);
+    FullHttpRequest request = request(address, machine, HttpMethod.POST, path);
     request.content().writeCharSequence(Json.write(question), UTF_8);
     request
         .headers()
@@ -107,7 +108,8 @@ public final class StatusClient {
   }
 
   private String fetch(Address address, InetAddress machine) throws IOException {
-    return exchange(address, machine, request(address, HttpMethod.GET, "/status"), TIMEOUT_SECONDS);
+    return exchange(
+        address, machine, request(address, machine, HttpMethod.GET, "/status"), TIMEOUT_SECONDS);
   }
 
   private String exchange(Address address, InetAddress machine, HttpRequest request, int seconds)
@@ -151,9 +153,12 @@ public final class StatusClient {
             .build();
   }
 
-  private FullHttpRequest request(Address address, HttpMethod method, String path) {
+  private FullHttpRequest request(
+      Address address, InetAddress machine, HttpMethod method, String path) {
     FullHttpRequest request = new DefaultFullHttpRequest(HTTP_1_1, method, path);
-    request.headers().set(HttpHeaderNames.HOST, address.toString());
+    // With no secret, the port would take a name for a web site's.
+    String host = fleet.secret() == null ? NetUtil.toAddressString(machine) : address.host();
+    request.headers().set(HttpHeaderNames.HOST, new Address(host, address.port()).toString());
     request.headers().set(HttpPort.FLEET_HEADER, HttpPort.fleetHeaderOf(fleet.security()));
     if (fleet.secret() != null) {
       String credentials =

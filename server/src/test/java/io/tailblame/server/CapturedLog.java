@@ -6,15 +6,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 
 /** What is logged until this is closed. */
-final class CapturedLog implements AutoCloseable {
+public final class CapturedLog implements AutoCloseable {
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final PrintStream usual = System.err;
 
-  CapturedLog() {
+  public CapturedLog() {
     System.setErr(new PrintStream(bytes, true, UTF_8));
   }
 
-  String text() {
+  public String text() {
     return bytes.toString(UTF_8);
   }
 

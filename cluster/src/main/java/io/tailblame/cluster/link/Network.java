@@ -135,9 +135,13 @@ public final class Network implements AutoCloseable {
     return bind(loops, child -> security.secureAccepted(child, clientHandshakes), address, setUp);
   }
 
-  /** Listens as {@link #bind} does, for clients of pages. */
-  public Bound bindForPages(Address address, Consumer<Channel> setUp) {
-    return bind(loops, child -> security.securePages(child, clientHandshakes), address, setUp);
+  /** Listens as {@link #bind} does, for clients of pages, who may offer two versions of HTTP. */
+  public Bound bindForPages(Address address, boolean prefersHttp1, Consumer<Channel> setUp) {
+    return bind(
+        loops,
+        child -> security.securePages(child, clientHandshakes, prefersHttp1),
+        address,
+        setUp);
   }
 
   Bound bindForLinks(EventLoopGroup on, Address address, Consumer<Channel> setUp) {

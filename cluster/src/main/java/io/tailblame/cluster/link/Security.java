@@ -105,14 +105,15 @@ public final class Security {
   /** Starts an accepted connection's pipeline with TLS, if that is on. */
   void secureAccepted(Channel channel, Executor handshakes) {
     if (tls != null) {
-      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes, /* forPages= */ false));
+      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes, Tls.Use.LINKS));
     }
   }
 
   /** Does so for a client of pages, which may then agree on HTTP/2 in its handshake. */
-  void securePages(Channel channel, Executor handshakes) {
+  void securePages(Channel channel, Executor handshakes, boolean prefersHttp1) {
     if (tls != null) {
-      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes, /* forPages= */ true));
+      Tls.Use use = prefersHttp1 ? Tls.Use.PAGES_BY_HTTP_1 : Tls.Use.PAGES_BY_HTTP_2;
+      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes, use));
     }
   }
 

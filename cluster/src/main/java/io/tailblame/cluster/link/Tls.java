@@ -1,12 +1,14 @@
 package io.tailblame.cluster.link;
 
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -16,6 +18,8 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -32,15 +36,14 @@ public final class Tls {
   /** While a handshake waits its turn, Netty would keep all that the other end cares to send. */
   private static final int MAX_UNREAD_BYTES = 128 << 10;
 
-  private static final ApplicationProtocolConfig HTTP_IF_ASKED =
-      new ApplicationProtocolConfig(
-          ApplicationProtocolConfig.Protocol.ALPN,
-          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-          ApplicationProtocolNames.HTTP_2,
-          ApplicationProtocolNames.HTTP_1_1);
+  /** What a port is for, which decides the version of HTTP that a client with both is given. */
+  enum Use {
+    LINKS,
+    PAGES_BY_HTTP_2,
+    PAGES_BY_HTTP_1
+  }
 
-  private record Contexts(SslContext listening, SslContext dialling, SslContext pages) {}
+  private record Contexts(Map<Use, SslContext> listening, SslContext dialling) {}
 
   private final Supplier<Contexts> contexts;
 
@@ -79,7 +82,16 @@ public final class Tls {
             "other nodes would refuse %s (%s); give a current certificate that %s covers"
                 .formatted(certificate, refusal, trusted));
       }
-      Contexts all = new Contexts(listening, dialling, forPages(server, trustingAnyone));
+      server.sslProvider(providerForPages(server, trustingAnyone));
+      Map<Use, SslContext> byUse =
+          Map.of(
+              Use.LINKS,
+              listening,
+              Use.PAGES_BY_HTTP_2,
+              preferring(server, HTTP_2, HTTP_1_1),
+              Use.PAGES_BY_HTTP_1,
+              preferring(server, HTTP_1_1, HTTP_2));
+      Contexts all = new Contexts(byUse, dialling);
       return new Tls(() -> all);
     } catch (SSLException e) {
       throw new IllegalArgumentException("cannot use " + certificate + ": " + e.getMessage(), e);
@@ -90,20 +102,30 @@ public final class Tls {
    * Pages are nearly all the bytes, and BoringSSL encrypts several times as fast as Java does. It
    * is used if its library is there, and it can serve with this key. See journal/tls-cost.md.
    */
-  private static SslContext forPages(SslContextBuilder server, SslContext dialling)
-      throws SSLException {
-    server.applicationProtocolConfig(HTTP_IF_ASKED);
+  private static SslProvider providerForPages(SslContextBuilder server, SslContext dialling) {
     try {
       if (OpenSsl.isAvailable()) {
         SslContext fast = server.sslProvider(SslProvider.OPENSSL).build();
         if (handshakeFailure(dialling, fast, /* checksDates= */ false) == null) {
-          return fast;
+          return SslProvider.OPENSSL;
         }
       }
     } catch (SSLException refused) {
       // Java has just served with the same key.
     }
-    return server.sslProvider(SslProvider.JDK).build();
+    return SslProvider.JDK;
+  }
+
+  private static SslContext preferring(SslContextBuilder server, String... protocols)
+      throws SSLException {
+    return server
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                protocols))
+        .build();
   }
 
   private static SslContextBuilder withKey(Path certificate, Path privateKey) {
@@ -155,9 +177,8 @@ public final class Tls {
   }
 
   /** Returns a handler that leaves the arithmetic of its handshake to {@code handshakes}. */
-  SslHandler newServerHandler(Channel channel, Executor handshakes, boolean forPages) {
-    Contexts latest = contexts.get();
-    SslContext own = forPages ? latest.pages() : latest.listening();
+  SslHandler newServerHandler(Channel channel, Executor handshakes, Use use) {
+    SslContext own = Objects.requireNonNull(contexts.get().listening().get(use));
     AcceptedHandshake handshake = new AcceptedHandshake(channel, handshakes);
     SslHandler handler =
         new SslHandler(own.newEngine(channel.alloc()), handshake) {

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.server.net.Authorization;
+import io.tailblame.server.net.BrowserGuard;
 import io.tailblame.server.sidecar.Sidecar;
 import java.util.regex.Pattern;
 
@@ -19,6 +20,7 @@ final class Guard {
 
   private final Security security;
   private boolean authenticated;
+  private String userAgent = "";
 
   Guard(Sidecar sidecar) {
     security = sidecar.security();
@@ -30,6 +32,11 @@ final class Guard {
     return authenticated;
   }
 
+  /** Returns the last request's {@code User-Agent}, or nothing if it had none. */
+  String userAgent() {
+    return userAgent;
+  }
+
   void check(HttpRequest head) throws Problem {
     if (security.hasSecret()
         && !Authorization.proves(head.headers().get(HttpHeaderNames.AUTHORIZATION, ""), security)) {
@@ -38,11 +45,10 @@ final class Guard {
           "NOAUTH send the fleet's secret, as Authorization: Bearer SECRET");
     }
     authenticated = true;
-    // A web site can make its own name resolve to loopback, and its scripts could then read pages.
-    if (head.headers().contains(HttpHeaderNames.ORIGIN)) {
-      throw new Problem(
-          HttpResponseStatus.FORBIDDEN,
-          "BADREQUEST a request with an Origin header comes from a browser, and is refused");
+    userAgent = head.headers().get(HttpHeaderNames.USER_AGENT, "");
+    String fromBrowser = BrowserGuard.NO_BROWSERS.refusal(head);
+    if (fromBrowser != null) {
+      throw new Problem(HttpResponseStatus.FORBIDDEN, "BADREQUEST " + fromBrowser);
     }
     if (!head.uri().equals(PATH) && !WHOLE_URL.matcher(head.uri()).matches()) {
       throw new Problem(

@@ -18,10 +18,11 @@ import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.tailblame.server.net.HeaderLimits;
 import io.tailblame.server.sidecar.Connection;
 import io.tailblame.server.sidecar.Conversation;
-import io.tailblame.server.sidecar.Limits;
 import io.tailblame.server.sidecar.Reply;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +39,28 @@ final class Http2Conversation implements Conversation {
   /** How long a close waits for open streams. No page takes longer. */
   private static final long LAST_STREAMS_MILLIS = 1750;
 
+  /** About what the heap holds for a socket with no stream. */
+  private static final int OWN_BYTES = 8 << 10;
+
+  /** What it holds for a stream's channel and handlers. */
+  private static final int STREAM_BYTES = 2 << 10;
+
+  /**
+   * The clients that have been shown to lose no page to a {@code GOAWAY}. Node's {@code http2} and
+   * Netty send no name. Java 17's client fails every open stream, and httpx its next request.
+   */
+  private static final Pattern BEARS_GO_AWAY = Pattern.compile("|curl/.*|nghttp2/.*");
+
   private final Connection connection;
   private final Guard guard;
-  private boolean leaving;
+  private final StrangerGate gate;
+  private boolean toldToLeave;
+  private boolean endsWhenIdle;
 
   private Http2Conversation(Connection connection) {
     this.connection = connection;
     this.guard = new Guard(connection.sidecar());
+    this.gate = new StrangerGate(connection, guard);
   }
 
   /** Puts the handlers of HTTP/2 in a connection's pipeline, after a given one. */
@@ -55,9 +71,10 @@ final class Http2Conversation implements Conversation {
             .initialSettings(
                 new Http2Settings()
                     .maxConcurrentStreams(MAX_STREAMS)
-                    .maxHeaderListSize(Limits.SMALL_REQUEST_BYTES))
+                    .maxHeaderListSize(HeaderLimits.BYTES))
             .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_A_SECOND, 1)
             .encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_A_SECOND, 1)
+            .encoderEnforceMaxQueuedControlFrames(2 * MAX_STREAMS)
             .gracefulShutdownTimeoutMillis(LAST_STREAMS_MILLIS)
             .build();
     var streams =
@@ -69,21 +86,21 @@ final class Http2Conversation implements Conversation {
         };
     context
         .pipeline()
+        .addAfter(context.name(), null, conversation.new LastGoAway())
+        .addAfter(context.name(), null, new ClientFaults())
         .addAfter(context.name(), null, codec)
-        .addAfter(context.pipeline().context(codec).name(), null, new ClientFaults())
         .addAfter(
-            context.pipeline().context(codec).name(), null, new Http2MultiplexHandler(streams));
+            context.pipeline().context(codec).name(), null, new Http2MultiplexHandler(streams))
+        .addAfter(context.name(), null, conversation.gate);
     return conversation;
   }
 
   private void serve(Channel stream) {
-    stream.pipeline().addLast(new ResetOnClose());
-    if (connection.isAdmitted()) {
-      stream.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), new ClientFaults());
-      connection.serveStream(stream, own -> new HttpConversation(own, guard));
-    } else {
-      stream.close();
-    }
+    stream
+        .pipeline()
+        .addLast(
+            new ResetOnClose(), new Http2StreamFrameToHttpObjectCodec(true), new ClientFaults());
+    connection.serveStream(stream, own -> new HttpConversation(own, guard, () -> STREAM_BYTES));
   }
 
   @Override
@@ -122,7 +139,7 @@ final class Http2Conversation implements Conversation {
 
   @Override
   public int heldBytes() {
-    return 0;
+    return OWN_BYTES + gate.passedBytes();
   }
 
   @Override
@@ -140,24 +157,44 @@ final class Http2Conversation implements Conversation {
 
   @Override
   public boolean isOver() {
-    return false;
+    return endsWhenIdle && connection.isIdle();
   }
 
   /**
    * The frame names no last stream, so requests that cross it are served too. Some clients leave
-   * the reconnecting to their app, so a server with no balancer sends it only at a stop.
+   * the reconnecting to their app, so a server with no balancer sends it only at a stop. A client
+   * that may not bear the frame stays until a stop, and is then closed when it has no open stream.
    */
   @Override
   public boolean askToLeave(boolean stopping) {
+    if (!BEARS_GO_AWAY.matcher(guard.userAgent()).matches()) {
+      endsWhenIdle = stopping;
+      return stopping;
+    }
     if (!stopping && connection.sidecar().balancing().balancer() == null) {
       return false;
     }
-    if (!leaving) {
-      leaving = true;
+    if (!toldToLeave) {
+      toldToLeave = true;
       var goAway = new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR);
       connection.channel().writeAndFlush(goAway.setExtraStreamIds(Integer.MAX_VALUE));
     }
     return true;
+  }
+
+  /**
+   * Names the last stream that was served, so that a client knows what it may send again. Netty
+   * does that as it closes only if it has sent no {@code GOAWAY} before.
+   */
+  private final class LastGoAway extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+      if (toldToLeave && context.channel().isActive()) {
+        toldToLeave = false;
+        context.write(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR));
+      }
+      context.close(promise);
+    }
   }
 
   /**

@@ -1,8 +1,10 @@
 package io.tailblame.server.http;
 
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tailblame.server.sidecar.Connection;
@@ -10,6 +12,8 @@ import io.tailblame.server.sidecar.Conversation;
 import io.tailblame.server.sidecar.ProtocolException;
 import io.tailblame.server.sidecar.Reply;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,7 @@ final class HttpConversation implements Conversation {
 
   private final Connection connection;
   private final Guard guard;
+  private final IntSupplier decoderBytes;
   private final ArrayDeque<Incoming> ready = new ArrayDeque<>(2);
   private @Nullable Incoming arriving;
   private int unstartedBytes;
@@ -35,9 +40,23 @@ final class HttpConversation implements Conversation {
   /** A reply has told the client that the connection will close. */
   private boolean saidClose;
 
-  HttpConversation(Connection connection, Guard guard) {
+  /** Takes what tells how much its decoder holds. */
+  HttpConversation(Connection connection, Guard guard, IntSupplier decoderBytes) {
     this.connection = connection;
     this.guard = guard;
+    this.decoderBytes = decoderBytes;
+  }
+
+  /** Puts the handlers of HTTP/1.1 in a connection's pipeline, after a given one. */
+  static HttpConversation after(ChannelHandlerContext context, Connection connection) {
+    Guard guard = new Guard(connection.sidecar());
+    RequestDecoder decoder = new RequestDecoder();
+    context
+        .pipeline()
+        .addAfter(context.name(), null, new HttpResponseEncoder())
+        .addAfter(context.name(), null, decoder)
+        .addAfter(context.name(), null, new StrangerGate(connection, guard));
+    return new HttpConversation(connection, guard, decoder::heldBytes);
   }
 
   @Override
@@ -59,7 +78,7 @@ final class HttpConversation implements Conversation {
     boolean ended = message instanceof LastHttpContent;
     droppingBody &= !ended;
     if (request == null || !(ended || request.isRefused())) {
-      return false;
+      return owesContinue();
     }
     droppingBody = !ended;
     arriving = null;
@@ -71,7 +90,12 @@ final class HttpConversation implements Conversation {
     if (ready.isEmpty() && malformed != null) {
       throw new ProtocolException(malformed);
     }
-    return !ready.isEmpty();
+    return !ready.isEmpty() || owesContinue();
+  }
+
+  /** Leave to send a body is a reply like any other, so it follows the replies before it. */
+  private boolean owesContinue() {
+    return arriving != null && arriving.awaitsContinue;
   }
 
   @Override
@@ -85,6 +109,11 @@ final class HttpConversation implements Conversation {
 
   @Override
   public void run(Reply reply) {
+    if (ready.isEmpty()) {
+      Objects.requireNonNull(arriving).awaitsContinue = false;
+      reply.sendIn(Response.CONTINUE);
+      return;
+    }
     Incoming request = ready.remove();
     unstartedBytes -= request.heldBytes();
     Response response = new Response(!request.old, request.wantsBody, () -> closesAfter(request));
@@ -131,7 +160,7 @@ final class HttpConversation implements Conversation {
 
   @Override
   public int heldBytes() {
-    return OWN_BYTES + unstartedBytes;
+    return OWN_BYTES + unstartedBytes + decoderBytes.getAsInt();
   }
 
   @Override

@@ -5,13 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.util.ByteProcessor;
 import io.tailblame.server.sidecar.Connection;
 import io.tailblame.server.sidecar.Conversation;
-import io.tailblame.server.sidecar.Limits;
 import java.util.List;
 import java.util.function.Function;
 
@@ -23,9 +19,6 @@ public final class HttpOpening extends ByteToMessageDecoder {
   private static final String HTTP_2 = "PRI * HTTP/2";
   private static final List<String> OPENINGS =
       List.of(HTTP_2, "POST ", "GET /", "HEAD /", "PUT /", "DELETE /", "OPTIONS /", "PATCH /");
-
-  /** A connection stops reading when too much is waiting, where Netty's limit would close it. */
-  private static final int UNLIMITED_DEPTH = Integer.MAX_VALUE;
 
   private final Connection connection;
 
@@ -51,12 +44,7 @@ public final class HttpOpening extends ByteToMessageDecoder {
     if (start.equals(HTTP_2)) {
       connection.switchTo(Http2Conversation.after(context, connection));
     } else if (OPENINGS.stream().anyMatch(start::startsWith)) {
-      var limits = new HttpDecoderConfig().setMaxHeaderSize(Limits.SMALL_REQUEST_BYTES);
-      context
-          .pipeline()
-          .addAfter(context.name(), null, new HttpServerExpectContinueHandler())
-          .addAfter(context.name(), null, new HttpServerCodec(limits, UNLIMITED_DEPTH));
-      connection.switchTo(new HttpConversation(connection, new Guard(connection.sidecar())));
+      connection.switchTo(HttpConversation.after(context, connection));
     } else if (OPENINGS.stream().anyMatch(opening -> opening.startsWith(start))) {
       return;
     }

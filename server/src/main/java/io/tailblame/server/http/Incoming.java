@@ -22,6 +22,10 @@ final class Incoming {
 
   final boolean keepAlive;
   final boolean wantsBody;
+
+  /** Whether its client waits for {@code 100 Continue} before it sends the body. */
+  boolean awaitsContinue;
+
   private final @Nullable TraceParent traceParent;
   private @Nullable Problem problem;
   private @Nullable PageQuery query;
@@ -30,7 +34,7 @@ final class Incoming {
 
   Incoming(HttpRequest head, Guard guard) {
     old = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
-    keepAlive = !old && HttpUtil.isKeepAlive(head);
+    awaitsContinue = HttpUtil.is100ContinueExpected(head);
     wantsBody = !head.method().equals(HttpMethod.HEAD);
     String parent = head.headers().get("traceparent");
     traceParent = parent == null ? null : TraceParent.parse(parent);
@@ -40,6 +44,8 @@ final class Incoming {
     } catch (Problem refused) {
       problem = refused;
     }
+    // After such a refusal, what follows may be the body or the next request.
+    keepAlive = !old && HttpUtil.isKeepAlive(head) && !(awaitsContinue && problem != null);
   }
 
   /** Returns whether it can be answered with no more of its body, which is then dropped. */

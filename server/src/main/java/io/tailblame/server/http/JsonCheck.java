@@ -214,6 +214,25 @@ final class JsonCheck {
         return BAD;
       }
     }
+    severalLines |= isUnicodeLineBreak(at, first);
     return at + length;
+  }
+
+  /** U+0085, U+2028 and U+2029 may stand in a string, but some clients split lines at them. */
+  private boolean isUnicodeLineBreak(int at, int first) {
+    return first == 0xC2
+        ? peek(at + 1) == 0x85
+        : first == 0xE2 && peek(at + 1) == 0x80 && (peek(at + 2) | 1) == 0xA9;
+  }
+
+  /**
+   * Returns a JSON text that means the same, and has nothing that a client takes for a line's end.
+   */
+  static String onOneLine(String json) {
+    return json.replace('\n', ' ')
+        .replace('\r', ' ')
+        .replace("\u0085", "\\u0085")
+        .replace("\u2028", "\\u2028")
+        .replace("\u2029", "\\u2029");
   }
 }

@@ -89,24 +89,21 @@ final class PageJson extends PageWriter {
             ? KnownJson.SHARED.verdict(view, from, to)
             : JsonCheck.Verdict.NOT_JSON;
     if (verdict == JsonCheck.Verdict.NOT_JSON) {
-      byte[] value = new byte[to - from];
-      view.get(from, value);
-      writeBase64(value);
-      return;
+      writeBase64(copy(view, from, to));
+    } else if (lines && verdict == JsonCheck.Verdict.SEVERAL_LINES) {
+      String value = JsonCheck.onOneLine(new String(copy(view, from, to), UTF_8));
+      beginResult(FOUND);
+      out.write(bytes(value));
+      endResult();
+    } else {
+      out.advanceTo(putResultEnd(to));
     }
-    if (lines && verdict == JsonCheck.Verdict.SEVERAL_LINES) {
-      joinLines(view, from, to);
-    }
-    out.advanceTo(putResultEnd(to));
   }
 
-  /** JSON has line breaks only where a space would do as well. */
-  private static void joinLines(ByteBuffer view, int from, int to) {
-    for (int at = from; at < to; at++) {
-      if (view.get(at) == '\n' || view.get(at) == '\r') {
-        view.put(at, (byte) ' ');
-      }
-    }
+  private static byte[] copy(ByteBuffer view, int from, int to) {
+    byte[] value = new byte[to - from];
+    view.get(from, value);
+    return value;
   }
 
   @Override

@@ -34,6 +34,6 @@ final class Problem extends Exception {
     StringBuilder json = new StringBuilder("\"error\":\"").append(error, 0, space);
     json.append("\",\"message\":\"");
     JsonStringEncoder.getInstance().quoteAsString(error.substring(space + 1), json);
-    return json.append('"').toString();
+    return JsonCheck.onOneLine(json.append('"').toString());
   }
 }

@@ -1,6 +1,8 @@
 package io.tailblame.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -22,6 +24,17 @@ final class Response implements Envelope {
   /** No header has a client's text in it. */
   private static final HttpHeadersFactory HEADERS =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+  /** The interim reply to {@code Expect: 100-continue}, which has no bytes of its own. */
+  static final Envelope CONTINUE =
+      new Envelope() {
+        @Override
+        public void open(long lengthBytes, Consumer<Object> socket) {
+          socket.accept(
+              new DefaultFullHttpResponse(
+                  HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+        }
+      };
 
   private final boolean mayChunk;
   private final boolean hasBody;

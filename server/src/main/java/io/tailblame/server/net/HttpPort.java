@@ -12,6 +12,7 @@ import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -42,6 +43,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -67,6 +69,7 @@ public final class HttpPort implements AutoCloseable {
   private static final long LIFETIME_SECONDS = 10;
 
   private static final int MAX_REQUEST_BYTES = 8 << 20;
+  private static final int MAX_ALL_REQUESTS_BYTES = 4 * MAX_REQUEST_BYTES;
   private static final String JSON = "application/json";
 
   private record Page(String contentType, Supplier<String> body) {}
@@ -75,12 +78,16 @@ public final class HttpPort implements AutoCloseable {
   private final Map<String, Function<String, CompletionStage<String>>> actions =
       new ConcurrentHashMap<>();
   private final Queue<Channel> oldestFirst = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bodyBytes = new AtomicLong();
   private final Security security;
+  private final BrowserGuard browsers;
   private final BooleanSupplier ready;
   private final Port port;
+  private volatile boolean stopping;
 
   public HttpPort(Network network, Address address, BooleanSupplier ready) {
     this.security = network.security();
+    this.browsers = BrowserGuard.ofDashboard(security, address);
     this.ready = ready;
     this.port = new Port(network, address, this::serve);
   }
@@ -97,6 +104,14 @@ public final class HttpPort implements AutoCloseable {
    */
   public void accept(String path, Function<String, CompletionStage<String>> action) {
     actions.put(path, action);
+  }
+
+  /**
+   * Has {@code /ready} answer 404 from now on. A balancer can tell that from a fault, and lets the
+   * open connections finish.
+   */
+  public void announceStop() {
+    stopping = true;
   }
 
   public Address address() {
@@ -119,7 +134,7 @@ public final class HttpPort implements AutoCloseable {
     Future<?> timer =
         channel.eventLoop().schedule(() -> channel.close(), LIFETIME_SECONDS, TimeUnit.SECONDS);
     channel.closeFuture().addListener(done -> timer.cancel(false));
-    channel.pipeline().addLast(new HttpServerCodec(), new Exchange());
+    channel.pipeline().addLast(new HttpServerCodec(HeaderLimits.config()), new Exchange());
   }
 
   /** Returns null for a request whose body is to be read, and given to its action. */
@@ -135,10 +150,17 @@ public final class HttpPort implements AutoCloseable {
       return response(
           HttpResponseStatus.METHOD_NOT_ALLOWED, TEXT, isAction ? "use POST\n" : "use GET\n");
     }
+    if (path.equals("/ready") && stopping) {
+      return response(HttpResponseStatus.NOT_FOUND, TEXT, "stopping\n");
+    }
     if (path.equals("/health") || path.equals("/ready")) {
       return path.equals("/health") || ready.getAsBoolean()
           ? response(HttpResponseStatus.OK, TEXT, "ok\n")
-          : response(HttpResponseStatus.SERVICE_UNAVAILABLE, TEXT, "stopping\n");
+          : response(HttpResponseStatus.SERVICE_UNAVAILABLE, TEXT, "not ready\n");
+    }
+    String fromWebSite = browsers.refusal(request);
+    if (fromWebSite != null) {
+      return response(HttpResponseStatus.FORBIDDEN, TEXT, fromWebSite + "\n");
     }
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     if (security.hasSecret() && !Authorization.proves(authorization, security)) {
@@ -225,6 +247,7 @@ public final class HttpPort implements AutoCloseable {
   private final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     private boolean answered;
     private boolean readsBody;
+    private long ownBodyBytes;
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
@@ -239,10 +262,28 @@ public final class HttpPort implements AutoCloseable {
         context.pipeline().addLast(new HttpObjectAggregator(MAX_REQUEST_BYTES), new Action());
         readsBody = true;
       }
+      if (readsBody && message instanceof HttpContent part && !hasRoomFor(part)) {
+        readsBody = false;
+        context
+            .writeAndFlush(
+                response(HttpResponseStatus.SERVICE_UNAVAILABLE, TEXT, "too many large requests\n"))
+            .addListener(ChannelFutureListener.CLOSE);
+      }
       if (readsBody) {
         readsBody = !(message instanceof LastHttpContent);
         context.fireChannelRead(ReferenceCountUtil.retain(message));
       }
+    }
+
+    private boolean hasRoomFor(HttpContent part) {
+      ownBodyBytes += part.content().readableBytes();
+      return bodyBytes.addAndGet(part.content().readableBytes()) <= MAX_ALL_REQUESTS_BYTES;
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      bodyBytes.addAndGet(-ownBodyBytes);
+      context.fireChannelInactive();
     }
 
     @Override

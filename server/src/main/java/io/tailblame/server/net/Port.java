@@ -56,9 +56,10 @@ public final class Port {
     this(accept -> network.bind(address, accept), setUp);
   }
 
-  /** Does the same for clients of pages. */
-  public static Port forPages(Network network, Address address, ObjIntConsumer<Channel> setUp) {
-    return new Port(accept -> network.bindForPages(address, accept), setUp);
+  /** Does the same for clients of pages, which agree on a version of HTTP in a TLS handshake. */
+  public static Port forPages(
+      Network network, Address address, boolean prefersHttp1, ObjIntConsumer<Channel> setUp) {
+    return new Port(accept -> network.bindForPages(address, prefersHttp1, accept), setUp);
   }
 
   private Port(Function<Consumer<Channel>, Network.Bound> bind, ObjIntConsumer<Channel> setUp) {

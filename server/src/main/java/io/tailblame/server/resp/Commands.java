@@ -22,6 +22,7 @@ final class Commands {
   private final Encoder out;
   private final KeyCommands pages;
   private final Session session;
+  private boolean inTransaction;
 
   Commands(RequestReader request, Encoder out, KeyCommands pages, Session session) {
     this.request = request;
@@ -39,6 +40,8 @@ final class Commands {
     }
     if (!session.allows(name)) {
       out.error("NOAUTH Authentication required.");
+    } else if ((inTransaction || name.equals("MULTI")) && !name.equals("QUIT")) {
+      refuseTransaction(name);
     } else if (request.count() - 1 > Limits.KEYS_PER_COMMAND && !WRITES.contains(name)) {
       out.error("TOOLARGE a command takes at most " + Limits.KEYS_PER_COMMAND + " keys");
       if (name.equals("MGET") || name.equals("TB.FRESH")) {
@@ -47,6 +50,21 @@ final class Commands {
     } else {
       dispatch(name, reply);
     }
+  }
+
+  /**
+   * Runs none of its commands, and says so only at its end, as Redis does. A client that met an
+   * error any sooner could leave replies unread, and take them for those of later commands.
+   */
+  private void refuseTransaction(String name) {
+    switch (name) {
+      case "MULTI", "DISCARD" -> out.ok();
+      case "EXEC" ->
+          out.error(
+              "EXECABORT this cache runs no transaction; read with MGET, or pipeline with no MULTI");
+      default -> out.simple("QUEUED");
+    }
+    inTransaction = !name.equals("EXEC") && !name.equals("DISCARD");
   }
 
   private void dispatch(String name, Reply reply) {

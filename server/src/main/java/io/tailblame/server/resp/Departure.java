@@ -3,6 +3,7 @@ package io.tailblame.server.resp;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.cluster.link.Address;
+import io.tailblame.time.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,10 @@ final class Departure {
   private boolean ioredis;
   private boolean wantsNotifications;
   private boolean asked;
-  private boolean notified;
+
+  /** A client that is still here by then has failed to move, and may be asked again. */
+  private long movingUntilNanos = Long.MIN_VALUE;
+
   private long staysUntilNanos = Long.MIN_VALUE;
 
   Departure(@Nullable Address balancer) {
@@ -57,8 +61,12 @@ final class Departure {
    */
   long dropped(long nowNanos) {
     staysUntilNanos = nowNanos + DROP_HEARD_NANOS;
-    asked &= notified;
-    return notified ? DROP_HEARD_NANOS : 0;
+    asked = false;
+    return isMoving(nowNanos) ? DROP_HEARD_NANOS : 0;
+  }
+
+  private boolean isMoving(long nowNanos) {
+    return nowNanos < movingUntilNanos;
   }
 
   boolean hasJustDropped(long nowNanos) {
@@ -76,9 +84,13 @@ final class Departure {
   }
 
   /** Writes the notification, if one is due. Call it only between replies. */
-  void notifyIfDue(Encoder out) {
-    if (asked && !notified && wantsNotifications && out.protocol() == 3) {
-      notified = true;
+  void notifyIfDue(Encoder out, Clock clock) {
+    if (!asked || !wantsNotifications || out.protocol() != 3) {
+      return;
+    }
+    asked = false;
+    if (!isMoving(clock.nanos())) {
+      movingUntilNanos = clock.nanos() + SECONDS.toNanos(MOVING_SECONDS);
       out.push(4);
       out.simple("MOVING");
       out.integer(1);

@@ -67,7 +67,7 @@ public final class RespConversation implements Conversation {
 
   private void notifyBetweenPages() {
     if (!pages.inPage()) {
-      session.departure().notifyIfDue(out);
+      session.departure().notifyIfDue(out, connection.sidecar().engine().scheduler());
     }
   }
 

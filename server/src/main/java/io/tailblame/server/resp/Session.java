@@ -223,9 +223,20 @@ final class Session {
           out.bulk(name);
         }
       }
+      case "REPLY" -> chooseReplies();
       case "TRACKING" ->
           out.error("ERR a client-side cache could outlive the 2 s bound, so tracking is refused");
       default -> unknownSubcommand();
+    }
+  }
+
+  /** A client that expects no reply would take the refusal, and all after it, for later replies. */
+  private void chooseReplies() {
+    if (request.count() == 3 && request.word(2).equals("ON")) {
+      out.ok();
+    } else {
+      out.error("ERR every command is answered, so CLIENT REPLY is refused");
+      quitting = true;
     }
   }
 

@@ -33,6 +33,14 @@ public record Balancing(Duration age, @Nullable Address balancer) {
     return new Balancing(USUAL_AGE, balancer);
   }
 
+  /**
+   * Returns whether a client that offers both versions of HTTP is given HTTP/1.1. Every client can
+   * be moved in that version, and several lose pages when they are moved in HTTP/2.
+   */
+  boolean prefersHttp1() {
+    return balancer != null;
+  }
+
   /** Returns when to ask a new connection to leave, on a server that has so many. */
   Duration drawAge(int connections) {
     long nanos = Math.max(age.toNanos(), connections * AGE_A_CONNECTION.toNanos());

@@ -1,7 +1,10 @@
 package io.tailblame.server.sidecar;
 
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Optional;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,12 +13,16 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open connections, and the memory that they hold between them. Any thread may call it.
+ * The open sockets, and the memory that they hold between them. Any thread may call it.
  *
  * <p>When they hold too much, the one that holds most is closed. Refusing the next request instead
- * would punish whoever happened to ask next.
+ * would punish whoever happened to ask next. When there are too many, a new one takes the place of
+ * the oldest that has not given the secret.
  */
 public final class Clients {
+  /** The part of the limit that evictions leave free. */
+  private static final int SPARE_ONE_IN = 64;
+
   final LongAdder refused = new LongAdder();
   final LongAdder dropped = new LongAdder();
   final LongAdder lateReplies = new LongAdder();
@@ -23,8 +30,17 @@ public final class Clients {
   final LongAdder unknownKinds = new LongAdder();
   final LongAdder pipelineWaitNanos = new LongAdder();
 
+  final Closures closures = new Closures();
+
   private final Limits limits;
   private final Set<Connection> open = ConcurrentHashMap.newKeySet();
+
+  /** Those that have yet to give the secret, oldest first. It is its own lock. */
+  private final Set<Connection> strangers = new LinkedHashSet<>();
+
+  /** Those that have been evicted, and may not yet have freed their memory. */
+  private final List<Connection> evicted = new ArrayList<>();
+
   private final AtomicInteger sockets = new AtomicInteger();
   private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicLong lastId = new AtomicLong();
@@ -37,7 +53,7 @@ public final class Clients {
     return sockets.get();
   }
 
-  /** Returns the memory taken by unparsed requests and unsent replies. */
+  /** Returns the memory taken by unparsed requests and unsent replies, but not strangers'. */
   public long heldBytes() {
     return heldBytes.get();
   }
@@ -76,25 +92,62 @@ public final class Clients {
     return lastId.incrementAndGet();
   }
 
-  /** A stream holds memory as a socket does, but only sockets count towards the limit. */
-  boolean admit(Connection connection) {
+  boolean admit(Connection socket, boolean trusted) {
     int most = limits.connections();
-    if (!connection.isStream() && sockets.getAndUpdate(was -> Math.min(was + 1, most)) == most) {
-      refused.increment();
-      return false;
+    while (sockets.getAndUpdate(was -> Math.min(was + 1, most)) == most) {
+      Connection oldest = removeOldestStranger();
+      if (oldest == null) {
+        refused.increment();
+        return false;
+      }
+      remove(oldest);
+      oldest.evict("it had not given the secret, and another client needed its place");
     }
-    return open.add(connection);
+    open.add(socket);
+    if (!trusted) {
+      synchronized (strangers) {
+        strangers.add(socket);
+      }
+    }
+    return true;
   }
 
-  void remove(Connection connection) {
-    if (open.remove(connection) && !connection.isStream()) {
+  void trust(Connection socket) {
+    forgetStranger(socket);
+  }
+
+  void remove(Connection socket) {
+    forgetStranger(socket);
+    if (open.remove(socket)) {
       sockets.decrementAndGet();
+    }
+  }
+
+  boolean hasStrangers() {
+    synchronized (strangers) {
+      return !strangers.isEmpty();
+    }
+  }
+
+  private void forgetStranger(Connection socket) {
+    synchronized (strangers) {
+      strangers.remove(socket);
+    }
+  }
+
+  private @Nullable Connection removeOldestStranger() {
+    synchronized (strangers) {
+      Iterator<Connection> oldestFirst = strangers.iterator();
+      Connection oldest = oldestFirst.hasNext() ? oldestFirst.next() : null;
+      strangers.remove(oldest);
+      return oldest;
     }
   }
 
   void charge(long deltaBytes) {
     if (heldBytes.addAndGet(deltaBytes) > limits.heldBytes() && deltaBytes > 0) {
-      evictLargest();
+      // It holds no lock as it evicts, since that takes locks of the socket's own.
+      removeLargest().forEach(it -> it.evict("it held the most memory when clients held too much"));
     }
   }
 
@@ -107,24 +160,35 @@ public final class Clients {
 
   /** Ends each socket, once it has answered its requests. Its streams end with it. */
   void drain() {
-    open.stream().filter(each -> !each.isStream()).forEach(Connection::drain);
+    open.forEach(Connection::drain);
   }
 
-  /** It holds no lock as it evicts, since that takes locks of the connection's own. */
-  private void evictLargest() {
-    for (Connection largest = removeLargest(); largest != null; largest = removeLargest()) {
-      largest.evict();
+  /**
+   * Takes out enough of the largest to leave some room, so that the next charge need not sort them
+   * again. Memory that an evicted socket has yet to free is not held against the others.
+   */
+  private synchronized List<Connection> removeLargest() {
+    evicted.removeIf(each -> each.heldBytes() == 0);
+    if (heldBytes.get() - evicted.stream().mapToLong(Connection::heldBytes).sum()
+        <= limits.heldBytes()) {
+      return List.of();
     }
-  }
-
-  /** Memory that an evicted connection has yet to free is not held against the others. */
-  private synchronized @Nullable Connection removeLargest() {
-    if (open.stream().mapToLong(Connection::heldBytes).sum() <= limits.heldBytes()) {
-      return null;
+    record Holder(Connection socket, long bytes) {}
+    List<Holder> largestFirst =
+        open.stream()
+            .map(each -> new Holder(each, each.heldBytes()))
+            .sorted(Comparator.comparingLong(Holder::bytes).reversed())
+            .toList();
+    long keptBytes = largestFirst.stream().mapToLong(Holder::bytes).sum();
+    long mostBytes = limits.heldBytes() - limits.heldBytes() / SPARE_ONE_IN;
+    List<Connection> largest = new ArrayList<>();
+    for (Iterator<Holder> next = largestFirst.iterator(); keptBytes > mostBytes; ) {
+      Holder holder = next.next();
+      keptBytes -= holder.bytes();
+      largest.add(holder.socket());
+      remove(holder.socket());
     }
-    Optional<Connection> largest =
-        open.stream().max(Comparator.comparingLong(Connection::heldBytes));
-    largest.ifPresent(this::remove);
-    return largest.orElse(null);
+    evicted.addAll(largest);
+    return largest;
   }
 }

@@ -19,6 +19,7 @@ import io.tailblame.server.sidecar.Conversation.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Sidecar sidecar;
   private final Channel channel;
-  private final boolean stream;
+
+  /** The connection that has the socket, which is this one unless it is a stream. */
+  private final Connection socket;
+
+  private final Streams streams;
+  private final Streams.@Nullable Stream stream;
+  private final @Nullable TlsGoodbye goodbye;
   private final Account account;
   private final ReplyBuffer out;
   private final Outbox outbox;
@@ -52,6 +59,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final Starter starter;
   private final Tenure tenure;
   private final Runnable pump = this::pump;
+  private final Runnable settle = this::settle;
   private Conversation conversation;
 
   /** No more input will be taken; what has been taken is still answered. */
@@ -61,22 +69,31 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean closed;
   private int tasksUnderWay;
 
+  /** The part of its socket's account that is in its own buffers. */
+  private long bufferedBytes;
+
   /** It is being closed without a word, so its replies take no more values. */
   private volatile boolean dropped;
 
   private Connection(
       Sidecar sidecar,
       Channel channel,
-      boolean stream,
+      @Nullable Connection parent,
       Function<Connection, Conversation> protocol) {
     this.sidecar = sidecar;
     this.channel = channel;
-    this.stream = stream;
-    this.account = new Account(sidecar.clients());
+    this.loop = sidecar.loopOf(channel);
+    this.socket = parent == null ? this : parent;
+    this.account = parent == null ? new Account(this, loop) : parent.account;
+    this.streams = parent == null ? new Streams(sidecar.limits()) : parent.streams;
+    this.stream = parent == null ? null : streams.open(this);
+    this.goodbye =
+        parent == null && channel.pipeline().get(SslHandler.class) != null
+            ? new TlsGoodbye(this::isAnswering)
+            : null;
     this.out = new ReplyBuffer(channel.alloc(), this::willHold);
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages = new Pages(sidecar, out);
-    this.loop = sidecar.loopOf(channel);
     this.sender = new Sender(this, loop, outbox);
     this.starter = new Starter(this, loop, outbox, sender);
     this.tenure = new Tenure(this);
@@ -87,20 +104,33 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   public static void serve(
       Sidecar sidecar, Channel socket, Function<Connection, Conversation> protocol) {
     socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    new Connection(sidecar, socket, false, protocol).start();
+    new Connection(sidecar, socket, null, protocol).start();
   }
 
   /** Serves one stream of this connection's socket. */
   public void serveStream(Channel child, Function<Connection, Conversation> protocol) {
-    new Connection(sidecar, child, true, protocol).start();
+    if (!account.isTrusted()) {
+      guarded(
+          () -> {
+            tenure.countRequest();
+            pump();
+          });
+    }
+    if (isAdmitted() && !refusing && !dropped) {
+      new Connection(sidecar, child, this, protocol).start();
+    } else {
+      child.close();
+    }
   }
 
   private void start() {
     channel.pipeline().addLast(this);
     tenure.apply();
     channel.closeFuture().addListener(done -> execute(this::onClosed));
-    if (channel.pipeline().get(SslHandler.class) == null) {
+    if (goodbye == null) {
       tenure.begin();
+    } else {
+      channel.pipeline().addFirst(goodbye);
     }
   }
 
@@ -121,7 +151,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns false if it is over the limit on connections, and is about to be refused. */
-  public boolean isAdmitted() {
+  private boolean isAdmitted() {
     return tenure.isAdmitted();
   }
 
@@ -138,18 +168,52 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Returns whether it has answered every request that has begun to arrive. */
   public boolean isIdle() {
-    return outbox.isEmpty() && conversation.unstartedBytes() == 0;
+    return outbox.isEmpty() && conversation.unstartedBytes() == 0 && streams.isEmpty();
+  }
+
+  /** Returns whether a request that has arrived whole has yet to be answered. */
+  private boolean isAnswering() {
+    return !starter.isStarved() || sender.isSuspended() || !outbox.isEmpty();
+  }
+
+  /** Refuses a client that has sent too much without giving the secret. */
+  public void refuseStranger() {
+    guarded(
+        () -> {
+          tenure.refuseIfStranger("too much came without it");
+          pump();
+        });
+  }
+
+  void countRequest() {
+    tenure.countRequest();
+  }
+
+  /** Takes the socket out of the strangers' budget, if it has just given the secret. */
+  void noteSecret() {
+    if (!account.isTrusted() && conversation.authenticated()) {
+      account.trust();
+    }
+  }
+
+  boolean socketHasRoom() {
+    return stream == null || stream.mayStart();
+  }
+
+  void queueUp() {
+    starter.queueUp();
   }
 
   boolean isStream() {
-    return stream;
+    return stream != null;
   }
 
   Conversation conversation() {
     return conversation;
   }
 
-  boolean isEnding() {
+  /** Returns whether it takes no more input. */
+  public boolean isEnding() {
     return ending;
   }
 
@@ -161,6 +225,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return closed;
   }
 
+  boolean isDropped() {
+    return dropped;
+  }
+
+  /** Returns what its socket holds, with all its streams. */
   long heldBytes() {
     return account.heldBytes();
   }
@@ -170,12 +239,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** It acts at once if it can, or the rest of the loop's turn would pile up more. */
-  void evict() {
+  void evict(String reason) {
     dropped = true;
     if (channel.eventLoop().inEventLoop()) {
-      drop("it held the most memory when clients held too much");
+      drop(reason);
     } else {
-      execute(this::evict);
+      execute(() -> drop(reason));
     }
   }
 
@@ -201,12 +270,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     guarded(isAdmitted() ? pump : tenure::turnAway);
   }
 
+  /** A decoder may hold input of which it has passed nothing on. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext unused) {
+    if (stream == null && !closed) {
+      guarded(settle);
+    }
+  }
+
   @Override
   public void userEventTriggered(ChannelHandlerContext unused, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       HalfClose.keepWritable(channel);
       inputEnded();
-    } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
+    } else if (event instanceof SslCloseCompletionEvent said && said.isSuccess()) {
       inputEnded();
     } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       tenure.begin();
@@ -222,11 +299,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void onClosed() {
     closed = true;
     ending = true;
-    sidecar.clients().remove(this);
     if (!outbox.anyWaiting()) {
       pages.end(0);
     }
     release();
+    if (stream == null) {
+      sidecar.clients().remove(this);
+    } else if (sidecar.isDraining() && streams.isEmpty()) {
+      socket.guarded(socket.pump);
+    }
   }
 
   private void release() {
@@ -235,7 +316,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     outbox.discard();
     conversation.clear();
     out.rest();
-    account.setBuffered(0);
+    addBuffered(-bufferedBytes);
+    if (stream != null) {
+      stream.close();
+    }
   }
 
   @Override
@@ -335,7 +419,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     starter.stopIfOver();
     starter.queueUp();
     out.rest();
-    account.setBuffered(conversation.heldBytes() + outbox.heldBytes());
+    settle();
+    if (stream != null && !closed) {
+      stream.update(outbox.heldBytes(), sender.isSuspended(), !starter.isStarved());
+    }
+    if (goodbye != null && goodbye.isHolding() && !isAnswering()) {
+      execute(goodbye::reconsider);
+    }
     boolean idle = starter.isStarved() && !sender.isSuspended();
     boolean read = ending || idle || conversation.unstartedBytes() < READ_AHEAD_BYTES;
     if (read != channel.config().isAutoRead()) {
@@ -345,6 +435,17 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       closed = true;
       channel.eventLoop().schedule(this::close, refusing ? LINGER_MILLIS : 0, MILLISECONDS);
     }
+  }
+
+  /** Brings its socket's account up to date. */
+  private void settle() {
+    noteSecret();
+    addBuffered(conversation.heldBytes() + outbox.heldBytes() - bufferedBytes);
+  }
+
+  private void addBuffered(long deltaBytes) {
+    bufferedBytes += deltaBytes;
+    account.charge(deltaBytes);
   }
 
   /** Queues its last words, and takes no more input. */
@@ -361,15 +462,31 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   void drop(String reason) {
     if (!closed) {
       sidecar.clients().dropped.increment();
-      LOG.warn(
-          "Closed {}client {}: {}", stream ? "a stream of " : "", channel.remoteAddress(), reason);
-      closed = true;
-      ending = true;
-      // A socket closes from below TLS, which would first encrypt all that is unsent.
-      (stream ? channel : channel.pipeline().firstContext()).close();
-      dropped = true;
-      releaseIfDropped();
+      String whose = isStream() ? "a stream of client " : "client ";
+      sidecar
+          .clients()
+          .closures
+          .log(sidecar.now(), () -> whose + channel.remoteAddress() + ": " + reason);
     }
+    if (stream == null) {
+      // From below TLS, which would first encrypt all that is unsent, and below HTTP/2, which would
+      // wait for its streams.
+      abandon();
+      if (channel.isOpen()) {
+        channel.pipeline().firstContext().close();
+      }
+      streams.connections().forEach(Connection::abandon);
+    } else if (!closed) {
+      abandon();
+      channel.close();
+    }
+  }
+
+  private void abandon() {
+    closed = true;
+    ending = true;
+    dropped = true;
+    releaseIfDropped();
   }
 
   void close() {
@@ -380,11 +497,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Charges a reply as it grows, so that room is made for it first. */
   private void willHold(long bytes) {
-    account.addBuffered(bytes);
+    addBuffered(bytes);
     if (heldBytes() > Limits.PIPELINE_BYTES && sidecar.clients().farOverLimit()) {
-      drop("its replies were large when clients held too much");
+      socket.drop("its replies were large when clients held too much");
     }
-    if (dropped) {
+    if (dropped || socket.dropped) {
       out.setRoom(0);
     }
   }

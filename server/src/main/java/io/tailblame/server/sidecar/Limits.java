@@ -18,6 +18,9 @@ public record Limits(int connections, int replyBytes, long heldBytes, Duration p
   /** An inline command, or any command from a client that has yet to authenticate. */
   public static final int SMALL_REQUEST_BYTES = 16 << 10;
 
+  /** Requests from a client that has yet to authenticate. */
+  public static final int STRANGER_REQUESTS = 16;
+
   /** Commands that one connection has running or waiting for their turn to reply. */
   public static final int PIPELINE_DEPTH = 256;
 

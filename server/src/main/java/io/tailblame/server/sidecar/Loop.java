@@ -14,6 +14,7 @@ final class Loop {
   private final EventLoop thread;
   private final AdmissionQueue admissions;
   private final SendQueue sends;
+  private final StrangerBudget strangers = new StrangerBudget();
 
   /**
    * A later turn of admissions goes behind the timers that are due, and then behind the tasks that
@@ -38,6 +39,11 @@ final class Loop {
   SendQueue sends() {
     checkThread();
     return sends;
+  }
+
+  StrangerBudget strangers() {
+    checkThread();
+    return strangers;
   }
 
   /** Two threads in one connection's buffers could give a client another key's value. */

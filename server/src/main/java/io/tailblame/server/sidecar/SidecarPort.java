@@ -33,12 +33,13 @@ public final class SidecarPort implements AutoCloseable {
         .toList()
         .forEach(Future::syncUninterruptibly);
     DescriptorTable.growFor(sidecar.limits().connections());
-    this.port = Port.forPages(network, address, this::accept);
+    this.port = Port.forPages(network, address, sidecar.balancing().prefersHttp1(), this::accept);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void accept(Channel channel, int connections) {
-    if (connections > sidecar.limits().connections() + MAX_BEING_REFUSED) {
+    if (connections > sidecar.limits().connections() + MAX_BEING_REFUSED
+        && !sidecar.clients().hasStrangers()) {
       sidecar.clients().refused.increment();
       channel.close();
     } else {

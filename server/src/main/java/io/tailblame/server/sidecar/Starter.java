@@ -88,6 +88,7 @@ final class Starter implements AdmissionQueue.Member {
     return !connection.isClosed()
         && !sender.isSuspended()
         && outbox.hasRoom()
+        && connection.socketHasRoom()
         && (connection.conversation().mayOverlap() || !outbox.anyWaiting());
   }
 
@@ -123,6 +124,7 @@ final class Starter implements AdmissionQueue.Member {
     if (!conversation.next()) {
       return false;
     }
+    connection.noteSecret();
     Reply reply = new Reply(connection);
     try {
       conversation.run(reply);
@@ -130,6 +132,7 @@ final class Starter implements AdmissionQueue.Member {
     } finally {
       outbox.add(reply);
     }
+    connection.countRequest();
     return true;
   }
 }

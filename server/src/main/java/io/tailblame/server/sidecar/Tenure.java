@@ -5,8 +5,8 @@ import java.time.Duration;
 
 /**
  * Decides whether one client may stay, and for how long: it may be over the limit on connections,
- * slow to authenticate, due to move to another server, or here when this server stops. For its
- * event loop only.
+ * slow or unable to authenticate, due to move to another server, or here when this server stops.
+ * For its event loop only.
  */
 final class Tenure {
   /** How long a refusal or a stop waits for a client's first bytes, which tell its protocol. */
@@ -15,6 +15,7 @@ final class Tenure {
   private final Connection connection;
   private final Sidecar sidecar;
   private boolean admitted;
+  private int strangerRequests;
 
   Tenure(Connection connection) {
     this.connection = connection;
@@ -22,7 +23,9 @@ final class Tenure {
   }
 
   void apply() {
-    admitted = sidecar.clients().admit(connection);
+    admitted =
+        connection.isStream()
+            || sidecar.clients().admit(connection, connection.conversation().authenticated());
   }
 
   boolean isAdmitted() {
@@ -35,7 +38,12 @@ final class Tenure {
       connection.after(FIRST_BYTES, this::turnAway);
     } else if (!connection.isStream()) {
       if (!connection.conversation().authenticated()) {
-        connection.after(sidecar.limits().patience(), this::refuseIfUnauthenticated);
+        connection.after(
+            sidecar.limits().patience(),
+            () -> {
+              refuseIfStranger("none came in time");
+              connection.pump();
+            });
       }
       retireLater();
       if (sidecar.isDraining()) {
@@ -84,10 +92,17 @@ final class Tenure {
     connection.pump();
   }
 
-  private void refuseIfUnauthenticated() {
+  /** Counts a request, or a stream, if the client has yet to give the secret. */
+  void countRequest() {
+    if (!connection.conversation().authenticated()
+        && ++strangerRequests > Limits.STRANGER_REQUESTS) {
+      refuseIfStranger("none came in " + Limits.STRANGER_REQUESTS + " requests");
+    }
+  }
+
+  void refuseIfStranger(String reason) {
     if (!connection.isEnding() && !connection.conversation().authenticated()) {
-      connection.refuse(Refusal.UNAUTHENTICATED, "Authentication required, and none came in time.");
-      connection.pump();
+      connection.refuse(Refusal.UNAUTHENTICATED, "Authentication required, and " + reason + ".");
     }
   }
 }

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.codec.http2.Http2Error;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
 import io.tailblame.server.Programs;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.http.PageClient.Answer;
 import io.tailblame.server.http.PageClient.Version;
+import io.tailblame.server.sidecar.Balancing;
 import io.tailblame.server.sidecar.Limits;
 import io.tailblame.server.sidecar.Rig;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How HTTP connections are let in, shared, limited and ended. */
 class ConnectionsTest {
@@ -197,6 +200,93 @@ class ConnectionsTest {
       assertThat(last.header("connection")).isEqualTo("close");
       assertThat(last.body()).contains("whole");
       await().until(() -> !client.socket.isOpen());
+    }
+  }
+
+  @Test
+  void leaveToSendABodyFollowsTheRepliesBeforeIt() throws Exception {
+    try (Rig rig = new Rig()) {
+      rig.slow.hold();
+      RawClient client = rig.connect();
+      String streamed = "{\"keys\":[\"reviews:2\",\"slow:1\"],\"stream\":true}";
+      client.send(
+          REQUEST.replace(PAGE, streamed).replace(": " + PAGE.length(), ": " + streamed.length()));
+      rig.awaitSlowFetches(1);
+      client.send(
+          REQUEST.replace(PAGE, "").replace("Content-", "Expect: 100-continue\r\nContent-"));
+      assertThat(rig.connect().call("PING")).isEqualTo("+PONG");
+      rig.slow.release();
+
+      StringBuilder before = new StringBuilder();
+      while (before.indexOf("100 Continue\r\n\r\n") < 0) {
+        before.append((char) client.socket.getInputStream().readNBytes(1)[0]);
+      }
+      client.send(PAGE);
+      client.socket.shutdownOutput();
+
+      assertThat(before).containsSubsequence("200 OK", "whole", "100 Continue");
+      assertThat(rest(client)).startsWith("HTTP/1.1 200 OK").contains("b25l");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--http1.1", "--http2-prior-knowledge"})
+  void curlIsGivenLeaveToSendItsBody(String version) throws Exception {
+    try (Rig rig = new Rig()) {
+      String command =
+          "curl -si --noproxy * %s -H Expect:100-continue --expect100-timeout 30 -d %s http://127.0.0.1:%d/v1/page"
+              .formatted(version, PAGE, rig.port());
+      assertThat(Programs.run(command.split(" "))).containsSubsequence(" 100 ", " 200 ", "whole");
+    }
+  }
+
+  @Test
+  void behindABalancerAClientThatOffersBothVersionsIsGivenHttp1(@TempDir Path directory)
+      throws Exception {
+    Security security = Security.NONE.withTls(Programs.certifiedTls(directory));
+    try (Rig rig = new Rig(security, Balancing.behind(Address.loopback(1)), 0, unused -> {})) {
+      String command =
+          "curl -sk --noproxy * --http2 -w %%{http_version} -d %s https://127.0.0.1:%d/v1/page"
+              .formatted(PAGE, rig.port());
+      assertThat(Programs.run(command.split(" "))).endsWith("\"whole\"}\n1.1");
+    }
+  }
+
+  @Test
+  void anHttp2ClientThatMayNotBearGoAwayGetsItOnlyAtAStopWithNoStreamOpen() throws Exception {
+    Duration age = Duration.ofSeconds(2);
+    try (Rig rig = new Rig(new Balancing(age, Address.loopback(1)), 0, unused -> {})) {
+      rig.slow.hold();
+      PageClient opened;
+      Answer slow;
+      try (var unused = rig.holdLoops()) {
+        opened = new PageClient(Version.HTTP_2, rig.port());
+        slow = opened.post("{'keys':['slow:1']}", "user-agent", "Java-http-client/17.0.15");
+        opened.socket.eventLoop().submit(() -> {}).sync();
+      }
+      try (PageClient client = opened) {
+        rig.awaitSlowFetches(1);
+        rig.afterTimersOf(age.plusMillis(300), () -> 0);
+        rig.server.drain();
+        rig.afterTimersOf(Duration.ofMillis(200), () -> 0);
+        assertThat(client.toldToGoAway).isFalse();
+
+        rig.slow.release();
+
+        assertThat(slow.body()).contains("whole");
+        await().until(() -> client.toldToGoAway && !client.socket.isOpen());
+      }
+    }
+  }
+
+  @Test
+  void aStoppingServersLastGoAwayNamesTheLastStreamThatItServed() throws Exception {
+    try (Rig rig = new Rig();
+        PageClient client = new PageClient(Version.HTTP_2, rig.port())) {
+      client.post(PAGE).body();
+      rig.server.drain();
+      await().until(() -> !client.socket.isOpen());
+      assertThat(client.goAwayLastStream).isEqualTo(3);
     }
   }
 

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2GoAwayFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
@@ -81,6 +82,7 @@ final class PageClient implements AutoCloseable {
   final Channel socket;
   volatile boolean toldToGoAway;
   volatile long goAwayCode = -1;
+  volatile int goAwayLastStream = -1;
 
   /** Whether later streams leave their replies unread. */
   boolean stalls;
@@ -125,6 +127,7 @@ final class PageClient implements AutoCloseable {
           @Override
           protected void channelRead0(ChannelHandlerContext context, Http2GoAwayFrame frame) {
             goAwayCode = frame.errorCode();
+            goAwayLastStream = frame.lastStreamId();
             toldToGoAway = true;
           }
         };
@@ -134,6 +137,11 @@ final class PageClient implements AutoCloseable {
             Http2FrameCodecBuilder.forClient().build(),
             new Http2MultiplexHandler(new Reader(inOrder)),
             goAways);
+  }
+
+  /** Keeps streams that are left unread from using up the window that all streams share. */
+  void widenWindow() {
+    socket.writeAndFlush(new DefaultHttp2WindowUpdateFrame(1 << 30));
   }
 
   /** Takes JSON in which an apostrophe stands for a quote, and then headers' names and values. */

@@ -53,6 +53,15 @@ class PagesTest {
     rig.close();
   }
 
+  @Test
+  void aStreamedValueHasNoCharacterThatAClientTakesForTheEndOfALine() throws Exception {
+    String text = "a\u0085b\u2028c\u2029d";
+    rig.reviews.put("breaks", '"' + text + '"');
+    String body = client.post("{'keys':['reviews:breaks'],'stream':true}").body();
+    assertThat(body).matches("[ -~\n]*");
+    assertThat(PageClient.JSON.readTree(body).get("value").asText()).isEqualTo(text);
+  }
+
   private static String quoted(String json) {
     return json.replace('\'', '"');
   }

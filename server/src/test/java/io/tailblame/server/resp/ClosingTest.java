@@ -89,6 +89,39 @@ class ClosingTest {
   }
 
   @Test
+  void aTlsClientThatSaysGoodbyeWhileItsMissWaitsIsAnswered() throws Exception {
+    try (Rig rig = new Rig(tls(), Rig.LIMITS);
+        RawClient client = connectOverTls(rig)) {
+      rig.slow.hold();
+      client.send("GET slow:1\r\n");
+      client.socket.shutdownOutput();
+      rig.awaitSlowFetches(1);
+      rig.afterTimersOf(Duration.ofMillis(100), () -> 0);
+
+      rig.slow.release();
+
+      assertThat(client.read()).isEqualTo("late");
+      assertThat(client.atEnd()).isTrue();
+    }
+  }
+
+  @Test
+  void aTlsRecordThatLooksLikeAGoodbyeIsReadAfterTheRepliesBeforeIt() throws Exception {
+    try (Rig rig = new Rig(tls(), Rig.LIMITS);
+        RawClient client = connectOverTls(rig)) {
+      rig.slow.hold();
+      client.send("GET slow:1\r\nGET reviews:1");
+      rig.awaitSlowFetches(1);
+      client.send("\r\n");
+      rig.afterTimersOf(Duration.ofMillis(100), () -> 0);
+
+      rig.slow.release();
+
+      assertThat(List.of(client.read(), client.read())).containsExactly("late", "one");
+    }
+  }
+
+  @Test
   void aTlsClientThatIsClosedForItsMemoryGivesItUpAtOnce() throws Exception {
     Limits limits = new Limits(10, 64 << 20, 30 << 20, Rig.LIMITS.patience());
     try (Rig rig = new Rig(tls(), limits);

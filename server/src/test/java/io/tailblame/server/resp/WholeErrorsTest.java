@@ -95,4 +95,27 @@ class WholeErrorsTest {
     assertThat(client.call("TB.ERRORS", "on")).asString().startsWith("-ERR write whole or in-pl");
     assertThat(client.call("MGET", "nope:1")).asInstanceOf(LIST).hasSize(1);
   }
+
+  @Test
+  void aTransactionRunsNothingAndFailsOnlyInItsLastReply() throws IOException {
+    try (Rig own = new Rig()) {
+      RawClient asker = own.connect();
+      asker.send("MULTI\r\nGET slow:1\r\nEXEC\r\nGET reviews:2\r\n");
+      assertThat(asker.read()).isEqualTo("+OK");
+      assertThat(asker.read()).isEqualTo("+QUEUED");
+      assertThat(asker.read()).asString().startsWith("-EXECABORT");
+      assertThat(asker.read()).isEqualTo("two");
+      assertThat(own.slow.fetches).hasValue(0);
+    }
+  }
+
+  @Test
+  void aClientThatExpectsNoRepliesIsGivenNoValueToMisplace() throws IOException {
+    try (Rig own = new Rig()) {
+      RawClient asker = own.connect();
+      asker.send("CLIENT REPLY SKIP\r\nGET reviews:1\r\nGET reviews:2\r\n");
+      assertThat(asker.read()).asString().startsWith("-ERR");
+      assertThat(asker.atEnd()).isTrue();
+    }
+  }
 }

@@ -31,6 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers behind a real HAProxy, and stock clients that keep their connections. */
 class BalancedTierTest {
+  static final String HAPROXY =
+      Files.exists(Path.of("/usr/sbin/haproxy")) ? "/usr/sbin/haproxy" : "haproxy";
+
   private static final List<String> SORTS = List.of("http1", "http2", "ioredis", "lettuce");
   private static final int CLIENTS_A_SORT = 25;
   private static final Duration BOUND = Duration.ofSeconds(2);
@@ -133,6 +136,27 @@ class BalancedTierTest {
     assertThat(client.read()).isEqualTo("+OK");
   }
 
+  @Test
+  void aClientThatFailsToMoveHasItsDropsAnsweredAtOnceAndIsAskedAgain() throws Exception {
+    startOwnBalancer();
+    Rig rig = servers.get(0);
+    RawClient client = rig.connect();
+    client.call("HELLO", "3");
+    client.call("CLIENT", "MAINT_NOTIFICATIONS", "ON");
+    client.call("CLIENT", "SETINFO", "LIB-NAME", "ioredis");
+    assertThat(client.read()).asString().contains("MOVING");
+
+    try (var unused = rig.holdLoops()) {
+      rig.time.advance(Duration.ofSeconds(5));
+    }
+    assertThat(client.read()).asString().contains("MOVING");
+
+    client.call("CLIENT", "SETINFO", "LIB-NAME", "one that is never asked");
+    rig.afterTimersOf(Duration.ofMillis(400), () -> 0);
+    rig.time.advance(Duration.ofSeconds(5));
+    assertThat(client.call("TB.DROP", "reviews:7")).isEqualTo("+OK");
+  }
+
   /** Starts a server that soon moves its clients to itself, and returns its port. */
   private int startOwnBalancer() {
     int port = ports.get(0);
@@ -213,8 +237,7 @@ class BalancedTierTest {
     ports.forEach(
         port -> config.append("  server s%1$d 127.0.0.1:%1$d check inter 200ms\n".formatted(port)));
     Path file = Files.writeString(haproxy.directory().resolve("haproxy.cfg"), config);
-    String program = Files.exists(Path.of("/usr/sbin/haproxy")) ? "/usr/sbin/haproxy" : "haproxy";
-    haproxy.start(List.of(program, "-db", "-f", file.toString()));
+    haproxy.start(List.of(HAPROXY, "-db", "-f", file.toString()));
   }
 
   /**

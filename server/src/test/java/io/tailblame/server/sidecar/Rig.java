@@ -81,8 +81,12 @@ public final class Rig implements AutoCloseable {
 
   /** Makes one server of a tier, which is given its backends before it listens. */
   public Rig(Balancing balancing, int port, Consumer<Rig> stock) {
+    this(Security.NONE, balancing, port, stock);
+  }
+
+  public Rig(Security security, Balancing balancing, int port, Consumer<Rig> stock) {
     this(
-        Security.NONE,
+        security,
         new Limits(1000, 1 << 20, 256 << 20, LIMITS.patience()),
         1,
         MgetErrors.WHOLE,

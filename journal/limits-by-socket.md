@@ -1,0 +1,22 @@
+# What should the limits on clients count?
+
+## The problem
+
+The limits counted connections, and an HTTP/2 stream was one. They did not count decoders, and they treated a client with no secret as an app. So [a stranger could end a server](bugs/unfinished-headers-end-server.md) or [hang it](bugs/unfinished-streams-hang-server.md), and [one job could close other apps](bugs/http2-burst-closes-other-clients.md).
+
+## Choices
+
+These were reasoned, and only the chosen ones were built.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Who pays for a stream? | Its socket, which is also what is closed. | Closing streams frees a few KB at a time, and hides the client that holds the most. |
+| When does a socket start no more streams? | When 8MB of its replies wait to be read, or all its replies take 64MB. One reply counts as 2MB at most towards the first. | 8MB of all replies, as in a pipeline. A hung backend would then hold up pages that do not need it, which is what HTTP/2 is there to prevent. |
+| Which stranger is closed? | The one that has held memory for longest. | The largest. That may be an app whose `AUTH` came with a long pipeline, and waits for its turn. |
+| Is the strangers' budget shared? | Each loop has 8MB, so it needs no lock, and a close is immediate. | One budget. A loop could read faster than another closes. |
+| What if strangers hold every connection? | The oldest gives way. | Refusing the newcomer, as before, lets a stranger keep every app out. |
+| How is a stranger's work bounded? | 16 requests, and its HTTP is decoded 512 bytes at a time. | Closing at the first 401. A proxy may share a connection among clients. Closing alone does not stop Netty from decoding the 5,000 streams of one read. |
+
+## What is not counted
+
+An HTTP/2 frame that has partly arrived from a client that has the secret, which is up to 36 KB with its headers, and the buffers of TLS. `max_connections` bounds both.
