@@ -53,6 +53,11 @@ final class Backlog {
     return valueBytes + cost <= maxBytes && changes.size() < MAX_CHANGES / 2;
   }
 
+  /** Returns whether a few hundred more would leave it far from {@linkplain #isOverfull full}. */
+  boolean hasRoomForRemovals() {
+    return otherBytes < maxBytes / 2 && changes.size() < MAX_CHANGES / 8;
+  }
+
   boolean isOverfull() {
     return otherBytes > maxBytes || changes.size() > MAX_CHANGES;
   }

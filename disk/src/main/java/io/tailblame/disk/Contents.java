@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A removal is logged only if it finds a slot. So one rule keeps old values from coming back:
  * <b>a slot is forgotten only when its removal is queued, or when recovery can no longer reach its
- * record</b>.
+ * record</b>. Recovery itself keeps the slots that do not fit as {@link Displaced}.
  */
 final class Contents {
   /** The notes with which the log starts again, once all values have been discarded. */
@@ -42,6 +42,7 @@ final class Contents {
 
   private Listener listener = worthWriting -> {};
   private volatile Restart restart = new Restart(0, List.of());
+  private @Nullable Displaced displaced;
   private boolean closed;
   private long heldBytes;
   private long declinedBytes;
@@ -138,9 +139,15 @@ final class Contents {
 
   synchronized void clear(Bin bin) {
     if (!closed) {
-      forgetAll(slot -> Slot.shelf(slot) == bin.number);
+      empty(bin);
       queue(new Clearing(bin.id));
     }
+  }
+
+  private void empty(Bin bin) {
+    index.clear(bin.number);
+    heldBytes -= bin.bytes;
+    bin.bytes = 0;
   }
 
   /** Counts a read of the hash's value, and returns its slot. */
@@ -168,14 +175,22 @@ final class Contents {
     }
   }
 
-  /** Does the same for every slot that matches. */
-  synchronized void forgetAll(LongPredicate slots) {
-    index.removeIf(slot -> slots.test(slot) && uncount(slot));
+  /** Does the same for every slot that matches. It holds the lock for a page at a time. */
+  void forgetAll(LongPredicate slots) {
+    int page = 0;
+    while (forgetAll(page, slots)) {
+      page++;
+    }
+  }
+
+  private synchronized boolean forgetAll(int page, LongPredicate slots) {
+    return index.removeIf(page, (hash, slot) -> slots.test(slot) && uncount(slot));
   }
 
   /** Ends every value, and has the log start again with the notes as they are. */
   synchronized void discard() {
     index.clear();
+    displaced = null;
     bins.forEach(bin -> bin.bytes = 0);
     heldBytes = 0;
     backlog.discard();
@@ -251,20 +266,57 @@ final class Contents {
       if (bin.number > Slot.MAX_SHELF) {
         discard();
       } else {
-        insert(
+        restore(
             bin.hashOf(stored.key().hash()),
             Slot.placed(bin.number, position, stored.recordBytes()));
       }
     } else if (entry instanceof Removal removal) {
-      uncount(index.remove(removal.hash()));
+      if (!uncount(index.remove(removal.hash())) && displaced != null) {
+        displaced.remove(removal.hash());
+      }
     } else if (entry instanceof Clearing clearing) {
       Bin bin = bin(clearing.shelf());
-      if (bin.bytes > 0) {
-        forgetAll(slot -> Slot.shelf(slot) == bin.number);
+      empty(bin);
+      if (displaced != null) {
+        displaced.clear(bin.number);
       }
     } else if (entry instanceof Noting noting) {
       notes.apply(noting, 0);
     }
+  }
+
+  private void restore(long hash, long slot) {
+    if (displaced != null) {
+      displaced.remove(hash);
+    }
+    if (!index.makeRoom(hash)) {
+      displace(index.victim(hash, this::age));
+    }
+    insert(hash, slot);
+  }
+
+  private void displace(long hash) {
+    long slot = index.remove(hash);
+    uncount(slot);
+    if (displaced == null) {
+      displaced = new Displaced(log.settings().maxIndexBytes());
+    }
+    if (!displaced.add(hash, slot)) {
+      discard();
+    }
+  }
+
+  /**
+   * Queues the removals of some values that recovery displaced, or returns false if none is left.
+   */
+  synchronized boolean queueDisplaced() {
+    boolean any = displaced != null;
+    while (displaced != null && backlog.hasRoomForRemovals()) {
+      if (!displaced.takeSome(hash -> backlog.add(new Removal(hash)))) {
+        displaced = null;
+      }
+    }
+    return any;
   }
 
   synchronized void dropNotes() {

@@ -6,7 +6,6 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -15,8 +14,15 @@ import java.util.function.LongUnaryOperator;
  * <p>It is an extendible hash table. A hash's low bits pick a page of 256 slots, and its top byte
  * picks where probing starts. A full page splits in two, so growth never pauses a caller for long
  * and leaves no garbage.
+ *
+ * <p>Clearing a shelf touches no page. Clearings are numbered, and each page catches up with them
+ * when it is next used, so no caller can tell that its slots went late.
  */
 final class Index {
+  interface Filter {
+    boolean test(long hash, long slot);
+  }
+
   private static final int PAGE_SLOTS = 256;
   private static final int PAGE_WORDS = 2 * PAGE_SLOTS;
   private static final int FULL = PAGE_SLOTS * 7 / 8;
@@ -29,6 +35,11 @@ final class Index {
   private final long[] splitting = new long[PAGE_WORDS];
   private Page[] directory = {};
   private long size;
+
+  // By shelf: how many slots it has, and the number of its latest clearing.
+  private final long[] sizes = new long[Slot.MAX_SHELF + 1];
+  private final long[] clearedAt = new long[Slot.MAX_SHELF + 1];
+  private long clearings;
 
   Index(long maxBytes) {
     maxPages = Math.max(1, maxBytes / CHUNK_BYTES) * CHUNK_PAGES;
@@ -81,7 +92,8 @@ final class Index {
   /** Returns the slot that it replaces. A new hash must have room. */
   long put(long hash, long slot) {
     long old = pageOf(hash).put(hash, slot);
-    size += old == Slot.NONE ? 1 : 0;
+    count(old, -1);
+    count(slot, 1);
     return old;
   }
 
@@ -92,20 +104,30 @@ final class Index {
     long old = page.slot(at);
     if (old != Slot.NONE) {
       page.vacate(at);
-      size--;
+      count(old, -1);
     }
     return old;
   }
 
-  /** Removes the slots that match. A slot that is kept may be tested twice. */
-  void removeIf(LongPredicate slots) {
-    for (Page page : pages) {
-      for (int at = 0; at < PAGE_SLOTS; at++) {
-        while (page.slot(at) != Slot.NONE && slots.test(page.slot(at))) {
-          page.vacate(at);
-          size--;
-        }
-      }
+  /**
+   * Removes one page's slots that match, or returns false if there is no such page. A walk up from
+   * page 0 meets every slot that was there at its start, whatever is done between its steps. A slot
+   * that is kept may be tested twice.
+   */
+  boolean removeIf(int page, Filter filter) {
+    if (page >= pages.size()) {
+      return false;
+    }
+    caughtUp(pages.get(page)).removeIf((hash, slot) -> filter.test(hash, slot) && count(slot, -1));
+    return true;
+  }
+
+  /** Removes a shelf's slots, in constant time. */
+  void clear(int shelf) {
+    if (shelf <= Slot.MAX_SHELF && sizes[shelf] > 0) {
+      clearedAt[shelf] = ++clearings;
+      size -= sizes[shelf];
+      sizes[shelf] = 0;
     }
   }
 
@@ -113,10 +135,28 @@ final class Index {
     pages.clear();
     directory = new Page[] {newPage(0)};
     size = 0;
+    Arrays.fill(sizes, 0);
+  }
+
+  private boolean count(long slot, int times) {
+    if (slot != Slot.NONE) {
+      size += times;
+      sizes[Slot.shelf(slot)] += times;
+    }
+    return slot != Slot.NONE;
   }
 
   private Page pageOf(long hash) {
-    return directory[(int) hash & (directory.length - 1)];
+    return caughtUp(directory[(int) hash & (directory.length - 1)]);
+  }
+
+  private Page caughtUp(Page page) {
+    long seen = page.clearings;
+    if (seen != clearings) {
+      page.removeIf((hash, slot) -> clearedAt[Slot.shelf(slot)] > seen);
+      page.clearings = clearings;
+    }
+    return page;
   }
 
   private Page newPage(int depth) {
@@ -127,6 +167,7 @@ final class Index {
     }
     Page page = new Page(chunks.get(number / CHUNK_PAGES), number % CHUNK_PAGES * PAGE_WORDS);
     page.empty(depth);
+    page.clearings = clearings;
     pages.add(page);
     return page;
   }
@@ -158,6 +199,9 @@ final class Index {
     final int base;
     int depth;
     int count;
+
+    /** How many clearings it has caught up with. */
+    long clearings;
 
     Page(LongBuffer words, int base) {
       this.words = words;
@@ -193,6 +237,14 @@ final class Index {
       count += old == Slot.NONE ? 1 : 0;
       set(at, hash, slot);
       return old;
+    }
+
+    void removeIf(Filter filter) {
+      for (int at = 0; at < PAGE_SLOTS; at++) {
+        while (slot(at) != Slot.NONE && filter.test(hash(at), slot(at))) {
+          vacate(at);
+        }
+      }
     }
 
     /** Empties a place, and moves back the slots that had probed past it. */

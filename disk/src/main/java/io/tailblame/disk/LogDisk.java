@@ -47,8 +47,17 @@ final class LogDisk implements Disk {
   static CompletableFuture<Disk> open(Device device, Scheduler scheduler, DiskSettings settings) {
     Log log = Log.on(device, scheduler, settings);
     CompletableFuture<Disk> opened = new CompletableFuture<>();
-    Recovery.run(log, recovered -> opened.complete(new LogDisk(log, recovered)));
+    Recovery.run(log, recovered -> new LogDisk(log, recovered).endDisplaced(opened));
     return opened;
+  }
+
+  /** No caller has the disk yet, so no change can reach the log ahead of these removals. */
+  private void endDisplaced(CompletableFuture<Disk> opened) {
+    if (contents.queueDisplaced()) {
+      var unused = writer.sync().thenRunAsync(() -> endDisplaced(opened), log.device());
+    } else {
+      opened.complete(this);
+    }
   }
 
   @Override
@@ -132,7 +141,9 @@ final class LogDisk implements Disk {
     @Override
     public boolean put(Key key, Value value, byte[] stamp) {
       Objects.checkIndex(stamp.length, MAX_STAMP_BYTES + 1);
-      return contents.put(bin, nameBytes, key, new Found(value, stamp));
+      // The queue counts only these bytes, so it must not keep a packed value's original alive.
+      Value alone = value.original() == null ? value : value.withEncoding(value.encoding());
+      return contents.put(bin, nameBytes, key, new Found(alone, stamp));
     }
 
     @Override

@@ -4,6 +4,8 @@ import io.tailblame.disk.DiskUsage.Origin;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the chain of summaries from the anchor's tail for as long as it holds, on the worker. A
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * nothing of it is kept, since what is missing may have ended any value.
  */
 final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
   /**
    * What was found.
    *
@@ -100,6 +104,8 @@ final class Recovery {
     }
     // An index that is far too small ends every value, including those replayed after it did so.
     if (contents.restart().generation() > 0) {
+      LOG.warn(
+          "{} has far more values than its index now has room for, so it is emptied", log.device());
       contents.discard();
     }
     done.accept(new Result(Origin.RECOVERED, contents, notes));

@@ -45,7 +45,7 @@ public interface Shelf {
    */
   boolean read(Key key, Consumer<@Nullable Found> done);
 
-  /** Removes every value, in one walk of the whole index. Notes stay. */
+  /** Removes every value, in constant time. Notes stay. */
   void clear();
 
   /** Returns the space that its values take on the device, apart from those still in the queue. */

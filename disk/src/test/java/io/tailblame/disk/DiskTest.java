@@ -289,6 +289,42 @@ final class DiskTest {
   }
 
   @Test
+  void aSmallerIndexKeepsTheNewestValuesAndTheRestNeverComeBack() {
+    int keys = 100_000;
+    Rig large = new Rig(32 << 20, 1).start();
+    Rig wrapped = rig.start();
+    for (Rig each : List.of(large, wrapped)) {
+      for (int i = 0; i < 3 * keys; i++) {
+        each.put("key" + i % keys, "");
+        each.pass(MILLISECONDS.toNanos(1));
+      }
+      each.sync();
+      each.maxIndexBytes = 64 << 10;
+      for (int start = 0; start < 2; start++) {
+        each.reboot();
+        assertThat(each.disk.usage().values()).isBetween(3000L, 4096L);
+        assertThat(each.get("key" + (keys - 1))).isEmpty();
+      }
+      IntStream.range(0, keys).forEach(i -> each.shelf.remove(Key.of("key" + i).hash()));
+      each.sync();
+      each.maxIndexBytes = 16 << 20;
+      each.reboot();
+      assertThat(each.disk.usage().origin()).isEqualTo(Origin.RECOVERED);
+      assertThat(each.disk.usage().values()).isZero();
+    }
+  }
+
+  @Test
+  void aQueuedValueDoesNotKeepItsUnpackedFormAlive() {
+    rig.start().drive.setFault(Fault.HUNG);
+    Value packed = Value.wrap(new byte[60_000]).withVersion(7).packedAs(1, new byte[] {1}, 1);
+    rig.shelf.put(Key.of("a"), packed, NO_STAMP);
+    Value queued = rig.read(rig.shelf, Key.of("a")).value();
+    assertThat(queued.original()).isNull();
+    assertThat(queued).usingRecursiveComparison().ignoringFields("original").isEqualTo(packed);
+  }
+
+  @Test
   void readsOfAHungDeviceEndInTimeAndThenAreNotStarted() {
     rig.start().put("a", "1");
     rig.sync();

@@ -30,8 +30,15 @@ final class IndexTest {
         index.clear();
         model.clear();
       } else if (step % 40_000 == 0) {
-        index.removeIf(slot -> slot % 3 == 0);
+        int page = 0;
+        while (index.removeIf(page, (any, slot) -> slot % 3 == 0)) {
+          page++;
+        }
         model.values().removeIf(slot -> slot % 3 == 0);
+      } else if (step % 1_001 == 0) {
+        int shelf = random.nextInt(Slot.MAX_SHELF + 1);
+        index.clear(shelf);
+        model.values().removeIf(slot -> Slot.shelf(slot) == shelf);
       }
     }
     assertThat(index.size()).isEqualTo(model.size());
