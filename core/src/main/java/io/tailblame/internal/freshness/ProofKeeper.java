@@ -1,10 +1,13 @@
 package io.tailblame.internal.freshness;
 
+import static io.tailblame.internal.freshness.GroupLog.CHANGE_BYTES;
+
 import io.tailblame.data.Key;
 import io.tailblame.internal.store.Note;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.source.Position;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change or drop of a key needs nothing here, since it is written into the key's entry. A
  * change to a group touches no entry, so it is logged. Once the log is long, a pass over the
- * entries writes those changes into their stamps, and the log is cut.
+ * entries writes those changes into their stamps, and the log is cut. A pass over a large cache
+ * takes many minutes, so meanwhile the log is thinned to each group's last change, and the pass
+ * goes faster the longer the log still is.
  */
 final class ProofKeeper {
   /** A thousand changes. */
@@ -23,7 +28,12 @@ final class ProofKeeper {
   /** Writers wait for a step of a pass, but not for a whole tick's. */
   private static final int ENTRIES_A_STEP = 256;
 
-  private static final int STEPS_A_TICK = 64;
+  private static final int LEAST_STEPS_A_TICK = 64;
+  private static final int MOST_STEPS_A_TICK = 512;
+
+  /** A tick takes a step for each so many bytes of the log. */
+  private static final int LOG_BYTES_A_STEP = 2 << 10;
+
   private static final int NO_PASS = -1;
 
   private final Partition partition;
@@ -43,6 +53,9 @@ final class ProofKeeper {
   private int passedBytes = NO_PASS;
 
   private boolean passMakesUp;
+
+  /** The log's length when it was last thinned, or less if it has been cut since. */
+  private int thinBytes;
 
   /**
    * Writes nothing until it is told of a position.
@@ -89,18 +102,45 @@ final class ProofKeeper {
   }
 
   void tick() {
-    for (int step = 0; step < STEPS_A_TICK && needsPass(); step++) {
+    if (needsThinning()) {
+      // The search holds no lock, so that writers do not wait for it.
+      ByteBuffer seen = groups.read();
+      thin(seen, GroupLog.superseded(seen));
+    }
+    for (int steps = stepsDue(); steps > 0 && needsPass(); steps--) {
       step();
     }
   }
 
-  /** Makes up now for the changes that the log had no room for. */
+  private synchronized boolean needsThinning() {
+    return groups.length() >= LONG_LOG_BYTES + thinBytes + thinBytes / 4;
+  }
+
+  private synchronized void thin(ByteBuffer seen, BitSet needless) {
+    ByteBuffer log = groups.read();
+    boolean onlyGrew = log.limit() >= seen.limit() && log.slice(0, seen.limit()).equals(seen);
+    if (onlyGrew
+        && !needless.isEmpty()
+        && groups.replace(GroupLog.without(needless, log))
+        && passedBytes != NO_PASS) {
+      passedBytes -= needless.get(0, passedBytes / CHANGE_BYTES).cardinality() * CHANGE_BYTES;
+    }
+    thinBytes = groups.length();
+  }
+
+  private synchronized int stepsDue() {
+    return unloggedNanos != LatestTimes.NEVER
+        ? MOST_STEPS_A_TICK
+        : Math.max(
+            LEAST_STEPS_A_TICK, Math.min(MOST_STEPS_A_TICK, groups.length() / LOG_BYTES_A_STEP));
+  }
+
+  /** Makes up now, from several threads, for the changes that the log had no room for. */
   synchronized void makeUp() {
-    // A pass that is under way may have begun before them.
-    for (int passes = 0; passes < 2 && unloggedNanos != LatestTimes.NEVER; passes++) {
-      do {
-        step();
-      } while (passedBytes != NO_PASS);
+    if (unloggedNanos != LatestTimes.NEVER) {
+      partition.restampAll(underGroups);
+      unloggedNanos = LatestTimes.NEVER;
+      write();
     }
   }
 
@@ -127,5 +167,6 @@ final class ProofKeeper {
       write();
     }
     passedBytes = NO_PASS;
+    thinBytes = Math.min(thinBytes, groups.length());
   }
 }
