@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +38,7 @@ public final class FileDevice implements Device {
   private static final int PIECE_BYTES = 256 << 10;
   private static final int READERS = 8;
 
-  /** A directory that has held a log can no longer be used, as when its disk is full or broken. */
+  /** A directory can no longer be used, as when its disk is full or broken. */
   public static final class FailedException extends IOException {
     private final boolean mayHoldLog;
 
@@ -74,6 +75,7 @@ public final class FileDevice implements Device {
   private final ThreadLocal<ByteBuffer> pieces =
       ThreadLocal.withInitial(() -> alignedBuffer(PIECE_BYTES));
 
+  private final AtomicLong tasks = new AtomicLong();
   private @Nullable KernelReads kernelReads;
   private String lastFailure = "";
 
@@ -87,25 +89,35 @@ public final class FileDevice implements Device {
   /**
    * Locks the directory and opens its file, making either if need be. This blocks.
    *
-   * @throws FailedException if the directory once worked
-   * @throws IOException if it is the wrong directory: forbidden, in use or too small
+   * @param hadDisk whether the server's last run had a disk, here or anywhere
+   * @throws FailedException if the fault may be the disk's
+   * @throws IOException if the fault is surely the operator's: another server has the directory, or
+   *     a first disk's directory is forbidden, too small or not a directory
    */
-  public static Device open(Path directory, long sizeBytes) throws IOException {
+  public static FileDevice open(Path directory, long sizeBytes, boolean hadDisk)
+      throws IOException {
     Path path = directory.resolve(FILE);
-    boolean onceWorked = Files.exists(path);
+    // Where an error hides the answer, a file neither exists nor does not.
+    boolean isNew = Files.notExists(path) || isBelowAFile(path);
     try {
-      return open(directory, sizeBytes, true);
-    } catch (InUseException | AccessDeniedException e) {
+      return lockAndOpen(directory, sizeBytes, true);
+    } catch (InUseException e) {
       throw e;
     } catch (IOException e) {
-      if (onceWorked) {
-        throw new FailedException(e, !isEmpty(path));
+      if (isNew) {
+        boolean unused = path.toFile().delete(); // Or the next start would take it for a used one.
       }
-      if (Files.exists(path)) {
-        Files.delete(path);
+      if (!hadDisk && (isNew || e instanceof AccessDeniedException)) {
+        throw e;
       }
-      throw e;
+      throw new FailedException(e, !isEmpty(path));
     }
+  }
+
+  private static boolean isBelowAFile(Path path) {
+    Path parent = path.getParent();
+    return parent != null
+        && (Files.exists(parent) ? !Files.isDirectory(parent) : isBelowAFile(parent));
   }
 
   private static boolean isEmpty(Path path) {
@@ -116,7 +128,8 @@ public final class FileDevice implements Device {
     }
   }
 
-  static FileDevice open(Path directory, long sizeBytes, boolean kernelReads) throws IOException {
+  static FileDevice lockAndOpen(Path directory, long sizeBytes, boolean kernelReads)
+      throws IOException {
     Files.createDirectories(directory);
     FileChannel lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
     try {
@@ -128,7 +141,8 @@ public final class FileDevice implements Device {
       reserve(path, wholeBlocks);
       FileDevice device = new FileDevice(path, wholeBlocks, lock, openDirect(path));
       if (kernelReads && hasLinuxCalls()) {
-        device.kernelReads = KernelReads.open(path.toString(), device::readInPool);
+        device.kernelReads =
+            KernelReads.open(KernelReads.Kernel.REAL, path.toString(), device::readInPool);
       }
       return device;
     } catch (IOException | RuntimeException e) {
@@ -199,7 +213,13 @@ public final class FileDevice implements Device {
 
   @Override
   public void execute(Runnable task) {
+    tasks.incrementAndGet();
     worker.execute(() -> Tasks.runLogged(task));
+  }
+
+  /** Returns a count that rises as a recovery goes on, and stands still while the file hangs. */
+  public long headway() {
+    return tasks.get();
   }
 
   @Override
@@ -231,7 +251,7 @@ public final class FileDevice implements Device {
         bytes.put(piece.limit(Math.min(got, wanted)).position(skipped));
       }
       return bytes.clear();
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       return null;
     }
   }
@@ -267,14 +287,17 @@ public final class FileDevice implements Device {
         });
   }
 
+  /**
+   * Whatever goes wrong, the caller must hear. Direct memory can run out while the heap is well.
+   */
   private boolean tryTo(Call call) {
     try {
       call.run();
       return true;
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       if (!lastFailure.equals(e.toString())) {
         lastFailure = e.toString();
-        LOG.warn("{}: {}", path, e.getMessage());
+        LOG.warn("{}: {}", path, lastFailure);
       }
       return false;
     }
@@ -299,7 +322,7 @@ public final class FileDevice implements Device {
     return path.toString();
   }
 
-  private static ExecutorService threads(String name, int count) {
+  static ExecutorService threads(String name, int count) {
     return new ThreadPoolExecutor(
         count,
         count,

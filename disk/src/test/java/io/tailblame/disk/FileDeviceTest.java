@@ -60,7 +60,7 @@ final class FileDeviceTest {
 
   @Test
   void anErasedFileReadsAsZerosAndCanBeWrittenAgain() throws Exception {
-    Device device = FileDevice.open(directory, SIZE);
+    Device device = FileDevice.open(directory, SIZE, false);
     CompletableFuture<Boolean> erased = new CompletableFuture<>();
     device.write(8192, ByteBuffer.allocate(4096).put(0, (byte) 1), ok -> {});
     device.erase(erased::complete);
@@ -74,9 +74,21 @@ final class FileDeviceTest {
   }
 
   @Test
+  void aCallThatThrowsAnUncheckedExceptionIsReportedAsFailed() throws Exception {
+    Device device = FileDevice.lockAndOpen(directory, SIZE, false);
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    CompletableFuture<ByteBuffer> read = new CompletableFuture<>();
+    device.write(-4096, ByteBuffer.allocate(4096), written::complete);
+    device.read(-4096, 1, read::complete);
+    assertThat(written.get(30, SECONDS)).isFalse();
+    assertThat(read.get(30, SECONDS)).isNull();
+    device.close();
+  }
+
+  @Test
   void aSizeThatTheFileSystemHasNoRoomForIsRefused() {
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> FileDevice.open(directory, 1L << 60))
+      assertThatThrownBy(() -> FileDevice.open(directory, 1L << 60, false))
           .isExactlyInstanceOf(IOException.class)
           .hasMessageContaining("room for only");
     }
@@ -85,15 +97,25 @@ final class FileDeviceTest {
   @Test
   void anErasedFileWhoseRoomHasGoneIsAFailureWithNoLog() throws IOException {
     Files.createFile(directory.resolve(FileDevice.FILE));
-    assertThatThrownBy(() -> FileDevice.open(directory, 1L << 60))
+    assertThatThrownBy(() -> FileDevice.open(directory, 1L << 60, false))
         .isInstanceOfSatisfying(
             FileDevice.FailedException.class, e -> assertThat(e.mayHoldLog()).isFalse());
+  }
+
+  @Test
+  void aLogThatCannotEvenBeLookedAtIsAFailureOfTheDisk() throws IOException {
+    Path log = directory.resolve(FileDevice.FILE);
+    Files.createSymbolicLink(log, log);
+    assertThatThrownBy(() -> FileDevice.open(directory, SIZE, false))
+        .isInstanceOfSatisfying(
+            FileDevice.FailedException.class, e -> assertThat(e.mayHoldLog()).isTrue());
   }
 
   private Disk open(boolean kernelReads) throws Exception {
     DiskSettings settings =
         new DiskSettings(new byte[] {1}, 1 << 30, 1 << 20, SECONDS.toNanos(60), new SecureRandom());
-    return Disk.open(FileDevice.open(directory, SIZE, kernelReads), scheduler, settings).get();
+    return Disk.open(FileDevice.lockAndOpen(directory, SIZE, kernelReads), scheduler, settings)
+        .get();
   }
 
   private static byte byteAt(Device device, long position) throws Exception {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tailblame.disk.Device;
 import io.tailblame.disk.Disk;
 import io.tailblame.disk.DiskSettings;
 import io.tailblame.disk.DiskUsage;
@@ -13,6 +12,7 @@ import io.tailblame.internal.store.Store;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.DiskConfig;
 import io.tailblame.server.config.Units;
+import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -24,6 +24,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ final class DiskOpener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskOpener.class);
   private static final long READ_PATIENCE_NANOS = MILLISECONDS.toNanos(20);
   private static final long LEAST_OPEN_SECONDS = 20;
+  private static final int STALLED_SECONDS = 20;
   private static final long RECOVERED_BYTES_A_SECOND = 2L << 30;
   private static final long CLOSE_SECONDS = 2;
 
@@ -51,12 +53,12 @@ final class DiskOpener implements AutoCloseable {
       @Nullable Path directory,
       long indexBytes,
       CompletableFuture<@Nullable Disk> opened,
-      long seconds) {
+      CompletableFuture<@Nullable Disk> inTime) {
     this.recorder = recorder;
     this.directory = directory;
     this.indexBytes = indexBytes;
     this.opened = opened;
-    inTime = opened.copy().orTimeout(seconds, SECONDS);
+    this.inTime = inTime;
   }
 
   /** Starts to open the disk, if both the file and the options ask for one. */
@@ -71,12 +73,12 @@ final class DiskOpener implements AutoCloseable {
     if (config == null || directory == null) {
       if (directory != null) {
         LOG.info("--disk is not used, since the file gives no 'disk'");
-        deleteLog(directory);
+        deleteLog(directory, state != null);
       } else if (config != null && !options.prefix().isEmpty()) {
         LOG.warn("The file gives a 'disk', but this server has none: give it --disk DIRECTORY");
       }
-      return new DiskOpener(
-          recorder, null, 0, CompletableFuture.completedFuture(null), LEAST_OPEN_SECONDS);
+      CompletableFuture<@Nullable Disk> none = CompletableFuture.completedFuture(null);
+      return new DiskOpener(recorder, null, 0, none, none);
     }
     DiskSettings settings =
         new DiskSettings(
@@ -85,13 +87,45 @@ final class DiskOpener implements AutoCloseable {
             DiskSettings.indexBytesFor(config.sizeBytes(), cacheBytes),
             READ_PATIENCE_NANOS,
             new SecureRandom());
-    CompletableFuture<@Nullable Disk> opened =
+    boolean hadDisk = state != null && LastRun.hadDisk(state, node.id());
+    CompletableFuture<FileDevice> file =
         CompletableFuture.supplyAsync(
-                () -> openFile(directory, config.sizeBytes()),
-                task -> Tasks.daemons("tailblame-disk-open").newThread(task).start())
-            .thenCompose(device -> Disk.open(device, node.scheduler(), settings));
+            () -> openFile(directory, config.sizeBytes(), hadDisk),
+            task -> Tasks.daemons("tailblame-disk-open").newThread(task).start());
+    CompletableFuture<@Nullable Disk> opened =
+        file.thenCompose(device -> Disk.open(device, node.scheduler(), settings));
     long seconds = LEAST_OPEN_SECONDS + config.sizeBytes() / RECOVERED_BYTES_A_SECOND;
-    return new DiskOpener(recorder, directory, settings.maxIndexBytes(), opened, seconds);
+    CompletableFuture<@Nullable Disk> inTime = opened.copy().orTimeout(seconds, SECONDS);
+    failIfStalled(
+        inTime,
+        () -> file.isDone() && !file.isCompletedExceptionally() ? file.join().headway() : 0,
+        node.scheduler());
+    return new DiskOpener(recorder, directory, settings.maxIndexBytes(), opened, inTime);
+  }
+
+  /**
+   * Fails a result with a timeout once the work on it has made no headway for a while. It counts
+   * its own looks, so a pause of the whole process does not count.
+   */
+  static void failIfStalled(CompletableFuture<?> result, LongSupplier headway, Scheduler timers) {
+    timers.schedule(
+        0,
+        new Runnable() {
+          private long seen = -1;
+          private int stalledSeconds;
+
+          @Override
+          public void run() {
+            long now = headway.getAsLong();
+            stalledSeconds = now == seen ? stalledSeconds + 1 : 0;
+            seen = now;
+            if (stalledSeconds >= STALLED_SECONDS) {
+              result.completeExceptionally(new TimeoutException());
+            } else if (!result.isDone()) {
+              timers.schedule(SECONDS.toNanos(1), this);
+            }
+          }
+        });
   }
 
   /** Returns the most memory that the disk's index will take, or 0 if there is no disk. */
@@ -122,7 +156,7 @@ final class DiskOpener implements AutoCloseable {
         LOG.error(
             "Cannot use the disk in {}, so this server runs without it: {}",
             directory,
-            failure.getMessage());
+            failure.getCause() instanceof IOException cause ? reason(cause) : failure);
         return failure.mayHoldLog() ? new HungDisk() : null;
       }
       if (!(e.getCause() instanceof TimeoutException)) {
@@ -157,8 +191,12 @@ final class DiskOpener implements AutoCloseable {
         .getBytes(UTF_8);
   }
 
-  /** A log that a server has run without has missed its drops. */
-  private static void deleteLog(Path directory) {
+  /**
+   * A log that a server has run without has missed its drops.
+   *
+   * @param runIsRecorded whether {@link LastRun} will end the log anyway
+   */
+  private static void deleteLog(Path directory, boolean runIsRecorded) {
     try {
       if (Files.deleteIfExists(directory.resolve(FileDevice.FILE))) {
         try (FileChannel entries = FileChannel.open(directory)) {
@@ -169,14 +207,18 @@ final class DiskOpener implements AutoCloseable {
             directory);
       }
     } catch (IOException e) {
-      throw new ConfigException(
-          "--disk: cannot delete the old values in %s: %s".formatted(directory, reason(e)));
+      String problem =
+          "--disk: cannot delete the old values in %s: %s".formatted(directory, reason(e));
+      if (!runIsRecorded) {
+        throw new ConfigException(problem);
+      }
+      LOG.warn(problem);
     }
   }
 
-  private static Device openFile(Path directory, long sizeBytes) {
+  private static FileDevice openFile(Path directory, long sizeBytes, boolean hadDisk) {
     try {
-      return FileDevice.open(directory, sizeBytes);
+      return FileDevice.open(directory, sizeBytes, hadDisk);
     } catch (FileDevice.FailedException e) {
       throw new CompletionException(e);
     } catch (IOException e) {

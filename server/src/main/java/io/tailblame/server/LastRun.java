@@ -33,7 +33,7 @@ record LastRun(long mark, boolean hadDisk) {
   /** Records this run, and ends whatever the tiers hold that the last run did not use. */
   static void record(Path state, String id, Store store, @Nullable Disk disk) {
     Path file = state.resolve(FILE);
-    String owner = "%016x".formatted(Key.of("=" + id).hash());
+    String owner = owner(id);
     LastRun last = read(file, owner);
     boolean sameDisk = disk != null && RunMark.on(disk) == last.mark;
     if (disk != null && !sameDisk && disk.usage().values() > 0) {
@@ -52,6 +52,15 @@ record LastRun(long mark, boolean hadDisk) {
       mark = last.mark == RunMark.NONE ? mark : last.mark;
     }
     RunMark.pass(store, disk, last.mark, mark);
+  }
+
+  /** Returns whether the last run is known to have had a disk, even one that had failed. */
+  static boolean hadDisk(Path state, String id) {
+    return read(state.resolve(FILE), owner(id)).hadDisk;
+  }
+
+  private static String owner(String id) {
+    return "%016x".formatted(Key.of("=" + id).hash());
   }
 
   private static LastRun read(Path file, String owner) {

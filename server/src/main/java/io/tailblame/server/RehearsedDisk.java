@@ -56,7 +56,7 @@ final class RehearsedDisk {
   private static Device openNameless() throws IOException {
     Path directory = Files.createTempDirectory("tailblame-warm-up-");
     try {
-      return FileDevice.open(directory, SIZE_BYTES);
+      return FileDevice.open(directory, SIZE_BYTES, false);
     } finally {
       try (Stream<Path> files = Files.list(directory)) {
         for (Path file : files.toList()) {

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -156,6 +157,25 @@ class DiskOptionsTest {
     try (Running next = start(KEYED, "s", "ssd")) {
       assertThat(call(next, "GET", "a:k")).isEqualTo("v");
       assertThat(call(next, "INFO")).contains("disk:health=failing");
+    }
+  }
+
+  @Test
+  void aDiskWhoseDirectoryIsRuinedStopsNoStartAndUndoesNoDrop() throws Exception {
+    fill(KEYED);
+    Files.move(place.resolve("ssd"), place.resolve("intact"));
+    Files.createFile(place.resolve("ssd"));
+    shelf.putUnannounced(Key.of("k"), "new".getBytes(StandardCharsets.UTF_8));
+    for (String fields : List.of(KEYED, KEYED, "pool: true")) {
+      try (Running next = start(fields, "s", "ssd")) {
+        call(next, "TB.DROP", "a:k");
+        assertThat(call(next, "GET", "a:k")).isEqualTo("new");
+      }
+    }
+    Files.delete(place.resolve("ssd"));
+    Files.move(place.resolve("intact"), place.resolve("ssd"));
+    try (Running mended = start(KEYED, "s", "ssd")) {
+      assertThat(call(mended, "GET", "a:k")).isEqualTo("new");
     }
   }
 

@@ -104,7 +104,7 @@ final class DiskCommand implements Callable<Integer> {
   private Disk open(Path directory, SystemScheduler scheduler) throws IOException {
     DiskSettings unlimited =
         new DiskSettings(new byte[1], 1L << 40, sizeBytes, SECONDS.toNanos(10), new SecureRandom());
-    return Disk.open(FileDevice.open(directory, sizeBytes), scheduler, unlimited).join();
+    return Disk.open(FileDevice.open(directory, sizeBytes, false), scheduler, unlimited).join();
   }
 
   private static Shelf shelfOf(Disk disk) {
