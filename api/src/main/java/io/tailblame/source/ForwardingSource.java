@@ -1,5 +1,7 @@
 package io.tailblame.source;
 
+import org.jspecify.annotations.Nullable;
+
 /** A source that passes every call on to another. A wrapper overrides only what it changes. */
 public abstract class ForwardingSource implements Source {
   protected final Source inner;
@@ -11,6 +13,11 @@ public abstract class ForwardingSource implements Source {
   @Override
   public long settledNanos() {
     return inner.settledNanos();
+  }
+
+  @Override
+  public @Nullable String serverRun() {
+    return inner.serverRun();
   }
 
   @Override

@@ -40,7 +40,8 @@ class PairedSource extends ForwardingSource {
 
           @Override
           public void answer(int index, Value value, Dating dating) {
-            boolean doubtful = dating.doubtful() || !value.found();
+            boolean doubtful =
+                dating.doubtful() || !value.found() || Padding.isIn(keys().get(index));
             super.answer(
                 index,
                 value,
@@ -62,6 +63,6 @@ class PairedSource extends ForwardingSource {
 
   @Override
   public ChangeFeed follow(ChangeFeed feed) {
-    return feed.of(feedDataset);
+    return new PairedFeed(feed.of(feedDataset), inner);
   }
 }

@@ -1,5 +1,7 @@
 package io.tailblame.source;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Fetches values from one backend.
  *
@@ -69,6 +71,16 @@ public interface Source {
    */
   default long settledNanos() {
     return Long.MIN_VALUE;
+  }
+
+  /**
+   * Names the run of the database server that its fetches now reach, in words that every process
+   * would use. A {@linkplain #pairedWith separate feed} renews no value from another run, though a
+   * kept cache or a peer has it. It is null until the run is known, and empty if there is no such
+   * server. It is asked at each poll, so it must be quick.
+   */
+  default @Nullable String serverRun() {
+    return "";
   }
 
   /**

@@ -91,6 +91,16 @@ class DoubtfulAnswersTest {
   }
 
   @Test
+  void aKeyThatEndsInASpaceIsNotRenewedSinceSqlFindsAnotherRowForIt() {
+    origin.writeUnannounced("HALF ");
+    String old = home.read(origin, "HALF ").content;
+    origin.writeUnannounced("HALF ");
+    time.pass(2 * SECOND);
+
+    assertThat(home.read(origin, "HALF ").content).isNotEqualTo(old);
+  }
+
+  @Test
   void notFoundFromASourceWithItsOwnFeedIsRenewedAtOnce() {
     Server server = cell.start("c", settings -> settings);
     time.pass(SECOND);

@@ -33,6 +33,11 @@ public final class ImmutableSource extends ForwardingSource {
   }
 
   @Override
+  public ChangeFeed follow(ChangeFeed feed) {
+    return feed;
+  }
+
+  @Override
   public void fetch(Batch batch) {
     inner.fetch(
         new ForwardingBatch(batch) {

@@ -8,6 +8,7 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.sources.redis.SlotMap.ClusterNode;
 import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.OpenSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,19 @@ final class ClusterSource implements OpenSource {
     return shards.open().values().stream()
         .mapToLong(shard -> shard.source.settledNanos())
         .reduce(survey.lostPrimaryNanos() + Lookout.LASTS_NANOS, Math::max);
+  }
+
+  @Override
+  public @Nullable String serverRun() {
+    List<String> runs = new ArrayList<>();
+    for (Shard shard : currentShards().values()) {
+      String run = shard.source.serverRun();
+      if (run == null) {
+        return null;
+      }
+      runs.add(run);
+    }
+    return runs.isEmpty() ? null : runs.stream().sorted().toList().toString();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisException;
@@ -72,6 +73,11 @@ final class Primary implements PrimaryWatch.Login<RunId>, FetchThreads.Moves {
   @Override
   public long settledNanos() {
     return watch.settledNanos();
+  }
+
+  @Override
+  public @Nullable String serverRun() {
+    return watch.serverRun();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tailblame.source.Concurrency;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.ServerRun;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches from Redis, and knows which of its feeds' epochs run side by side. Thread-safe. */
 final class RedisSource implements OpenSource {
@@ -20,6 +21,11 @@ final class RedisSource implements OpenSource {
   @Override
   public long settledNanos() {
     return threads.settledNanos();
+  }
+
+  @Override
+  public @Nullable String serverRun() {
+    return threads.serverRun();
   }
 
   @Override

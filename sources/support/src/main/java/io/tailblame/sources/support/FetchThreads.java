@@ -41,6 +41,11 @@ public final class FetchThreads implements OpenSource {
       return Long.MIN_VALUE;
     }
 
+    /** See {@link OpenSource#serverRun}. */
+    default @Nullable String serverRun() {
+      return "";
+    }
+
     /** See {@link OpenSource#uncheckedSinceNanos}. */
     default long uncheckedSinceNanos() {
       return Long.MAX_VALUE;
@@ -148,6 +153,11 @@ public final class FetchThreads implements OpenSource {
   @Override
   public long settledNanos() {
     return moves.settledNanos();
+  }
+
+  @Override
+  public @Nullable String serverRun() {
+    return moves.serverRun();
   }
 
   @Override

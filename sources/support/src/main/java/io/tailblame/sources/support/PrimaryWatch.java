@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.source.Fault;
 import io.tailblame.time.Clock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * <p>A login that is refused names no server. An open connection's {@link Knock} then takes its
  * place, so a changed password or a full database fails no fetch.
  *
- * @param <T> names one run of a server
+ * @param <T> names one run of a server, and prints alike in every process
  */
 public final class PrimaryWatch<T> implements FetchThreads.Moves {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryWatch.class);
@@ -202,6 +203,12 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
   @Override
   public long settledNanos() {
     return sightings.forFetches.settledNanos();
+  }
+
+  @Override
+  public @Nullable String serverRun() {
+    T run = asking(sightings.forFetches).latest();
+    return run == null ? null : run.toString();
   }
 
   /** It also starts a look if one is due, since the source may have no open connection. */

@@ -5,6 +5,7 @@ import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
 import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.sources.support.OpenSource;
@@ -88,10 +89,17 @@ public abstract class SqlSourcePlugin<B extends SqlBackend> implements SourcePlu
   /** The feed sees its database's failovers, so a server that cannot log in keeps its hits. */
   private static final class WithOwnFeed extends ForwardingSource implements NonBlocking {
     private final OpenSource source;
+    private final String feedDataset;
 
     WithOwnFeed(OpenSource source, ConfiguredFeed feed) {
       super(source.pairedWith(feed.dataset()));
       this.source = source;
+      this.feedDataset = feed.dataset();
+    }
+
+    @Override
+    public ChangeFeed follow(ChangeFeed feed) {
+      return feed.of(feedDataset);
     }
 
     /** A pair hides the feed's positions, but a source can read those of its own feed. */
