@@ -1,5 +1,7 @@
 package io.tailblame.sources.mysql;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
@@ -62,9 +65,8 @@ record BinlogCatalog(
     for (Map.Entry<String, WatchedKey> each : keys.entrySet()) {
       String table = each.getKey();
       try {
-        requireCascadesCovered(definitionOf(connection, table), table, each.getValue(), keys);
-        List<LoggedColumn> columns =
-            Jdbc.rows(connection, COLUMNS, table).stream().map(LoggedColumn::of).toList();
+        requireCascadesCovered(connection, table, each.getValue(), keys);
+        List<LoggedColumn> columns = columnsOf(connection, table);
         boolean minimal = server.get(2).equals("MINIMAL");
         tables.put(table, RowKeys.of(connection, table, each.getValue(), columns, minimal));
         text.add(columns);
@@ -109,27 +111,43 @@ record BinlogCatalog(
 
   /** InnoDB makes a cascade's changes itself, and logs only the parent's row. */
   private static void requireCascadesCovered(
-      String definition, String table, WatchedKey key, Map<String, WatchedKey> watched)
-      throws Refusal {
+      Connection connection, String table, WatchedKey key, Map<String, WatchedKey> watched)
+      throws SQLException, Refusal {
+    String definition = definitionOf(connection, table);
     for (MatchResult foreignKey : FOREIGN_KEY.matcher(definition).results().toList()) {
       if (!foreignKey.group(5).matches(".*(CASCADE|SET NULL|SET DEFAULT).*")) {
         continue;
       }
       List<String> own = namesIn(foreignKey.group(2));
       List<String> referred = namesIn(foreignKey.group(4));
+      String parentTable = MysqlText.bare(foreignKey.group(3));
+      Map<String, String> spellings = spellingsIn(connection, table);
+      Map<String, String> parentSpellings = spellingsIn(connection, parentTable);
       Map<String, String> references = new HashMap<>();
       for (int i = 0; i < own.size(); i++) {
-        references.put(own.get(i), referred.get(i));
+        if (Objects.equals(spellings.get(own.get(i)), parentSpellings.get(referred.get(i)))) {
+          references.put(own.get(i), referred.get(i));
+        }
       }
-      String parentTable = MysqlText.bare(foreignKey.group(3));
       WatchedKey parent = watched.get(parentTable);
       if (parent == null || !parent.covers(key, references)) {
         throw new Refusal(
             ("the foreign key %s changes %s with nothing in the binary log; watch %s so that it names"
-                    + " the same keys, or as \"*\", or make the foreign key RESTRICT")
+                    + " the same keys, from columns that print alike, or as \"*\", or make the foreign key RESTRICT")
                 .formatted(MysqlText.bare(foreignKey.group(1)), table, parentTable));
       }
     }
+  }
+
+  private static List<LoggedColumn> columnsOf(Connection connection, String table)
+      throws SQLException {
+    return Jdbc.rows(connection, COLUMNS, table).stream().map(LoggedColumn::of).toList();
+  }
+
+  private static Map<String, String> spellingsIn(Connection connection, String table)
+      throws SQLException {
+    return columnsOf(connection, table).stream()
+        .collect(toMap(LoggedColumn::name, LoggedColumn::spelling));
   }
 
   private static List<String> namesIn(String list) {

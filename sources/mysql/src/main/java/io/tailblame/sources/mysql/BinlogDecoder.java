@@ -31,7 +31,6 @@ final class BinlogDecoder {
   private static final String UNREADABLE = "the binary log has an event that cannot be read";
 
   private static final int MARIADB_COMPRESSED_QUERY = 165;
-  private static final int MARIADB_START_ENCRYPTION = 164;
   private static final byte MARIADB_COMPRESSED_BLOB = (byte) 140;
   private static final byte MARIADB_COMPRESSED_VARCHAR = (byte) 141;
 
@@ -42,9 +41,11 @@ final class BinlogDecoder {
    * What the transactions since the last batch did.
    *
    * @param xaCommits the ids of the XA transactions among them that changed a key
+   * @param unpreparedBy the threads of those that changed a key, and ended in SQL and not in an XID
    * @param mayRedefine whether one of them may have changed a watched table's definition
    */
-  record Batch(ChangedKeys keys, Set<String> xaCommits, boolean mayRedefine) {}
+  record Batch(
+      ChangedKeys keys, Set<String> xaCommits, Set<String> unpreparedBy, boolean mayRedefine) {}
 
   private record MappedTable(TableMapEventData layout, RowKeys keys) {}
 
@@ -61,6 +62,7 @@ final class BinlogDecoder {
   private ChangedKeys transaction = new ChangedKeys();
   private ChangedKeys batch = new ChangedKeys();
   private Set<String> xaCommits = new HashSet<>();
+  private Set<String> unpreparedBy = new HashSet<>();
   private boolean mayRedefine;
 
   BinlogDecoder(BinlogCatalog catalog) {
@@ -82,7 +84,8 @@ final class BinlogDecoder {
 
   Batch takeBatch() {
     endTransaction();
-    Batch taken = new Batch(batch, xaCommits, mayRedefine);
+    Batch taken = new Batch(batch, xaCommits, unpreparedBy, mayRedefine);
+    unpreparedBy = new HashSet<>();
     batch = new ChangedKeys();
     xaCommits = new HashSet<>();
     mayRedefine = false;
@@ -134,7 +137,7 @@ final class BinlogDecoder {
       default -> {
         if (event.code() == MARIADB_COMPRESSED_QUERY) {
           judge(queryIn(inflated(whole(event.body()))));
-        } else if (event.code() != MARIADB_START_ENCRYPTION && !event.isIgnorable()) {
+        } else if (event.code() != BinlogEvent.MARIADB_START_ENCRYPTION && !event.isIgnorable()) {
           throw new IOException("unknown type");
         }
       }
@@ -218,6 +221,9 @@ final class BinlogDecoder {
     if (end != null) {
       finish(end);
       return;
+    }
+    if (!transaction.isEmpty() && query.getSql().equals("COMMIT")) {
+      unpreparedBy.add(Long.toString(query.getThreadId()));
     }
     switch (statements.effectOf(query.getDatabase(), query.getSql())) {
       case NONE -> {}

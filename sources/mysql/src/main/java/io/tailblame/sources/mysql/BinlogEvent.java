@@ -17,6 +17,8 @@ import java.io.InputStream;
 record BinlogEvent(int code, int flags, long nextPosition, int length, ByteArrayInputStream body) {
   static final int HEADER_BYTES = 19;
 
+  static final int MARIADB_START_ENCRYPTION = 164;
+
   private static final int IGNORABLE = 0x80;
 
   /** Reads a header. The library's reader of those forgets the number of an unknown type. */

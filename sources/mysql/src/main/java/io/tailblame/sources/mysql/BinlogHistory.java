@@ -42,6 +42,7 @@ final class BinlogHistory {
 
   private boolean stuck;
   private int breaks;
+  private String run = "";
 
   /** Returns the feed that readers get, which notes their positions. */
   OpenFeed serving(OpenFeed follower) {
@@ -129,8 +130,12 @@ final class BinlogHistory {
     stuck = isStuck;
   }
 
-  /** Returns how often the log has been found not to be the server's whole history. */
-  synchronized int breaks() {
+  /** Returns how often the log has been found not to be the whole history of a server's run. */
+  synchronized int breaksIn(String serverRun) {
+    if (!run.equals(serverRun)) {
+      run = serverRun;
+      breaks = 0;
+    }
     return breaks;
   }
 

@@ -36,7 +36,7 @@ final class BinlogReader implements Follower.Session {
       "the binary log was purged, or has grown by over 512 MB, since the feed last read it";
 
   private static final String UNDONE =
-      "the binary log is not the one that was read, as after a machine's snapshot";
+      "the binary log is not the one that was read, as after its reset or a machine's snapshot";
 
   private static final String UNLOGGED =
       "the server has transactions that the binary log lacks, as when a dump is loaded";
@@ -134,7 +134,14 @@ final class BinlogReader implements Follower.Session {
       decoder = new BinlogDecoder(catalog);
       lap = BinlogWitness.lapOf(now);
       epoch =
-          Key.of(server.run + stamp + loadsBegun + catalog.text() + history.breaks() + " " + lap)
+          Key.of(
+                  server.run
+                      + stamp
+                      + loadsBegun
+                      + catalog.text()
+                      + history.breaksIn(server.run)
+                      + " "
+                      + lap)
               .hash();
       stream = open(now, earlier);
     }
@@ -200,14 +207,17 @@ final class BinlogReader implements Follower.Session {
         throw new Refusal("a server has asked for earlier changes, which will now be read");
       }
       requireSamePrimary();
-      long end = mark.read();
+      CommitMark.Places places = mark.read();
+      if (places.logEnd() < stream.offset()) {
+        throw history.newEpoch(UNDONE);
+      }
       if (!BinlogStamp.read(connection, watched.keySet()).equals(stamp)) {
         throw new Refusal(BinlogStamp.CHANGED);
       }
       if (!loads.recentCount().equals(loadsBegun)) {
         throw new Refusal("a dump has begun to load with logging off");
       }
-      readUpTo(end);
+      readUpTo(places.covered());
       primary.watch.checkRound(server.run, beganNanos, server::hearsKnock);
       requireSamePrimary();
     }
@@ -251,6 +261,7 @@ final class BinlogReader implements Follower.Session {
         requireSameCatalog();
       }
       mark.awaitXa(batch.xaCommits());
+      mark.awaitThreads(batch.unpreparedBy());
       long offset = offsetOf(stream);
       if (offset > head()) {
         history.publish(offset);

@@ -98,8 +98,11 @@ final class BinlogSettings {
   }
 
   /** Returns where the log ends, once the server has finished any write to it. */
-  static long logEnd(Connection connection) throws SQLException {
+  static long logEnd(Connection connection) throws SQLException, Refusal {
     List<String> status = status(connection);
+    if (status.isEmpty()) {
+      throw new Refusal("the server has turned its binary log off after an error; restart it");
+    }
     return BinlogOffset.of(status.get(0), Long.parseLong(status.get(1)));
   }
 

@@ -1,9 +1,11 @@
 package io.tailblame.sources.mysql;
 
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -19,12 +21,14 @@ final class BinlogStamp {
   /**
    * A reset of the log uses its places again. A dump makes its views and functions last, with
    * logging off, and the user may not see their definitions. MariaDB's place in another's log can
-   * be set back, so its starts of replication count too.
+   * be set back, so its starts of replication count too. It keeps no place at all in MySQL's log,
+   * so it must not be replicating unlogged.
    */
   private static final String COUNTS =
       """
       SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_reset', 'Com_create_view', 'Com_create_function',
-        'Com_start_slave', 'Com_start_all_slaves')""";
+        'Com_start_slave', 'Com_start_all_slaves')
+        /*M! OR Variable_name = 'Slaves_running' AND Value > 0 AND NOT @@log_slave_updates */""";
 
   /**
    * What the server has replicated and not logged. MySQL counts that as purged, along with its own
@@ -42,9 +46,14 @@ final class BinlogStamp {
 
   private BinlogStamp() {}
 
-  static String read(Connection connection, Set<String> tables) throws SQLException {
+  static String read(Connection connection, Set<String> tables) throws SQLException, Refusal {
+    List<List<String>> counts = Jdbc.rows(connection, COUNTS);
+    if (counts.stream().anyMatch(row -> row.get(0).equals("Slaves_running"))) {
+      throw new Refusal(
+          "the server replicates from another, and does not log those writes; turn log_slave_updates on");
+    }
     String made = String.join(" UNION ALL ", Collections.nCopies(tables.size(), MADE));
-    return Jdbc.rows(connection, COUNTS).toString()
+    return counts.toString()
         + Jdbc.rows(connection, REPLICATED + " UNION ALL " + made, tables.toArray());
   }
 }

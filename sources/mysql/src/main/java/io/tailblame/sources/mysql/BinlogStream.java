@@ -70,8 +70,11 @@ final class BinlogStream {
           offset = BinlogOffset.of(rotation.getBinlogFilename(), rotation.getBinlogPosition());
         }
         default -> {
-          nextGtid = gtidOf(event);
-          next = event;
+          // An encrypted log sends its first events again, wherever the stream starts.
+          if (event.code() != BinlogEvent.MARIADB_START_ENCRYPTION || event.nextPosition() != 0) {
+            nextGtid = gtidOf(event);
+            next = event;
+          }
         }
       }
     }

@@ -26,8 +26,16 @@ interface CommitMark {
   /** Returns a recent place in the log before which everything has committed. */
   long start() throws SQLException, Refusal, InterruptedException;
 
-  /** Reads the mark, and returns a place that nothing which it covers is after. */
-  long read() throws SQLException, Refusal, InterruptedException;
+  /**
+   * Two places in the log.
+   *
+   * @param covered nothing that the mark covers is after it
+   * @param logEnd where the log ended once the mark had been read
+   */
+  record Places(long covered, long logEnd) {}
+
+  /** Reads the mark. Throws unless the server is still logging. */
+  Places read() throws SQLException, Refusal, InterruptedException;
 
   /** Returns whether the next transaction has committed, or false if the round ends before it. */
   default boolean admits(@Nullable MySqlGtid transaction)
@@ -48,6 +56,9 @@ interface CommitMark {
 
   /** Waits until queries see the XA transactions whose commits the mark has covered. */
   default void awaitXa(Set<String> xids) throws SQLException, Refusal, InterruptedException {}
+
+  /** Does the same for the transactions that these threads committed with no prepare step. */
+  default void awaitThreads(Set<String> ids) throws SQLException, Refusal, InterruptedException {}
 
   /** A question for the server. */
   @FunctionalInterface

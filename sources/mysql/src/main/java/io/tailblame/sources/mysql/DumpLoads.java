@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * also shows a session that has the first line's variable and logs nothing, so the next epoch can
  * wait for the load's end. MariaDB's dumps leave logging on.
  *
- * <p>Once the table of digests is full, it may not count that line. A dump also locks each table
- * before it writes there, so every {@code LOCK TABLES} then counts as a load.
+ * <p>That line is not counted if the Performance Schema or its digests are off, or if its table of
+ * digests is full. A dump also locks and alters each table as it writes there. So unless digests
+ * are seen to count, every {@code LOCK TABLES} and {@code ALTER TABLE} is taken for a load.
  */
 final class DumpLoads {
   /** The other columns hold the text of queries and the values of the app's variables. */
@@ -37,10 +38,12 @@ final class DumpLoads {
           "SELECT (THREAD_ID, VARIABLE_NAME) ON performance_schema.user_variables_by_thread",
           "SELECT ON performance_schema.variables_by_thread");
 
-  private static final String BEGUN =
+  private static final String COUNT_OF =
       """
       SELECT COALESCE(SUM(COUNT_STAR), 0) FROM performance_schema.events_statements_summary_by_digest
-      WHERE DIGEST = STATEMENT_DIGEST('SET @@SESSION.SQL_LOG_BIN= 0')""";
+      WHERE DIGEST = STATEMENT_DIGEST('%s')""";
+
+  private static final String BEGUN = COUNT_OF.formatted("SET @@SESSION.SQL_LOG_BIN= 0");
 
   /**
    * The count in every database has the server print each digest, which can take 25 ms. A load
@@ -51,12 +54,18 @@ final class DumpLoads {
 
   private static final String MOVES = "Com_change_db";
   private static final String LOCKS = "Com_lock_tables";
+  private static final String ALTERS = "Com_alter_table";
   private static final String UNCOUNTED = "Performance_schema_digest_lost";
   private static final String STATUS =
-      "SHOW GLOBAL STATUS WHERE Variable_name IN ('%s', '%s', '%s')"
-          .formatted(MOVES, LOCKS, UNCOUNTED);
+      "SHOW GLOBAL STATUS WHERE Variable_name IN ('%s', '%s', '%s', '%s')"
+          .formatted(MOVES, LOCKS, ALTERS, UNCOUNTED);
 
-  /** Takes the count of {@code LOCK TABLES} only if digests have been lost. */
+  /** A statement of the same kind as a dump's, which shows whether digests count those. */
+  private static final String PROBE = "SET @tailblame_probe = 0";
+
+  private static final String PROBES = COUNT_OF.formatted(PROBE) + " AND SCHEMA_NAME = DATABASE()";
+
+  /** Takes the counts of locks and alterations only if digests may have missed a load. */
   private record Signs(String begunHere, @Nullable String moves, @Nullable String locks) {}
 
   /** Where apps change database all the time, counting takes about 2% of a core. */
@@ -77,7 +86,9 @@ final class DumpLoads {
       """;
 
   private final Connection connection;
-  private final boolean canBeSeen;
+  private final boolean isMysql;
+  private final boolean hasSchema;
+  private boolean digestsCount;
   private String count = "0";
   private Signs signs = new Signs("", null, null);
   private long countedNanos;
@@ -86,9 +97,8 @@ final class DumpLoads {
 
   DumpLoads(Connection connection) throws SQLException {
     this.connection = connection;
-    canBeSeen =
-        !MysqlPrimary.isMariaDb(connection)
-            && Jdbc.ask(connection, "SELECT @@performance_schema").equals("1");
+    isMysql = !MysqlPrimary.isMariaDb(connection);
+    hasSchema = isMysql && Jdbc.ask(connection, "SELECT @@performance_schema").equals("1");
   }
 
   /** Returns whether the user has the {@link #RIGHTS} that this server calls for. */
@@ -107,11 +117,12 @@ final class DumpLoads {
 
   /** Returns how many loads have begun. */
   String count() throws SQLException {
-    if (canBeSeen) {
+    if (isMysql) {
       checkedNanos = Clock.SYSTEM.nanos();
+      digestsCount = hasSchema && countsProbe();
       signs = readSigns();
       countedNanos = Clock.SYSTEM.nanos();
-      count = Jdbc.ask(connection, BEGUN) + (signs.locks() == null ? "" : " " + signs.locks());
+      count = ask(BEGUN) + (signs.locks() == null ? "" : " " + signs.locks());
       long tookNanos = Clock.SYSTEM.nanos() - countedNanos;
       pauseNanos = Math.min(PAUSE_PER_COUNT * tookNanos, LONGEST_PAUSE_NANOS);
     }
@@ -120,7 +131,7 @@ final class DumpLoads {
 
   /** Returns a count with every load that had reached this database by {@link #checkedNanos}. */
   String recentCount() throws SQLException {
-    if (canBeSeen) {
+    if (isMysql) {
       long nowNanos = Clock.SYSTEM.nanos();
       long ageNanos = nowNanos - countedNanos;
       if (ageNanos < COUNT_LASTS_NANOS && readSigns().equals(signs)) {
@@ -138,11 +149,24 @@ final class DumpLoads {
   }
 
   private Signs readSigns() throws SQLException {
-    String begunHere = Jdbc.ask(connection, BEGUN_HERE);
+    String begunHere = ask(BEGUN_HERE);
     Map<String, String> status = new HashMap<>();
     Jdbc.rows(connection, STATUS).forEach(row -> status.put(row.get(0), row.get(1)));
+    boolean seesAll = digestsCount && "0".equals(status.get(UNCOUNTED));
     return new Signs(
-        begunHere, status.get(MOVES), "0".equals(status.get(UNCOUNTED)) ? null : status.get(LOCKS));
+        begunHere,
+        status.get(MOVES),
+        seesAll ? null : status.get(LOCKS) + " " + status.get(ALTERS));
+  }
+
+  private boolean countsProbe() throws SQLException {
+    String before = ask(PROBES);
+    Jdbc.execute(connection, PROBE);
+    return !ask(PROBES).equals(before);
+  }
+
+  private String ask(String ofDigests) throws SQLException {
+    return hasSchema ? Jdbc.ask(connection, ofDigests) : "0";
   }
 
   /** Call it after {@link #count}, so that one or the other shows each load. */
@@ -156,6 +180,6 @@ final class DumpLoads {
   }
 
   private List<List<String>> loaders() throws SQLException {
-    return canBeSeen ? Jdbc.rows(connection, LOADERS) : List.of();
+    return hasSchema ? Jdbc.rows(connection, LOADERS) : List.of();
   }
 }

@@ -25,6 +25,10 @@ record KeyColumn(String type, boolean signed, int precision, int scale) {
 
   private static final Pattern LEADING_NUMBER = Pattern.compile("[-+]?\\d+(\\.\\d+)?");
 
+  private static final Pattern TIME =
+      Pattern.compile(
+          "-?(([0-7]?\\d?\\d|8[0-2]\\d|83[0-7])(:[0-5]\\d){2}(\\.\\d{1,6})?|838(:[0-5]\\d){2}(\\.0{1,6})?)");
+
   private static final Map<String, Integer> INTEGER_BITS =
       Map.of("TINYINT", 8, "SMALLINT", 16, "MEDIUMINT", 24, "INTEGER", 32, "BIGINT", 64);
 
@@ -54,9 +58,12 @@ record KeyColumn(String type, boolean signed, int precision, int scale) {
       if (numeric) {
         return number(text);
       }
+      if (type.equals("TIME") && !TIME.matcher(text).matches()) {
+        return null;
+      }
       return type.endsWith("CHAR") && text.codePoints().count() > precision ? null : text;
     } catch (Refusal notText) {
-      return numeric ? null : key.toBytes();
+      return numeric || type.equals("TIME") ? null : key.toBytes();
     }
   }
 

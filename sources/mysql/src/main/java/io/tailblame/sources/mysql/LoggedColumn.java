@@ -70,6 +70,11 @@ record LoggedColumn(
     return !virtual && !declared.matches("year\\(2\\)|.*COMPRESSED\\*/");
   }
 
+  /** Returns what decides how a value prints, among the types that a foreign key can join. */
+  String spelling() {
+    return type.matches("enum|binary") || declared.contains("zerofill") ? declared : "";
+  }
+
   /** The connection converts text that is neither ASCII nor UTF-8. */
   Speller speller(Connection connection) throws SQLException {
     Integer bits = INTEGER_BITS.get(type);

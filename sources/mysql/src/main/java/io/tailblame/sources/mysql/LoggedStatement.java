@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,15 @@ final class LoggedStatement {
     WRITES
   }
 
-  /** Spaces, comments, and the opening of a comment that the server has run. */
+  /** Spaces, comments, the opening of a comment that the server has run, and plain settings. */
   private static final Pattern LEAD =
-      words("(?:\\s++|/\\*M?!\\d*+|/\\*.*?\\*/|(?:--|#)[^\\n]*+)*+");
+      words(
+          "(?:\\s++|/\\*M?!\\d*+|/\\*.*?\\*/|(?:--|#)[^\\n]*+"
+              + "|set\\s++statement(?:[\\s,]++\\w++\\s*+=\\s*+(?:[\\w.]++|'[\\w,]*+'))++\\s++for\\b)*+");
+
+  /** Names and comments may hold a quote, which then starts no text. */
+  private static final Pattern QUOTED =
+      words("`[^`]*+`|\"[^\"]*+\"|/\\*(?!M?!).*?\\*/|(?:--\\s|#)[^\\n]*+|('[^']*+')");
 
   /**
    * Amazon RDS writes tables of its own in this way every few minutes. A driver may send {@code
@@ -47,6 +52,10 @@ final class LoggedStatement {
   private static final Pattern NEW_TABLE = words("create\\b[^(]{0,60}\\btable\\b");
   private static final Pattern QUERY = words("\\bselect\\b|\\bvalues\\s*(row\\b|\\()");
   private static final Pattern READ_THROUGH = anyOf(List.of("view", "function"));
+  private static final Pattern OF_TABLE =
+      words("\\w+(\\s+(or\\s+replace|temporary|unique|fulltext|spatial))*\\s+(table|index)\\b");
+  private static final Pattern RENAMES_TABLE =
+      words("(?<![a-z_])rename\\b(?!\\s+(column|index|key)\\s)");
   private static final Pattern WHOLE_DATABASE = anyOf(List.of("database", "schema"));
   private static final Pattern XA_END = words("XA (COMMIT|ROLLBACK) (X'\\w*',X'\\w*',-?\\d+)");
 
@@ -55,15 +64,13 @@ final class LoggedStatement {
 
   private final String database;
   private final Pattern namesDatabase;
-
-  /** A rename can also put one view in another's place. */
   private final Pattern namesTable;
 
   LoggedStatement(String database, Set<String> tables) {
     this.database = database;
     // Other letters depend on the writer's character set.
     namesDatabase = database.matches("[\\w-]+") ? anyOf(List.of(database)) : words("");
-    namesTable = anyOf(Stream.concat(tables.stream(), Stream.of("rename")).toList());
+    namesTable = anyOf(List.copyOf(tables));
   }
 
   Effect effectOf(String defaultDatabase, String sql) {
@@ -72,17 +79,29 @@ final class LoggedStatement {
     if (HARMLESS.matcher(text).lookingAt()) {
       return Effect.NONE;
     }
+    text = withoutQuotedText(text);
     if (!DEFINITION.matcher(text).lookingAt()
         || (NEW_TABLE.matcher(text).lookingAt() && QUERY.matcher(text).find())) {
       return Effect.WRITES;
     }
     boolean named = namesDatabase.matcher(text).find();
     boolean inDatabase = named || database.equalsIgnoreCase(defaultDatabase);
-    return (inDatabase && namesTable.matcher(text).find())
+    // A rename can also put one view in another's place.
+    return (inDatabase && (namesTable.matcher(text).find() || RENAMES_TABLE.matcher(text).find()))
             || (named && WHOLE_DATABASE.matcher(text).find())
-            || READ_THROUGH.matcher(text).find()
+            || (!OF_TABLE.matcher(text).lookingAt() && READ_THROUGH.matcher(text).find())
         ? Effect.DEFINES
         : Effect.NONE;
+  }
+
+  /**
+   * Whether a backslash escapes a quote depends on the writer's mode, so such SQL is kept whole.
+   */
+  private static String withoutQuotedText(String sql) {
+    if (sql.contains("\\")) {
+      return sql;
+    }
+    return QUOTED.matcher(sql).replaceAll(found -> found.group(1) == null ? "$0" : "''");
   }
 
   /** The server writes these statements itself, always in one form. */

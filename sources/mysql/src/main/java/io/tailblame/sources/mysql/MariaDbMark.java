@@ -29,9 +29,10 @@ final class MariaDbMark implements CommitMark {
    */
   private static final String RUNNING =
       """
-      SELECT ID, QUERY_ID FROM information_schema.PROCESSLIST
+      SELECT ID, QUERY_ID, USER = 'system user' FROM information_schema.PROCESSLIST
       WHERE ID <> CONNECTION_ID() AND COMMAND NOT IN ('Sleep', 'Daemon', 'Binlog Dump', 'Slave_IO')
         AND COALESCE(STATE, '') NOT REGEXP CONCAT('^(Sending data|Creating sort index|copy to tmp table|altering table',
+          '|Update|Updating|Searching rows for update|Reading file|Sorting result|Copying to tmp table.*',
           '|Reading from net|Writing to net|User (sleep|lock)|Waiting for table .* lock',
           '|Slave has read all relay log.*|Waiting for work from SQL thread)$')
       """;
@@ -55,22 +56,32 @@ final class MariaDbMark implements CommitMark {
     this.connection = connection;
   }
 
+  /** No stream will show how the transactions before this place commit, so all are waited for. */
   @Override
   public long start() throws SQLException, Refusal, InterruptedException {
-    settle();
-    if (status().mark() <= BinlogSettings.logEnd(connection)) {
-      steadyFile = BinlogOffset.fileOf(settledEnd);
-    }
+    settledEnd = BinlogSettings.logEnd(connection);
+    Set<List<String>> suspects = new HashSet<>(Jdbc.rows(connection, RUNNING));
+    CommitMark.await(() -> haveMovedOn(suspects));
+    noteIfSteady();
     return settledEnd;
   }
 
   @Override
-  public long read() throws SQLException, Refusal, InterruptedException {
+  public Places read() throws SQLException, Refusal, InterruptedException {
     mark = status().mark();
     if (BinlogOffset.fileOf(mark) != steadyFile) {
-      mark = start();
+      settle();
+      noteIfSteady();
+      mark = settledEnd;
     }
-    return mark;
+    // The mark stands still if the server stops logging.
+    return new Places(mark, BinlogSettings.logEnd(connection));
+  }
+
+  private void noteIfSteady() throws SQLException, Refusal {
+    if (status().mark() <= BinlogSettings.logEnd(connection)) {
+      steadyFile = BinlogOffset.fileOf(settledEnd);
+    }
   }
 
   @Override
@@ -115,6 +126,19 @@ final class MariaDbMark implements CommitMark {
   @Override
   public void awaitXa(Set<String> xids) throws SQLException, Refusal, InterruptedException {
     CommitMark.await(() -> xids.isEmpty() || Collections.disjoint(xids, prepared()));
+  }
+
+  /**
+   * A transaction that has used an engine such as Aria is logged first, and the mark passes it
+   * before InnoDB commits. What a replica applies is logged with its primary's thread.
+   */
+  @Override
+  public void awaitThreads(Set<String> ids) throws SQLException, Refusal, InterruptedException {
+    if (!ids.isEmpty()) {
+      Set<List<String>> suspects = new HashSet<>(Jdbc.rows(connection, RUNNING));
+      suspects.removeIf(row -> !ids.contains(row.get(0)) && row.get(2).equals("0"));
+      CommitMark.await(() -> haveMovedOn(suspects));
+    }
   }
 
   private Set<String> prepared() throws SQLException {

@@ -128,7 +128,8 @@ public final class MysqlBackend implements SqlBackend {
     List<ReadReplica> replicas = new ArrayList<>();
     for (String replicaUrl : replicaUrls) {
       MysqlLogin copy = new MysqlLogin(replicaUrl, user, password);
-      Callable<Connection> connector = () -> MysqlHeartbeat.connectToReplica(copy);
+      StrayWrites strays = new StrayWrites(primary);
+      Callable<Connection> connector = () -> MysqlHeartbeat.connectToReplica(copy, strays);
       OpenSource fetches =
           fetchesBy(copy, primary, () -> new RowLink(connector.call(), null, dated, allowance));
       replicas.add(

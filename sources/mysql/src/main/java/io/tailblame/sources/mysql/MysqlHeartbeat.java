@@ -112,8 +112,10 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
           new ReplicaNeed(
               """
               TRUE /*M! AND CONCAT_WS('', @@replicate_do_db, @@replicate_ignore_db, @@replicate_do_table,
-                @@replicate_ignore_table, @@replicate_wild_do_table, @@replicate_wild_ignore_table) = '' */""",
-              Replication.FILTERS));
+                @@replicate_ignore_table, @@replicate_wild_do_table, @@replicate_wild_ignore_table) = ''
+                AND @@replicate_events_marked_for_skip = 'REPLICATE' */""",
+              Replication.FILTERS),
+          new ReplicaNeed(StrayWrites.ARE_AS_NOTED, "it is taking writes of its own"));
 
   static String script(@Nullable String user) {
     return SCRIPT
@@ -142,15 +144,18 @@ record MysqlHeartbeat(MysqlPrimary.Reached primary) implements Heartbeat.Writer 
   }
 
   /** Connects, and throws with the reason if the replica will show no heartbeat. */
-  static Connection connectToReplica(MysqlLogin login) throws SQLException, Refusal {
+  static Connection connectToReplica(MysqlLogin login, StrayWrites strays)
+      throws SQLException, Refusal {
     Connection connection = login.connect();
     try {
+      Jdbc.execute(connection, StrayWrites.NOTE);
       for (ReplicaNeed need : NEEDS) {
         if (!Jdbc.ask(connection, "SELECT " + need.test()).equals("1")) {
           throw new Refusal(need.otherwise());
         }
       }
       Replication.requireNoFilter(connection);
+      strays.requireNone(connection);
       return connection;
     } catch (SQLException | Refusal e) {
       Jdbc.closeQuietly(connection);

@@ -46,10 +46,11 @@ final class MysqlMark implements CommitMark {
   }
 
   @Override
-  public long read() throws SQLException {
+  public Places read() throws SQLException, Refusal {
     due = executed();
     covered = new GtidSet(due);
-    return BinlogSettings.logEnd(connection);
+    long end = BinlogSettings.logEnd(connection);
+    return new Places(end, end);
   }
 
   @Override

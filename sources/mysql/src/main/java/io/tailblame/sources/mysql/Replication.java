@@ -54,7 +54,7 @@ final class Replication {
       }
       return name.matches("replicate_(wild_)?ignore_(db|table)")
           ? !SERVERS_OWN.matcher(value.replace("\\", "")).matches()
-          : name.matches(".*(db|table|domain_ids)");
+          : name.matches(".*(db|table|domain_ids|server_ids)");
     }
   }
 

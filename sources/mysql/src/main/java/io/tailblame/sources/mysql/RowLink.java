@@ -9,6 +9,7 @@ import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.FetchParts;
 import io.tailblame.sources.support.sql.FetchParts.Wanted;
+import io.tailblame.sources.support.sql.Heartbeat;
 import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -42,6 +43,9 @@ final class RowLink implements FetchThreads.Link {
   private final Replication.@Nullable Filters filters;
   private final RowQuery query;
   private final Allowance allowance;
+
+  /** A replica may have changed since it was checked, and only a new connection checks it again. */
+  private boolean lostHeartbeat;
 
   RowLink(MysqlPrimary.Reached primary, RowQuery query, Allowance allowance) {
     this(primary.connection, primary, query, allowance);
@@ -110,6 +114,7 @@ final class RowLink implements FetchThreads.Link {
       return List.of(part);
     }
     if (filters != null) {
+      lostHeartbeat = rows.asOfNanos() == Heartbeat.NEVER;
       filters.requireNoneBefore(rows.asOfNanos());
     }
     Map<Key, RowQuery.Row> byKey = new HashMap<>();
@@ -161,7 +166,7 @@ final class RowLink implements FetchThreads.Link {
 
   @Override
   public boolean isLeftBehind() {
-    return primary != null && primary.isLeftBehind();
+    return primary == null ? lostHeartbeat : primary.isLeftBehind();
   }
 
   @Override

@@ -22,6 +22,9 @@ record WatchedKey(KeyTemplate template, boolean exact) {
       Pattern.compile(
           "(tiny|small|medium|big)?int|decimal|(var)?(char|binary)|.*(text|blob)|enum|uuid|date|year");
 
+  /** Any other takes two spellings for one, if only by ignoring invisible characters. */
+  private static final Pattern EXACT_COLLATIONS = Pattern.compile("|binary|.*_bin|.*_general_cs");
+
   /** The clock and chance, as MariaDB prints them in a virtual column. */
   private static final Pattern UNSTEADY =
       Pattern.compile(
@@ -70,9 +73,9 @@ record WatchedKey(KeyTemplate template, boolean exact) {
               + type
               + "; a key's column must be a whole number, text, bytes or a date");
     }
-    if (!exact && collation.matches(".*_(ci|ai_cs)")) {
+    if (!exact && !EXACT_COLLATIONS.matcher(collation).matches()) {
       throw new Refusal(
-          ("%s has the collation %s, which finds sku17 for SKU17, but a change names one spelling."
+          ("%s has the collation %s, which finds a row for other spellings of its key, such as SKU17 for sku17, but a change names one spelling."
                   + " Give it a _bin collation or, if lookups spell keys just as rows do, write exact before its key in watch")
               .formatted(name, collation));
     }

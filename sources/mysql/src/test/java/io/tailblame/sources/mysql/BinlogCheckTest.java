@@ -3,19 +3,27 @@ package io.tailblame.sources.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import io.tailblame.sources.testkit.SelfSigned;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the feed refuses at its start, and how it says so. */
 class BinlogCheckTest extends OnBinlog {
+  private static final String PADDED_PARENT =
+      """
+      CREATE TABLE padded (id INT ZEROFILL PRIMARY KEY);
+      CREATE TABLE t (k INT UNSIGNED, FOREIGN KEY (k) REFERENCES padded (id) ON DELETE CASCADE)""";
+
   @Test
   void oneMessageNamesEachMissingSettingAndRight() {
     try (ScratchMysql plain =
@@ -61,6 +69,8 @@ class BinlogCheckTest extends OnBinlog {
           BOTH    # CREATE TABLE t (k INT, p INT, FOREIGN KEY (p) REFERENCES p (id) ON UPDATE SET NULL) # watch p so that
           BOTH    # CREATE TABLE t (k INT PRIMARY KEY, up INT, CONSTRAINT `a``) b` FOREIGN KEY (up) REFERENCES t (k) ON DELETE CASCADE) # watch t so that
           BOTH    # CREATE TABLE t (k VARCHAR(9))                        # write exact
+          MARIADB # CREATE TABLE t (k CHAR(9) COLLATE utf8mb4_thai_520_w2) # write exact
+          MYSQL   # CREATE TABLE t (k CHAR(9) COLLATE utf8mb4_0900_as_cs)  # write exact
           BOTH    # CREATE TABLE t (k DATETIME)                          # must be a whole number
           BOTH    # CREATE TABLE t (a INT)                               # has no column k
           BOTH    # CREATE TABLE t (a INT, k INT AS (a) VIRTUAL)         # is virtual
@@ -75,6 +85,32 @@ class BinlogCheckTest extends OnBinlog {
     db.sql(table);
 
     assertThat(FeedReader.verdict(open(watching("t", "k")))).contains(fix);
+  }
+
+  @Test
+  void aCascadeFromAColumnThatPrintsAnotherWayIsRefused() {
+    db.sql(PADDED_PARENT);
+    MysqlBinlog both = watching("t", "k").watch("padded", "id");
+    db.sql(both.sql());
+
+    assertThat(FeedReader.verdict(open(both))).contains("columns that print alike");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a change table's procedure does not show whether a column is ZEROFILL",
+      withExceptions = AssertionError.class)
+  void aChangeTableRefusesSuchACascadeToo() {
+    db.sql(PADDED_PARENT);
+    MysqlChangeTable both =
+        MysqlChangeTable.at(db.url(), "changes")
+            .user("follower")
+            .watch("t", "k")
+            .watch("padded", "id");
+    db.sql(both.sql());
+
+    assertThat(FeedReader.verdict(closing(Follower.start("changes", both.sessions(Duration.ZERO)))))
+        .contains("foreign key");
   }
 
   @Test

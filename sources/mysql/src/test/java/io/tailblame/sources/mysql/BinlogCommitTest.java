@@ -14,6 +14,7 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import java.sql.Connection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -167,6 +168,32 @@ class BinlogCommitTest extends OnBinlog {
     assertKeyOneIsNamedAfterTheWait(
         "XA COMMIT 'x'",
         () -> db.sql("XA START 'x'; DELETE FROM p WHERE id = 1; XA END 'x'; XA PREPARE 'x'"));
+  }
+
+  /** InnoDB takes long to show this commit, since it must first index the words. */
+  @Test
+  void aTransactionThatUsesAriaIsVisibleWhenItIsNamed() throws Exception {
+    assumeOn(Flavour.MARIADB.name());
+    db.sql(
+        """
+        CREATE TABLE audit (line INT) ENGINE = Aria; CREATE TABLE texts (t TEXT, FULLTEXT (t));
+        """);
+    FeedReader reader = readerOf(binlog());
+    Connection query = closing(db.connect());
+    var written =
+        CompletableFuture.supplyAsync(
+            () ->
+                db.sql(
+                    """
+                    BEGIN; INSERT INTO audit VALUES (1); UPDATE p SET v = 'new' WHERE id = 1;
+                    INSERT INTO texts SELECT CONCAT_WS(' ', %s) FROM seq_1_to_15000; COMMIT"""
+                        .formatted(String.join(",", Collections.nCopies(30, "MD5(RAND())")))),
+            task -> new Thread(task).start());
+
+    eventually().until(() -> !reader.catchUp().isEmpty());
+
+    assertThat(Jdbc.ask(query, "SELECT v FROM p WHERE id = 1")).isEqualTo("new");
+    written.join();
   }
 
   /** Each write has a key of its own, so no later write can make up for it. */

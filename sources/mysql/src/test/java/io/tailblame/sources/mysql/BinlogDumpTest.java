@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that has GTIDs loads a dump of {@code mysqldump}'s with logging off. */
 class BinlogDumpTest extends OnBinlog {
@@ -123,9 +124,10 @@ class BinlogDumpTest extends OnBinlog {
     assertThatThrownBy(binlog()::check).hasMessageContaining("performance_schema");
   }
 
-  @Test
-  void aDumpIsSeenThoughTheTableOfDigestsIsFull() {
-    try (ScratchMysql own = new ScratchMysql(flavour, "--performance-schema-digests-size=5")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"-digests-size=5", "=OFF", "-consumer-statements-digest=OFF"})
+  void aDumpIsSeenThoughNoDigestCountsIt(String setting) {
+    try (ScratchMysql own = new ScratchMysql(flavour, "--performance-schema" + setting)) {
       own.sql(
           """
           CREATE TABLE p (id INT PRIMARY KEY, v TEXT); CREATE USER follower;
@@ -136,9 +138,19 @@ class BinlogDumpTest extends OnBinlog {
       assertThat(reader.catchUp()).containsExactly("2");
 
       own.sql(OPENING + "LOCK TABLES p WRITE;" + ROW + "UNLOCK TABLES;" + CLOSING);
+      assertThat(reader.catchUp()).contains(FeedReader.EVERYTHING);
 
+      own.sql(OPENING + ROW + "ALTER TABLE p ENABLE KEYS;" + CLOSING);
       assertThat(reader.catchUp()).contains(FeedReader.EVERYTHING);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing that the feed reads counts such a write",
+      withExceptions = AssertionError.class)
+  void aWriteOfAnotherLoaderThatTurnsLoggingOffIsSeen() {
+    assertThat(named(readerOf(binlog()), "SET sql_log_bin = 0;" + ROW)).isNotEmpty();
   }
 
   @Test

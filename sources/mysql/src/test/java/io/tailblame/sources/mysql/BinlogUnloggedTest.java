@@ -2,12 +2,16 @@ package io.tailblame.sources.mysql;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -27,14 +31,16 @@ class BinlogUnloggedTest extends OnBinlog {
               .watch("p", "id");
       Position before;
       try (OpenFeed feed = binlog.openFeed(Duration.ZERO)) {
-        FeedReader reader = FeedReader.caughtUp(feed);
-        upstream.sql("UPDATE p SET v = 'new'");
-        awaitValue(own, "new");
-        eventually().until(() -> reader.catchUp().contains(FeedReader.EVERYTHING));
-
+        if (flavour == Flavour.MARIADB) {
+          assertThat(FeedReader.verdict(feed)).contains("turn log_slave_updates on");
+        } else {
+          FeedReader reader = FeedReader.caughtUp(feed);
+          upstream.sql("UPDATE p SET v = 'new'");
+          awaitValue(own, "new");
+          eventually().until(() -> reader.catchUp().contains(FeedReader.EVERYTHING));
+        }
         own.sql("STOP REPLICA");
-        var unused = reader.catchUp();
-        before = reader.position();
+        before = FeedReader.caughtUp(feed).position();
       }
 
       upstream.sql("UPDATE p SET v = 'newer'");
@@ -46,6 +52,31 @@ class BinlogUnloggedTest extends OnBinlog {
       assertThat(returned.catchUp()).contains(FeedReader.EVERYTHING);
       own.sql("DELETE FROM p");
       assertThat(returned.catchUp()).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aLogThatMariaDbStartsAfreshWithNoCountResetsTheFeed() {
+    assumeOn(Flavour.MARIADB.name());
+    FeedReader reader = readerOf(binlog());
+
+    assertThat(named(reader, "FLUSH MASTER; DELETE FROM p WHERE id = 2"))
+        .contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void theFeedStopsWhenMariaDbTurnsItsLogOff() throws IOException {
+    assumeOn(Flavour.MARIADB.name());
+    try (ScratchMysql own = new ScratchMysql(flavour, "--binlog-format=ROW")) {
+      own.sql("CREATE TABLE p (id INT PRIMARY KEY)");
+      OpenFeed feed = open(MysqlBinlog.at(own.url()).user(ScratchMysql.USER).watch("p", "id"));
+      FeedReader.caughtUp(feed);
+      // The server notes each new file under this name first.
+      Files.createDirectory(Path.of(own.sql("SELECT @@log_bin_basename") + ".~rec~"));
+
+      assertThatThrownBy(() -> own.sql("FLUSH BINARY LOGS"));
+
+      eventually().until(() -> FeedReader.verdict(feed).contains("turned its binary log off"));
     }
   }
 

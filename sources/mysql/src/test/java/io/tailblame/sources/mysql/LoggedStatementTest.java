@@ -26,6 +26,13 @@ class LoggedStatementTest {
           NONE    | other | DROP DATABASE other
           NONE    | shop  | CREATE DATABASE IF NOT EXISTS `shop`
           NONE    | mysql | INSERT INTO mysql.rds_heartbeat2(id, value) values (1,2) ON DUPLICATE KEY UPDATE value = 2
+          NONE    | shop  | SET STATEMENT max_statement_time=60 FOR flush table
+          NONE    | shop  | ALTER TABLE orders RENAME COLUMN a TO b
+          NONE    | other | CREATE TABLE rights (what ENUM('select', 'view'), view INT)
+          DEFINES | shop  | SET STATEMENT lock_wait_timeout = 1, sql_mode = '' FOR TRUNCATE products
+          DEFINES | shop  | ALTER TABLE orders RENAME COLUMN a TO b, RENAME TO prices
+          DEFINES | shop  | DROP TABLE /* it's old */ products, `it's`
+          WRITES  | other | CREATE TABLE t (a TEXT COMMENT 'it\\'s') SELECT f() AS 'b'
           DEFINES | shop  | /*!40000 ALTER TABLE `Products` DISABLE KEYS */
           DEFINES | shop  | ALTER TABLE parts EXCHANGE PARTITION one WITH TABLE products
           DEFINES | shop  | RENAME TABLE next_prices TO prices

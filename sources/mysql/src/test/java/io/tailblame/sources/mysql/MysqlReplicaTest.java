@@ -84,8 +84,7 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     replica.sql(set + (mysql ? "OFF" : "'shop.p'"));
 
     assertThat(Outcomes.of("1").allowing(Duration.ofHours(1)).from(source)).containsExactly("old");
-    assertThatThrownBy(
-            () -> MysqlHeartbeat.connectToReplica(new MysqlLogin(replica.url(), "follower", null)))
+    assertThatThrownBy(() -> connectTo(new MysqlLogin(replica.url(), "follower", null)))
         .hasMessageContaining(mysql ? "order" : "filters");
     replica.sql(set + (mysql ? "ON" : "''"));
   }
@@ -119,6 +118,8 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
       textBlock =
           """
           SET GLOBAL replicate_rewrite_db = 'staging->shop' # SET GLOBAL replicate_rewrite_db = ''
+          SET GLOBAL replicate_events_marked_for_skip = FILTER_ON_SLAVE # SET GLOBAL replicate_events_marked_for_skip = REPLICATE
+          CHANGE MASTER TO IGNORE_SERVER_IDS = (77) # CHANGE MASTER TO IGNORE_SERVER_IDS = ()
           CHANGE MASTER TO IGNORE_DOMAIN_IDS = (1) # CHANGE MASTER TO IGNORE_DOMAIN_IDS = ()
           CHANGE MASTER 'named' TO MASTER_HOST = '127.0.0.1'; SET default_master_connection = 'named'; SET GLOBAL replicate_ignore_table = 'shop.p' # RESET REPLICA 'named' ALL
           """)
@@ -153,11 +154,10 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
       lean.sql(
           "CREATE USER follower; SET GLOBAL read_only = 1;" + MysqlHeartbeat.script("follower"));
       MysqlLogin login = new MysqlLogin(lean.url(), "follower", null);
-      assertThatThrownBy(() -> MysqlHeartbeat.connectToReplica(login))
-          .hasMessageContaining("REPLICATION CLIENT");
+      assertThatThrownBy(() -> connectTo(login)).hasMessageContaining("REPLICATION CLIENT");
 
       lean.sql("GRANT REPLICATION CLIENT ON *.* TO follower");
-      MysqlHeartbeat.connectToReplica(login).close();
+      connectTo(login).close();
     }
   }
 
@@ -239,7 +239,7 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     Heartbeat heartbeat = Heartbeat.of(replica, "filtered");
     try (RowLink open =
         new RowLink(
-            MysqlHeartbeat.connectToReplica(new MysqlLogin(replica.url(), "follower", null)),
+            connectTo(new MysqlLogin(replica.url(), "follower", null)),
             null,
             new RowQuery(ROWS, heartbeat),
             new Allowance())) {
@@ -331,6 +331,11 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
     }
   }
 
+  private Connection connectTo(MysqlLogin copy) throws Exception {
+    var primary = new MysqlPrimary(new MysqlLogin(db.url(), "follower", null));
+    return MysqlHeartbeat.connectToReplica(copy, new StrayWrites(primary));
+  }
+
   private Throwable refusalUnder(String filter) {
     String change = "STOP REPLICA; CHANGE REPLICATION FILTER REPLICATE_" + filter;
     return refusalBetween(change, change.replaceFirst("\\(.*", "()"));
@@ -340,7 +345,7 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
   private Throwable refusalBetween(String change, String undo) {
     replica.sql(change);
     MysqlLogin login = new MysqlLogin(replica.url(), "follower", null);
-    Throwable refusal = catchThrowable(() -> MysqlHeartbeat.connectToReplica(login).close());
+    Throwable refusal = catchThrowable(() -> connectTo(login).close());
     replica.sql(undo);
     return refusal;
   }
@@ -359,11 +364,11 @@ class MysqlReplicaTest extends EachFlavour implements ReplicaContract {
       MysqlHeartbeat writer =
           MysqlHeartbeat.open(new MysqlPrimary(new MysqlLogin(both.url(), "follower", null)));
       writer.write(heartbeat.id(), 20);
-      assertThat(both.sql(shown)).isEqualTo("20");
+      assertThat(both.sql(StrayWrites.NOTE + ";" + shown)).isEqualTo("20");
 
       both.sql("SET gtid_domain_id = 1; CREATE TABLE t (a INT)");
       writer.write(heartbeat.id(), 40);
-      assertThat(both.sql(shown)).isEmpty();
+      assertThat(both.sql(StrayWrites.NOTE + ";" + shown)).isEmpty();
     }
   }
 

@@ -73,6 +73,15 @@ class RowFetchTest extends EachFlavour {
   }
 
   @Test
+  void aKeyThatIsNoTimeHidesNoOtherRowOfItsBatch() {
+    db.sql(
+        "CREATE TABLE t (k TIME PRIMARY KEY, v TEXT); INSERT INTO t VALUES ('09:30:00', 'a'), ('-838:59:59', 'b')");
+
+    assertThat(fetchFromT("09:30:00", "undefined", "25:61:00", "-838:59:59"))
+        .containsExactly("a", Outcomes.NOT_FOUND, Outcomes.NOT_FOUND, "b");
+  }
+
+  @Test
   void aNumberIsFoundOnlyByItsOwnDigits() {
     db.sql(
         "CREATE TABLE t (k BIGINT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (7, 'a'), (9007199254740993, 'b')");
