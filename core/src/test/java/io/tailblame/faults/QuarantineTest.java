@@ -393,6 +393,44 @@ class QuarantineTest {
   }
 
   @Test
+  void aDeployDoesNotMakeServersForgetAPeerThatIsAway() {
+    withDisks = false;
+    fill(a, b, c);
+    kill(c);
+    for (Box box : List.of(a, b)) {
+      kill(box);
+      start(box);
+      time.pass(30 * SECOND);
+    }
+    kill(a, b);
+    start(c);
+    drop(c);
+    kill(c);
+    start(a, b);
+
+    assertNoOldValueAt(a, b);
+  }
+
+  @Test
+  void aPeerThatHasBeenAwayForAnHourIsNotWaitedFor() {
+    withDisks = false;
+    fleet = List.of(a, b);
+    fill(a, b);
+    kill(b);
+    time.pass(1800 * SECOND);
+    fleet = List.of(a, c);
+    join(a.server);
+    start(c);
+    kill(a);
+    start(a);
+    time.pass(1900 * SECOND);
+    kill(a, c);
+    start(a, c);
+
+    assertThat(a.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @Test
   void serversThatWereReplacedInTurnWaitForTheirSuccessors() {
     withDisks = false;
     fleet = List.of(a, b, c, d);

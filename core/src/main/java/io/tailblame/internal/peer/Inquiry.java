@@ -1,5 +1,8 @@
 package io.tailblame.internal.peer;
 
+import io.tailblame.internal.disk.DiskTier;
+import io.tailblame.internal.disk.Lineage;
+import io.tailblame.internal.peer.Roll.Listing;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -18,7 +21,8 @@ import java.util.Set;
  * <p>A peer has been <em>heard</em> once this server's log has all that the peer's had as it
  * answered. It takes one awaited peer that vouches, or else every awaited peer. After a restart, a
  * peer counts only if it is of the lineage with which it was listed, and the servers on its own
- * roll are then awaited too.
+ * roll are then awaited too. A server with a disk may have been let go, so such a peer must also
+ * list it.
  */
 final class Inquiry {
   enum Result {
@@ -40,7 +44,7 @@ final class Inquiry {
   final long beganNanos;
 
   /** The lineage that each awaited peer must have, by the hash of its name. */
-  private final Map<Long, Integer> awaited;
+  private final Map<Long, Integer> awaited = new HashMap<>();
 
   private final boolean afterRestart;
   private final long self;
@@ -55,27 +59,27 @@ final class Inquiry {
   private final Map<Long, Boolean> inLine = new HashMap<>();
 
   private final Set<Peer> heard = new LinkedHashSet<>();
+  private boolean mustBeListed;
   private boolean vouchedFor;
 
-  private Inquiry(Map<Long, Integer> awaited, String self, boolean afterRestart, long nowNanos) {
-    this.awaited = new HashMap<>(awaited);
+  private Inquiry(String self, boolean afterRestart, long nowNanos) {
     this.self = Roll.hashOf(self);
     this.afterRestart = afterRestart;
     this.beganNanos = nowNanos;
-    this.awaited.remove(this.self);
   }
 
-  /** Takes whether this server has all the drops that its own last process had recorded. */
-  static Inquiry afterRestart(Map<Long, Integer> roll, String self, boolean unbroken, long nanos) {
-    Inquiry inquiry = new Inquiry(roll, self, true, nanos);
-    inquiry.inLine.put(inquiry.self, unbroken || inquiry.awaited.isEmpty());
+  static Inquiry afterRestart(Map<Long, Listing> roll, String self, DiskTier disks, long nanos) {
+    Inquiry inquiry = new Inquiry(self, true, nanos);
+    inquiry.mustBeListed = disks.hasDisk();
+    roll.forEach(inquiry::await);
+    inquiry.inLine.put(inquiry.self, disks.lineage.wasUnbroken() || inquiry.awaited.isEmpty());
     return inquiry;
   }
 
   static Inquiry afterPause(Collection<Peer> peers, String self, long nowNanos) {
-    Map<Long, Integer> names = new HashMap<>();
-    peers.forEach(peer -> names.put(Roll.hashOf(peer.name), 0));
-    return new Inquiry(names, self, false, nowNanos);
+    Inquiry inquiry = new Inquiry(self, false, nowNanos);
+    peers.forEach(peer -> inquiry.awaited.put(Roll.hashOf(peer.name), Lineage.UNKNOWN));
+    return inquiry;
   }
 
   void take(Answer answer) {
@@ -114,7 +118,11 @@ final class Inquiry {
       spare.put(name, answer);
       return;
     }
-    boolean sameLine = !afterRestart || lineage == answer.standing.lineage();
+    boolean sameLine =
+        !afterRestart || (lineage != Lineage.UNKNOWN && lineage == answer.standing.lineage());
+    if (mustBeListed && sameLine && !answer.standing.listsYou()) {
+      return; // It answers again once it does.
+    }
     heard.add(answer.peer);
     inLine.merge(name, sameLine, Boolean::logicalOr);
     vouchedFor |= sameLine && answer.standing.vouches();
@@ -123,8 +131,8 @@ final class Inquiry {
     }
   }
 
-  private void await(long name, int lineage) {
-    if (name != self && awaited.putIfAbsent(name, lineage) == null) {
+  private void await(long name, Listing listing) {
+    if (name != self && awaited.putIfAbsent(name, listing.lineage()) == null) {
       Answer early = spare.remove(name);
       if (early != null) {
         due.add(early);

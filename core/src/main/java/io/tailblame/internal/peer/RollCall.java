@@ -92,17 +92,11 @@ final class RollCall {
     this.disks = disks;
     this.quarantine = disks.quarantine;
     this.flushIn = flushIn;
-    this.roll = new Roll(disks, members, this::flushSoon);
+    this.roll = new Roll(disks, members, log, this::flushSoon);
     this.doubtedNanos = nowNanos;
     this.askSinceNanos = nowNanos;
-    if (roll.inherited().isEmpty()) {
-      disks.lineage.renew(); // A peer may list its old line, though it does not list that peer.
-    }
-    listed = roll.inherited().size() == 1;
     if (quarantine.isClosed()) {
-      afterRestart =
-          Inquiry.afterRestart(
-              roll.inherited(), members.self.name, disks.lineage.wasUnbroken(), nowNanos);
+      afterRestart = Inquiry.afterRestart(roll.inherited, members.self.name, disks, nowNanos);
     }
     disks.noteInFleet(false);
     review(nowNanos);
@@ -160,6 +154,8 @@ final class RollCall {
     afterRestart = null;
     if (proved) {
       quarantine.open();
+      roll.inherit(nowNanos);
+      listed = true;
     } else {
       quarantine.giveUp();
     }
@@ -177,13 +173,13 @@ final class RollCall {
             || startsAFleet()
             || (!roll.isOutvoted(nowNanos) && members.peers().stream().anyMatch(this::listsUs));
     if (listed || !roll.isEmpty()) {
-      roll.save();
+      roll.save(nowNanos);
     }
     disks.noteInFleet(listed);
   }
 
   private boolean startsAFleet() {
-    return roll.inherited().isEmpty()
+    return roll.inherited.isEmpty()
         && roll.isEmpty()
         && members.peers().isEmpty()
         && !disks.expectsPeers.getAsBoolean();
@@ -198,7 +194,8 @@ final class RollCall {
   }
 
   private boolean listsUs(Peer peer) {
-    return peer.hearing.askedNanos >= doubtedNanos && peer.hearing.standing.listsYou();
+    Standing standing = peer.hearing.standing;
+    return peer.hearing.askedNanos >= doubtedNanos && standing.vouches() && standing.listsYou();
   }
 
   private Standing standingFor(String peer, long nowNanos) {
@@ -319,7 +316,7 @@ final class RollCall {
     int lineage = in.getInt();
     boolean hasDisk = in.get() != 0;
     boolean waits = in.hasRemaining();
-    peer.hearing.standing = new Standing(lineage, hasDisk, false, !waits);
+    peer.hearing.standing = new Standing(lineage, hasDisk, !waits, !waits);
     if (!waits && toldLineage == disks.lineage.name()) {
       peer.hearing.askedNanos = sentNanos;
       peer.hearing.told = standingFor(peer.name, nowNanos);

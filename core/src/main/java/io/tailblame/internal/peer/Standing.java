@@ -9,8 +9,7 @@ import java.nio.ByteBuffer;
  *
  * @param lineage the name of its {@link Lineage}
  * @param vouches whether it has heard all that a running server can
- * @param listsYou whether that peer is on its {@link Roll}, and would be after a power cut. A
- *     server lists nobody while it waits.
+ * @param listsYou whether that peer is on its {@link Roll}, and would be after a power cut.
  */
 record Standing(int lineage, boolean hasDisk, boolean vouches, boolean listsYou) {
   /** That of a peer that has not answered. */
