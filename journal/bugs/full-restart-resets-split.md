@@ -11,8 +11,8 @@ memory, so a server that has restarted brings none.
 **Tried and failed.** A leader that started from nothing took the policy of any server that it heard for the first time. That passed the test below,
 but [one stray disk again moved a whole fleet](returning-server-revives-policy.md): `aStrayThatANewFleetHasNeverHeardMovesNothingOnIt` failed.
 
-**Open.** The first old server to return looks just like such a stray, and is given the leader's policy before the next is heard. So a vote of servers
-would come too late, and was not tried. After a full stop, start
-the servers that have a saved policy before the controllers.
+**Fix.** A leader that started from nothing takes the returning servers' policy once they are as many as the others, within its first ten minutes. Any that return before that run the leader's split for a moment, so the vote can come late, but the split is no longer lost.
 
-**Test.** `OldPolicyTest.aFleetThatRestartsBehindANewServerKeepsItsSplit`, which is expected to fail.
+**Cost.** A new fleet of one server takes the split of a stray that joins it.
+
+**Test.** `OldPolicyTest.aFleetThatRestartsBehindANewServerKeepsItsSplit`.

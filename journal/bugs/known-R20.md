@@ -17,7 +17,9 @@ with an empty log, and refers a reader that it cannot serve to the backend's fee
 
 [Opening a sidecar's ports only after the wait](sidecar-waits-for-dead-controller.md) blocked on a policy. Leaving the saved policy unapplied during the wait was turned down: every ordinary restart would then serve on no policy, and a fill from peers would ignore its pins.
 
-**Open.** With no controller and no peer, it still goes back, and no fix is possible. Take a server that last ran policy 1, and one that ran
+A server with `--state` also keeps a copy in shared memory, and starts from the later one. So an old or empty directory matters only after a reboot.
+
+**Open.** After a reboot with no controller and no peer, it still goes back, and no fix is possible. Take a server that last ran policy 1, and one that ran
 policy 3 and was given the first one's disk. They see the same bytes and hear nobody, and both must serve. A sidecar's port also answers
 before it is ready, on the shares that it found. Until somebody answers it is in that same position, and may not wait.
 

@@ -10,9 +10,9 @@ memory, so after such a restart the one survivor has nearly all of it, beside th
 
 **Fix.** It does so only if that server's policy is also newer than the one that the leader took over. The survivor's learning is still taken.
 
-**Open.** A survivor that heard a policy which none of the others did still brings that one back. It looks just like the fleet that the rule is for.
+A survivor may have heard a policy that none of the others did. So a leader that took a policy over also waits until such servers are as many as the others.
 
 **Cost.** None.
 
 **Test.** `OldPolicyTest.aServerThatOutlivedARestartOfTheRestDoesNotBringItsPolicyBack`. `aControllerThatFirstHearsOnlyAnOldDiskGoesOnFromTheFleetsPolicy` keeps what the rule did before.
-The open part is `aServerDoesNotBringBackAPolicyThatTheRestMissedBeforeTheirRestart`, which is expected to fail.
+`aServerDoesNotBringBackAPolicyThatTheRestMissedBeforeTheirRestart` covers the vote.

@@ -33,10 +33,8 @@ public final class FleetMember implements AutoCloseable {
   private FleetMember(
       Engine engine, Network network, FleetSettings settings, @Nullable Path sparePolicyFile) {
     Path state = settings.stateDirectory();
-    PolicyFile saved =
-        state != null
-            ? new PolicyFile(state)
-            : sparePolicyFile == null ? null : PolicyFile.ifPossible(sparePolicyFile);
+    PolicyFile spare = sparePolicyFile == null ? null : PolicyFile.ifPossible(sparePolicyFile);
+    PolicyFile saved = state == null ? spare : new PolicyFile(state).withSpare(spare);
     // With no controller listed, nothing could ever replace a saved policy or a peer's.
     boolean controlled = !settings.controllers().isEmpty();
     var keeper = new PolicyKeeper(controlled ? saved : null, engine::apply);
@@ -72,7 +70,7 @@ public final class FleetMember implements AutoCloseable {
     return join(engine, network, settings, null);
   }
 
-  /** Does the same. With no state directory, it keeps its policy in this file if it can. */
+  /** Does the same. It also keeps its policy in this file, if it can. */
   public static FleetMember join(
       Engine engine, Network network, FleetSettings settings, @Nullable Path sparePolicyFile) {
     return new FleetMember(engine, network, settings, sparePolicyFile);

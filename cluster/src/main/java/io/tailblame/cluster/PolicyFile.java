@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,21 +36,28 @@ final class PolicyFile {
   private final Path directory;
   private final Path file;
   private final boolean required;
+  private final @Nullable PolicyFile spare;
 
   /** The directory is made by the first save, so that a bad disk stops no start. */
   PolicyFile(Path directory) {
-    this(directory.resolve("policy"), /* required= */ true);
+    this(directory.resolve("policy"), /* required= */ true, null);
   }
 
-  private PolicyFile(Path file, boolean required) {
+  private PolicyFile(Path file, boolean required, @Nullable PolicyFile spare) {
     this.directory = requireNonNull(file.toAbsolutePath().getParent());
     this.file = file;
     this.required = required;
+    this.spare = spare;
   }
 
   /** Returns one that nobody asked for, and that must therefore hold no policy back. */
   static PolicyFile ifPossible(Path file) {
-    return new PolicyFile(file, /* required= */ false);
+    return new PolicyFile(file, /* required= */ false, null);
+  }
+
+  /** Returns one that also keeps a copy, in case its own directory is emptied or put back. */
+  PolicyFile withSpare(@Nullable PolicyFile copy) {
+    return new PolicyFile(file, required, copy);
   }
 
   boolean isRequired() {
@@ -63,6 +71,12 @@ final class PolicyFile {
 
   /** Returns the saved policy. A file that is missing or damaged makes this a new server. */
   Policy load() {
+    Policy own = loadOwn();
+    Policy copy = spare == null ? own : spare.load();
+    return copy.version().isAfter(own.version()) ? copy : own;
+  }
+
+  private Policy loadOwn() {
     try (InputStream in = Files.newInputStream(file)) {
       return decode(in.readNBytes(MAX_BYTES));
     } catch (NoSuchFileException e) {
@@ -85,6 +99,13 @@ final class PolicyFile {
     Files.move(next, file, ATOMIC_MOVE);
     try (FileChannel entries = FileChannel.open(directory, READ)) {
       entries.force(true);
+    }
+    try {
+      if (spare != null) {
+        spare.save(policy);
+      }
+    } catch (IOException e) {
+      LOG.debug("The policy has no spare copy: {}", e.toString());
     }
   }
 

@@ -144,7 +144,8 @@ abstract class Daemon implements Callable<Integer> {
   }
 
   private Running open(Resources resources) {
-    FleetWatcher watcher = new FleetWatcher(file, readsSources());
+    // In case the start fails. It is also closed before the role.
+    FleetWatcher watcher = resources.own(new FleetWatcher(file, readsSources()));
     int loops = threads == null ? defaultThreads() : threads;
     if (loops < 1 || loops > MAX_THREADS) {
       throw new ConfigException("--threads takes a number from 1 to " + MAX_THREADS);

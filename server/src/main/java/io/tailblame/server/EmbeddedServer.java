@@ -3,6 +3,7 @@ package io.tailblame.server;
 import io.tailblame.Tailblame;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.memory.CacheMemory;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.FleetWatcher;
@@ -38,7 +39,11 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private EmbeddedServer(Path file, String id, ServerOptions options, Resources resources) {
     this.resources = resources;
-    FleetWatcher watcher = new FleetWatcher(file, /* readsSources= */ true);
+    // JNA keeps an undeployed app in memory, so it is used only where shared memory loads it
+    // anyway.
+    boolean hasJna = !CacheMemory.isOff(options.sharedMemory());
+    FleetWatcher watcher = new FleetWatcher(file, /* readsSources= */ true, hasJna);
+    resources.own(watcher); // In case the start fails. It is also closed before the server.
     Network network = resources.own(new Network(watcher.first().security(), EVENT_LOOPS));
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     AtomicReference<Tailblame> opened = new AtomicReference<>();
@@ -197,7 +202,7 @@ public final class EmbeddedServer implements AutoCloseable {
               zone,
               peerListen,
               advertise,
-              false,
+              null,
               "");
       return Tasks.callOnOwnThread(
           () -> Resources.opening(resources -> new EmbeddedServer(file, id, options, resources)));

@@ -1,5 +1,6 @@
 package io.tailblame.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.plugin.StandInRule;
@@ -9,6 +10,7 @@ import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
+import io.tailblame.sources.support.sql.ReplicaSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +55,9 @@ final class OpenBackends implements AutoCloseable {
   private final Map<String, Open> open = new LinkedHashMap<>();
   private final Map<String, BackendSecrets> firstSecrets = new HashMap<>();
 
+  /** The file's last plans, of which some may wait for a restart. */
+  private Map<String, Plan> lastPlans = Map.of();
+
   OpenBackends(Node node, Opener opener) {
     this.node = node;
     this.opener = opener;
@@ -88,17 +93,57 @@ final class OpenBackends implements AutoCloseable {
         each.resources().close();
         LOG.info("Closed backend {}", name);
       } else if (plan.opensLike(each.plan()) && !mayLackSecrets(plan)) {
-        takeSecrets(each, plan);
+        unlistReplicas(each, plan);
+        takeSecrets(each, plan, plan);
       } else if (wasHalfWritten(each, plan)) {
         LOG.info("The text of backend {} has grown, so it starts afresh from that", name);
         reopen(each, plan);
       } else {
-        LOG.warn("The new source or feed of {} takes effect at the next restart", name);
+        keepUntilRestart(each, plan);
       }
     }
+    lastPlans = plans;
     plans.values().stream()
         .filter(plan -> !open.containsKey(plan.config().name()))
         .forEach(plan -> open(plan, opener));
+  }
+
+  /**
+   * An edit that waits holds up neither a later change of secrets, nor the removal of a replica.
+   */
+  private void keepUntilRestart(Open was, Plan now) {
+    String name = now.config().name();
+    unlistReplicas(was, now);
+    if (onlySecretsHaveChanged(was, now)) {
+      takeSecrets(was, now, was.plan());
+    } else if (!was.secrets().areThoseOf(now.config().secrets())) {
+      LOG.warn("The new secrets of {} wait for a restart, with its other changes", name);
+    }
+    if (was.resources().equals(requireNonNull(open.get(name)).resources())) {
+      LOG.warn("The new source or feed of {} takes effect at the next restart", name);
+    }
+  }
+
+  /** A secret that comes with another change, or is for other data, may not suit what is open. */
+  private boolean onlySecretsHaveChanged(Open was, Plan now) {
+    Plan last = lastPlans.get(now.config().name());
+    return last != null
+        && now.opensLike(last)
+        && !mayLackSecrets(now)
+        && was.secrets().areThoseOf(last.config().secrets())
+        && now.readsLike(was.plan())
+        && now.config().hasAddressesOf(was.plan().config());
+  }
+
+  /**
+   * A replica may have been taken off the list for its wrong rows, which a drop would bring back.
+   */
+  private static void unlistReplicas(Open was, Plan now) {
+    for (ReplicaSource source : was.resources().ofType(ReplicaSource.class)) {
+      List<String> opened = was.plan().config().replicas();
+      List<String> listed = now.config().replicas();
+      source.useOnly(place -> listed.contains(opened.get(place)));
+    }
   }
 
   /** Half of a file can lack a secret. But one that an edit has added can always be taken back. */
@@ -108,7 +153,7 @@ final class OpenBackends implements AutoCloseable {
         && !secrets.covers(firstSecrets.getOrDefault(plan.config().name(), secrets));
   }
 
-  private void takeSecrets(Open was, Plan now) {
+  private void takeSecrets(Open was, Plan now, Plan fitting) {
     String name = now.config().name();
     BackendSecrets edited = now.config().secrets();
     if (!was.secrets().covers(edited)
@@ -122,7 +167,7 @@ final class OpenBackends implements AutoCloseable {
       LOG.info("Backend {} has taken its new secret", name);
     }
     // This file may show that the backend's text was whole.
-    open.put(name, new Open(now, was.secrets(), was.resources(), was.sinceNanos()));
+    open.put(name, new Open(fitting, was.secrets(), was.resources(), was.sinceNanos()));
   }
 
   private void reopen(Open was, Plan now) {

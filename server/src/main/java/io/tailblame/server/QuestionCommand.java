@@ -44,7 +44,7 @@ abstract class QuestionCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()));
     }
-    Fleet fleet = Fleet.read(file);
+    Fleet fleet = Fleet.readAsClient(file);
     if (http == null && fleet.controllers().isEmpty()) {
       throw new ConfigException(
           file + " lists no controllers, and this command asks the servers through a controller");

@@ -4,6 +4,7 @@ import io.tailblame.server.config.ConfigException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,10 @@ final class Resources implements AutoCloseable {
   synchronized <T extends AutoCloseable> T own(T resource) {
     open.push(resource);
     return resource;
+  }
+
+  synchronized <T> List<T> ofType(Class<T> type) {
+    return open.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
   /** Closes one of them now. */

@@ -143,7 +143,7 @@ final class ServerCommand extends Daemon {
         zone,
         peerListen,
         advertise,
-        !hasGivenId(),
+        hasGivenId() ? null : listen,
         "--");
   }
 }

@@ -10,6 +10,7 @@ import io.tailblame.internal.jvm.MemoryCheck;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param sharedMemory where the cache outlives the process, as {@code CacheMemory.open} takes it
  * @param disk the directory of its second tier
  * @param capacityOverride its capacity in bytes, if that differs from the file's
- * @param namedByHost whether its id was made from the host name, which other machines may share
+ * @param namedFor where it listens, if its id was made from the host name and that port, which
+ *     other servers may share
  * @param prefix what goes before an option's name in a message: two hyphens on a command line
  */
 record ServerOptions(
@@ -36,7 +38,7 @@ record ServerOptions(
     @Nullable String zone,
     @Nullable Address peerListen,
     @Nullable Address advertise,
-    boolean namedByHost,
+    @Nullable Address namedFor,
     String prefix) {
   static final String DEFAULT_CELL = "default";
   static final String ZONE_VARIABLE = "TAILBLAME_ZONE";
@@ -82,14 +84,24 @@ record ServerOptions(
         pooling);
   }
 
-  /** Machines that are made from one image may share a name, but not an address. */
+  /**
+   * Two servers with one name would each take the other for itself, and miss its drops. Machines
+   * that are made from one image may share a host name, and servers of one machine may share a
+   * port, but neither share an address.
+   */
   String nameInFleet(String id, List<Address> others, BooleanSupplier ownsHostName) {
-    if (!namedByHost
-        || others.stream().allMatch(Address::onLoopback)
-        || ownsHostName.getAsBoolean()) {
+    if (namedFor == null) {
       return id;
     }
-    return id + "@" + (advertise == null ? OwnAddress.find(others) : advertise.host());
+    boolean oneMachine = others.stream().allMatch(Address::onLoopback);
+    String name =
+        oneMachine || ownsHostName.getAsBoolean()
+            ? id
+            : id + "@" + (advertise == null ? OwnAddress.find(others) : advertise.host());
+    if (namedFor.port() == 0) {
+      return name + "@" + Integer.toHexString(new SecureRandom().nextInt());
+    }
+    return OwnAddress.isUsual(namedFor, others) ? name : name + "@" + namedFor.host();
   }
 
   /** Returns what to do about a server that has no port for peers. */

@@ -3,13 +3,16 @@ package io.tailblame.server;
 import static java.util.stream.Collectors.joining;
 
 import io.tailblame.server.config.BackendConfig;
+import io.tailblame.server.config.BackendConfig.Database;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,7 +39,7 @@ final class SqlCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     List<BackendConfig> backends =
-        Fleet.read(file).backends().values().stream()
+        Fleet.readAsClient(file).backends().values().stream()
             .filter(backend -> only.isEmpty() || only.contains(backend.name()))
             .filter(backend -> !backend.setupSql().isEmpty())
             .toList();
@@ -56,23 +59,44 @@ final class SqlCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The script is piped into one database, where another's part would fail halfway. */
+  /**
+   * The script is piped into one database, where another's part would fail halfway. One database
+   * may have several hosts, as behind a pooler, but only the operator can say so.
+   */
   private void requireOneDatabase(List<BackendConfig> backends) {
-    Map<String, String> commands = new LinkedHashMap<>();
+    Map<Database, String> commands = new LinkedHashMap<>();
     for (BackendConfig backend : backends) {
       backend
           .setupDatabase()
+          .map(
+              own ->
+                  commands.keySet().stream()
+                      .filter(other -> isSame(own, other))
+                      .findFirst()
+                      .orElse(own))
           .ifPresent(database -> commands.merge(database, " " + backend.name(), String::concat));
     }
     if (commands.size() > 1) {
       throw new ConfigException(
           commands.entrySet().stream()
-              .map(it -> "\n  tailblame sql %s%s  # %s".formatted(file, it.getValue(), it.getKey()))
+              .map(
+                  it ->
+                      "\n  tailblame sql %s%s  # %s"
+                          .formatted(file, it.getValue(), describe(it.getKey())))
               .collect(
                   joining(
                       "",
                       "these backends are in several databases, so print each one's SQL:",
                       "")));
     }
+  }
+
+  private boolean isSame(Database one, Database other) {
+    return one.name().equals(other.name())
+        && (!only.isEmpty() || !Collections.disjoint(one.hosts(), other.hosts()));
+  }
+
+  private static String describe(Database database) {
+    return database.name() + " at " + String.join(",", new TreeSet<>(database.hosts()));
   }
 }

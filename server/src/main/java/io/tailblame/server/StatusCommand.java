@@ -37,7 +37,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Fleet fleet = Fleet.read(file);
+    Fleet fleet = Fleet.readAsClient(file);
     if (http == null && fleet.controllers().isEmpty()) {
       throw new ConfigException(file + " lists no controllers; name a process with --http");
     }

@@ -27,6 +27,7 @@ class FirstPolicyTest {
 
   @TempDir Path directory;
   @TempDir Path sharedMemory;
+  private boolean emptiesState;
 
   @Test
   void aSidecarDoesNotWaitForControllersThatAreDown() throws IOException {
@@ -44,6 +45,12 @@ class FirstPolicyTest {
 
   @Test
   void aSidecarWithNoStateDirectoryKeepsItsPolicyThroughARestart() throws IOException {
+    assertEachRestartRunsThePolicyAtOnce(/* rebooting= */ false);
+  }
+
+  @Test
+  void aSidecarWhoseStateDirectoryIsEmptiedKeepsItsPolicyThroughARestart() throws IOException {
+    emptiesState = true;
     assertEachRestartRunsThePolicyAtOnce(/* rebooting= */ false);
   }
 
@@ -89,6 +96,9 @@ class FirstPolicyTest {
         new ArrayList<>(List.of(file.toString(), "--id=" + id, "--listen=0", "--http=0"));
     if (command instanceof ServerCommand) {
       words.add("--shared-memory=" + sharedMemory); // In place of /dev/shm, which no test uses.
+      if (emptiesState) {
+        words.add("--state=" + Files.createTempDirectory(directory, "state"));
+      }
     }
     Main.configure(new CommandLine(command)).parseArgs(words.toArray(String[]::new));
     return command.open();

@@ -109,6 +109,36 @@ class OpenBackendsTest {
     assertThat(opened).hasSize(3);
   }
 
+  private static String redis(String host, int connections, String password) {
+    return "cache: 8MB\nbackends: [{name: a, type: redis, source: {url: 'redis://%s', connections: %d, password: %s}}]"
+        .formatted(host, connections, password);
+  }
+
+  private static String passwordOf(Fleet fleet) {
+    return fleet.top().get("backends").list().get(0).get("source").get("password").secret().get();
+  }
+
+  @Test
+  void anEditThatWaitsForARestartHoldsUpNoLaterPassword() {
+    Fleet first = Fleets.renamed(redis("one", 2, "old"));
+    edit(Duration.ZERO, first);
+    edit(Duration.ofMinutes(2), Fleets.renamed(redis("one", 3, "old")));
+    edit(Duration.ofMinutes(2), Fleets.renamed(redis("one", 3, "new")));
+
+    assertThat(passwordOf(first)).isEqualTo("new");
+    assertThat(opened).hasSize(1);
+  }
+
+  @Test
+  void aPasswordForAnotherHostIsNotSentToTheOneThatIsOpen() {
+    Fleet first = Fleets.renamed(redis("one", 2, "old"));
+    edit(Duration.ZERO, first);
+    edit(Duration.ofMinutes(2), Fleets.renamed(redis("two", 2, "old")));
+    edit(Duration.ofMinutes(2), Fleets.renamed(redis("two", 2, "new")));
+
+    assertThat(passwordOf(first)).isEqualTo("old");
+  }
+
   @Test
   void aBackendThatAnotherHasFollowedInTheFileIsNotOpenedAgain() {
     edit(Duration.ZERO, Fleets.writtenInPlace(FIRST));

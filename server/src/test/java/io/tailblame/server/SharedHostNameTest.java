@@ -19,11 +19,33 @@ class SharedHostNameTest {
       boolean namedByHost, boolean ownsHostName, String controller, String name) {
     Address advertised = new Address("192.0.2.5", 7300);
     var options =
-        new ServerOptions(null, null, null, null, null, null, null, advertised, namedByHost, "--");
+        new ServerOptions(
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            advertised,
+            namedByHost ? Address.loopback(6380) : null,
+            "--");
 
     assertThat(
             options.nameInFleet(
                 "ubuntu:6380", List.of(Address.parse(controller)), () -> ownsHostName))
         .isEqualTo(name);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1:6380, 127.0.0.2:6380", "127.0.0.2:6380, 127.0.0.3:6380", "0, 0"})
+  void serversOfOneMachineThatGetOneIdHaveTwoNames(String one, String other) {
+    assertThat(nameOfOneAt(one)).isNotEqualTo(nameOfOneAt(other));
+  }
+
+  private static String nameOfOneAt(String listen) {
+    return new ServerOptions(
+            null, null, null, null, null, null, null, null, Address.parse(listen), "--")
+        .nameInFleet("ubuntu:6380", List.of(Address.loopback(7400)), () -> true);
   }
 }

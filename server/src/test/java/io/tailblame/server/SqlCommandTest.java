@@ -42,16 +42,20 @@ class SqlCommandTest {
     String backends =
         backend("prices", "jdbc:postgresql://db/shop")
             + backend("stock", "jdbc:postgresql://db/depot")
-            + backend("titles", "jdbc:postgresql://pooler:6432/shop?sslmode=require");
+            + backend("titles", "jdbc:postgresql://standby,DB:5432/shop?sslmode=require")
+            + backend("sizes", "jdbc:postgresql://pooler:6432/shop");
 
     assertThat(sql(backends)).isEqualTo(2);
     assertThat(out.toString()).isEmpty();
     assertThat(err.toString())
-        .contains("f.yaml prices titles  # postgresql shop", "f.yaml stock  # postgresql depot");
+        .contains(
+            "f.yaml prices titles  # postgresql shop at db",
+            "f.yaml stock  # postgresql depot",
+            "f.yaml sizes  # postgresql shop at pooler:6432");
 
-    assertThat(sql(backends, "prices", "titles")).isZero();
+    assertThat(sql(backends, "prices", "titles", "sizes")).isZero();
     assertThat(out.toString())
-        .contains("prices_changes", "titles_changes")
+        .contains("prices_changes", "titles_changes", "sizes_changes")
         .doesNotContain("stock_changes");
   }
 

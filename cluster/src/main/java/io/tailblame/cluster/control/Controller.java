@@ -13,9 +13,11 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,9 @@ public final class Controller {
 
   private static final int ROUNDS_A_CELL_LIST = 5;
 
+  /** After so many rounds, its own split is worth more than one from before a restart. */
+  private static final int YOUNG_ROUNDS = 600;
+
   /** Carries directives to servers, or drops them. It must not block or call back. */
   @FunctionalInterface
   public interface Outbox {
@@ -59,6 +64,9 @@ public final class Controller {
 
   /** The last policy of another controller that this one went on from. */
   private PolicyVersion inherited = PolicyVersion.NONE;
+
+  /** The servers that have come to this leader with a later policy than that one. */
+  private final Set<String> returned = new HashSet<>();
 
   private CellPlan cellPlan = CellPlan.EMPTY;
   private boolean wasLed;
@@ -122,7 +130,8 @@ public final class Controller {
       return;
     }
     running.add(report.applied());
-    if (election.role() == Role.LEADING && isFromLongerHistory(report)) {
+    if (election.role() == Role.LEADING && bringsFleetsPolicy(report, nowNanos)) {
+      returned.clear();
       adopt(report.applied(), nowNanos);
     }
     Learned learned = report.learned();
@@ -170,15 +179,28 @@ public final class Controller {
   }
 
   /**
-   * A controller that first hears only new servers starts from nothing. It goes on from the fleet's
-   * policy when the rest arrive. Both sides of a split share most of their history. A server that
-   * outlived a restart of the rest has more learning than they have, but no newer policy.
+   * A controller that first hears only new servers, or old disks, starts from less than the fleet
+   * knows. It goes on from the fleet's policy when the rest arrive. They show that by their
+   * learning, of which both sides of a split have about as much. After a restart they have none,
+   * and show it by their number, which also tells them from a stray or from one server that
+   * outlived the restart.
    */
-  private boolean isFromLongerHistory(Report report) {
+  private boolean bringsFleetsPolicy(Report report, long nowNanos) {
     PolicyVersion version = report.applied().version();
-    return report.learnedSteps() > 2 * learner.steps()
-        && version.isAfter(inherited)
-        && !ControllerId.issuerOf(version).equals(self);
+    if (!version.isAfter(inherited) || ControllerId.issuerOf(version).equals(self)) {
+      return false;
+    }
+    String name = report.server().name();
+    boolean fromNothing = inherited.equals(PolicyVersion.NONE);
+    boolean knowsMore = report.learnedSteps() > 2 * learner.steps();
+    boolean restarted = report.learnedSteps() == 0 && !roster.knows(name);
+    if (!knowsMore && !(restarted && fromNothing && rounds < YOUNG_ROUNDS)) {
+      return false;
+    }
+    returned.add(name);
+    long others =
+        roster.heard(nowNanos).stream().filter(it -> !returned.contains(it.id().name())).count();
+    return (knowsMore && fromNothing) || returned.size() >= others;
   }
 
   /** Reconsiders its role, and runs a round if one is due. Returns whether it ran one. */

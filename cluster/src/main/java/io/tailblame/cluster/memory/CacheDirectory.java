@@ -127,8 +127,8 @@ final class CacheDirectory {
     }
   }
 
-  SharedFile lock(String server) throws IOException {
-    Path path = directory.resolve(fileNameOf(server));
+  SharedFile lock(CacheMemory.Owner server) throws IOException {
+    Path path = directory.resolve(fileNameOf(server.id()));
     try {
       return lock(server, path);
     } catch (LinkageError e) {
@@ -137,7 +137,7 @@ final class CacheDirectory {
     }
   }
 
-  private static SharedFile lock(String server, Path path) throws IOException {
+  private SharedFile lock(CacheMemory.Owner server, Path path) throws IOException {
     for (int attempt = 0; attempt < LOCK_ATTEMPTS; attempt++) {
       SharedFile file = SharedFile.tryLock(path);
       if (file != null) {
@@ -145,8 +145,10 @@ final class CacheDirectory {
       }
       LockSupport.parkNanos(LOCK_PAUSE_NANOS);
     }
-    Files.deleteIfExists(path); // Its entries would not hear of the drops that this process takes.
-    throw new IOException("another process with the id " + server + " is using " + path);
+    if (!Signposts.showAnotherFleet(server, this, path)) {
+      Files.deleteIfExists(path); // Its entries would not hear of this process's drops.
+    }
+    throw new IOException("another process with the id " + server.id() + " is using " + path);
   }
 
   /**

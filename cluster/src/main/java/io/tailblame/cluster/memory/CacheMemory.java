@@ -94,8 +94,7 @@ public final class CacheMemory implements AutoCloseable {
   /** Does the same for a server that may have a disk. */
   public static CacheMemory open(
       @Nullable String place, Owner owner, long capacityBytes, boolean hasDisk) {
-    String chosen =
-        place != null ? place : Objects.toString(System.getenv(VARIABLE), DEFAULT_PLACE.toString());
+    String chosen = chosen(place);
     Path policyFile = null;
     Path parent = chosen.equals(OFF) ? null : Path.of(chosen);
     Signposts.endOtherCaches(owner, parent);
@@ -115,11 +114,22 @@ public final class CacheMemory implements AutoCloseable {
     return new CacheMemory(new ArenaStore(capacityBytes), null, policyFile);
   }
 
+  /** Returns whether a place, as {@link #open} takes it, means to keep nothing. */
+  public static boolean isOff(@Nullable String place) {
+    return chosen(place).equals(OFF);
+  }
+
+  private static String chosen(@Nullable String place) {
+    return place != null
+        ? place
+        : Objects.toString(System.getenv(VARIABLE), DEFAULT_PLACE.toString());
+  }
+
   /** The file holds the store's arena, then its annex, and then a page that ends with the seal. */
   private static CacheMemory attach(
       CacheDirectory directory, Owner owner, long wantedBytes, boolean hasDisk, Path policyFile)
       throws IOException {
-    SharedFile file = directory.lock(owner.id());
+    SharedFile file = directory.lock(owner);
     try {
       Signposts.put(owner, directory, file.path);
       long roomBytes =
@@ -146,6 +156,7 @@ public final class CacheMemory implements AutoCloseable {
       }
       Seal seal =
           new Seal(file, file.chunks(fileBytes - Seal.BYTES, fileBytes).get(0), owner, hasDisk);
+      Signposts.takeOver(owner, directory, file.path);
       if (inherits) {
         log(store.inheritance(), file);
       }

@@ -37,6 +37,45 @@ final class Signposts {
     }
   }
 
+  /**
+   * Deletes the links that a namesake in another fleet left to a file which is now sealed as this
+   * server's. That server would follow them, and delete this one's cache.
+   */
+  static void takeOver(Owner owner, CacheDirectory directory, Path file) {
+    try {
+      for (CacheDirectory each :
+          List.of(directory, new CacheDirectory(CacheMemory.DEFAULT_PLACE))) {
+        for (Path link : linksTo(file, each)) {
+          if (!isOf(owner, link.getFileName().toString())) {
+            Files.deleteIfExists(link);
+          }
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Another fleet's links to {} may remain: {}", file, e.toString());
+    }
+  }
+
+  /** Returns whether a file has links, and all of them are those of a server of another fleet. */
+  static boolean showAnotherFleet(Owner owner, CacheDirectory directory, Path file)
+      throws IOException {
+    List<Path> links = linksTo(file, directory);
+    return !links.isEmpty()
+        && links.stream().noneMatch(link -> isOf(owner, link.getFileName().toString()));
+  }
+
+  private static List<Path> linksTo(Path file, CacheDirectory directory) throws IOException {
+    return directory.links().stream().filter(link -> isSameFile(link, file)).toList();
+  }
+
+  private static boolean isSameFile(Path link, Path file) {
+    try {
+      return Files.isSameFile(link, file);
+    } catch (IOException leadsNowhere) {
+      return false;
+    }
+  }
+
   /** Each has a new name, since another server may be about to clear the last one away. */
   private static void link(Owner owner, CacheDirectory directory, Path file) {
     String name = startOf(owner) + FleetTags.of(owner) + "." + Long.toHexString(System.nanoTime());
@@ -104,11 +143,7 @@ final class Signposts {
   }
 
   private static boolean leadsTo(Path link, @Nullable Path place, Owner owner) throws IOException {
-    if (place == null) {
-      return false;
-    }
-    Path own = CacheDirectory.fileIn(place, owner.id());
-    return Files.exists(own) && Files.isSameFile(link, own);
+    return place != null && isSameFile(link, CacheDirectory.fileIn(place, owner.id()));
   }
 
   /** Returns /dev/shm, and where each other tmpfs is mounted. */

@@ -1,5 +1,6 @@
 package io.tailblame.cluster.peer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Comparator.comparing;
 
 import io.netty.util.NetUtil;
@@ -13,6 +14,8 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -37,9 +40,39 @@ public final class OwnAddress {
     return NetUtil.toAddressString(choose(ofHostName(), routed, interfaces()));
   }
 
-  /** Returns whether the host name leads other machines here, so that none of them can share it. */
+  /**
+   * Returns whether the host name leads other machines here, so that none of them can share it.
+   * Docker lists each container under its name in its own /etc/hosts, whatever others are called.
+   * Kubernetes does too, but gives no two pods one name.
+   */
   public static boolean hasOwnHostName() {
-    return isOwn(ofHostName(), interfaces());
+    InetAddress named = ofHostName();
+    return isOwn(named, interfaces())
+        && (System.getenv("KUBERNETES_SERVICE_HOST") != null || !isInHostsFile(named));
+  }
+
+  private static boolean isInHostsFile(InetAddress address) {
+    try {
+      return Files.readAllLines(Path.of("/etc/hosts"), ISO_8859_1).stream()
+          .map(
+              line ->
+                  NetUtil.createInetAddressFromIpAddressString(line.strip().split("\\s", -1)[0]))
+          .anyMatch(address::equals);
+    } catch (IOException none) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns whether a server listens everywhere, on 127.0.0.1 or on the address that {@link #find}
+   * gives, as a machine's only server at its port does.
+   */
+  public static boolean isUsual(Address listen, List<Address> fleet) {
+    InetAddress host = new InetSocketAddress(listen.host(), 0).getAddress();
+    if (host == null || host.isAnyLocalAddress() || host.equals(NetUtil.LOCALHOST4)) {
+      return true;
+    }
+    return !host.isLoopbackAddress() && NetUtil.toAddressString(host).equals(find(fleet));
   }
 
   /**

@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A policy does not come into force merely because it has the highest version. */
 class OldPolicyTest {
@@ -203,7 +202,6 @@ class OldPolicyTest {
   }
 
   @Test
-  @ExpectedToFail("it looks like the first of a fleet whose controller has heard only old disks")
   void aServerDoesNotBringBackAPolicyThatTheRestMissedBeforeTheirRestart() {
     assertASurvivorMovesNothing(3);
   }
@@ -235,7 +233,6 @@ class OldPolicyTest {
   }
 
   @Test
-  @ExpectedToFail("the first to return looks like a stray with an earlier fleet's policy")
   void aFleetThatRestartsBehindANewServerKeepsItsSplit() {
     SimulatedFleet fleet = new SimulatedFleet(1, 1, 4);
     fleet.time.runMillis(60_000);

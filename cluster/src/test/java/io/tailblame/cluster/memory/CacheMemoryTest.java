@@ -634,6 +634,29 @@ class CacheMemoryTest {
   }
 
   @Test
+  void aNamesakeInAnotherFleetThatOnceHadTheFileEndsNothing() {
+    Owner namesake = owner("a", place + "-staging");
+    try (CacheMemory earlier = CacheMemory.open(place.toString(), namesake, CAPACITY_BYTES)) {
+      fillAndKeep(earlier.store());
+    }
+    stopCleanly("a");
+
+    CacheMemory.open(CacheMemory.OFF, namesake, CAPACITY_BYTES).close();
+
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
+  void aNamesakeInAnotherFleetLeavesAFileThatIsInUse() {
+    try (CacheMemory live = open("a")) {
+      fillAndKeep(live.store());
+      CacheMemory.open(place.toString(), owner("a", place + "-staging"), CAPACITY_BYTES).close();
+    }
+
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
   void aNamesakeInAnotherFleetAndPlaceEndsNothing() {
     stopCleanly("a");
     CacheMemory.open(CacheMemory.OFF, owner("a", place + "-staging"), CAPACITY_BYTES).close();

@@ -1,10 +1,15 @@
 package io.tailblame.server.config;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.plugin.StandInRule;
 import io.tailblame.source.Source;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * that a controller needs no backend's password.
  */
 public final class BackendConfig {
-  private static final Pattern JDBC_URL = Pattern.compile("jdbc:(\\w+)://[^/]*/([^?]*)");
+  private static final Pattern JDBC_URL = Pattern.compile("jdbc:(\\w+)://([^/]*)/([^?]*)");
 
+  private static final Pattern ADDRESS_FIELD =
+      Pattern.compile(".*(url|user|username|client_id|brokers)(\\[\\d+])?");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,4})?) *%");
 
@@ -122,16 +129,35 @@ public final class BackendConfig {
   }
 
   /**
-   * Returns the kind and name of the database that {@link #setupSql} is for, such as {@code
-   * postgresql shop}, if a JDBC URL says. Its host is left out, since one database may have
-   * several.
+   * A database, as a JDBC URL gives it.
+   *
+   * @param name is its kind and its name, such as {@code postgresql shop}
+   * @param hosts has each host, with its port unless that is the usual one
    */
-  public Optional<String> setupDatabase() {
+  public record Database(String name, Set<String> hosts) {}
+
+  /** Returns the database that {@link #setupSql} is for, if a JDBC URL says. */
+  public Optional<Database> setupDatabase() {
     Field url = feed.setupSql().isEmpty() ? item.get("source").get("url") : feed.databaseUrl();
     Matcher parts = JDBC_URL.matcher(url.present() ? url.parseSecret(text -> text) : "");
-    return parts.lookingAt()
-        ? Optional.of(parts.group(1).replace("mariadb", "mysql") + " " + parts.group(2))
-        : Optional.empty();
+    if (!parts.lookingAt()) {
+      return Optional.empty();
+    }
+    Set<String> hosts =
+        Stream.of(parts.group(2).toLowerCase(Locale.ROOT).split(","))
+            .map(host -> host.replaceFirst("^.*@", "").replaceFirst(":(5432|3306)$", ""))
+            .collect(toSet());
+    return Optional.of(
+        new Database(parts.group(1).replace("mariadb", "mysql") + " " + parts.group(3), hosts));
+  }
+
+  /** Returns the addresses of the replicas that its source lists, if it is a database. */
+  public List<String> replicas() {
+    Field source = item.get("source");
+    Field listed = source.isMapping() ? source.fields().get("replicas") : null;
+    return listed == null || !listed.present()
+        ? List.of()
+        : listed.leaves().map(Field::text).toList();
   }
 
   /** Returns the secrets that {@link #connector} has found. */
@@ -144,6 +170,18 @@ public final class BackendConfig {
     return feed.namesFeedOf(other.feed)
         && Stream.of("type", "source")
             .allMatch(field -> item.get(field).plain().equals(other.item.get(field).plain()));
+  }
+
+  /** Returns whether both have the same type, URLs and user names, in the source and the feed. */
+  public boolean hasAddressesOf(BackendConfig other) {
+    return type().equals(other.type()) && addresses().equals(other.addresses());
+  }
+
+  private List<String> addresses() {
+    return item.leaves()
+        .filter(field -> ADDRESS_FIELD.matcher(Field.fold(field.path())).matches())
+        .map(field -> String.valueOf(field.plain()))
+        .toList();
   }
 
   /** Returns whether its file was written over the one before, and not renamed into place. */

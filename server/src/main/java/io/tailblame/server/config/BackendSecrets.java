@@ -23,6 +23,11 @@ public final class BackendSecrets {
     return places.containsAll(other.places);
   }
 
+  /** Returns whether both have the same secrets in the same places. */
+  public boolean areThoseOf(BackendSecrets other) {
+    return places.equals(other.places) && texts().equals(other.texts());
+  }
+
   /** Returns the text of those that may select the backend's data. */
   public List<String> inDataset() {
     return fields.stream().filter(Field::isSecretInDataset).map(Field::secretAsWritten).toList();

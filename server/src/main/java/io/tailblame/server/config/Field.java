@@ -1,6 +1,7 @@
 package io.tailblame.server.config;
 
 import io.tailblame.plugin.Setting;
+import io.tailblame.sources.support.Reread;
 import io.tailblame.sources.support.Secret;
 import io.tailblame.sources.support.Shared;
 import java.math.BigDecimal;
@@ -60,13 +61,15 @@ public final class Field implements Setting {
    *
    * @param inPlace whether it was written over the file before it, and so may be unfinished
    * @param spoiled is told if a file that this process has been reading can no longer be used
+   * @param namedFiles gets the reader of each file that it names
    */
   record Origin(
       String file,
       String text,
       boolean inPlace,
       @Nullable Map<String, String> environment,
-      Consumer<ConfigException> spoiled) {
+      Consumer<ConfigException> spoiled,
+      Set<Reread<?>> namedFiles) {
     ConfigException error(int line, String path, String problem) {
       return new ConfigException(
           file + ":" + line + ": " + (path.isEmpty() ? "" : path + ": ") + problem);
@@ -184,6 +187,23 @@ public final class Field implements Setting {
    * the next start would. If that fails, a reader that is at work still has their last good value.
    */
   <T> T follow(Shared<T> readers, List<Path> files, Supplier<T> newReader) {
+    T reader = readerOf(readers, files, newReader);
+    if (reader instanceof Reread<?> reread) {
+      origin.namedFiles().add(reread);
+    }
+    return reader;
+  }
+
+  /** Returns why a certificate or password that this file names cannot be used now, or nothing. */
+  String problemOfNamedFiles() {
+    return origin.namedFiles().stream()
+        .map(Reread::problem)
+        .filter(problem -> !problem.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private <T> T readerOf(Shared<T> readers, List<Path> files, Supplier<T> newReader) {
     List<Path> key = files.stream().map(Path::toAbsolutePath).toList();
     try {
       T reader = build(newReader);

@@ -45,12 +45,21 @@ public record Fleet(
     return parse(file, Yaml.load(file), System.getenv());
   }
 
+  /**
+   * Reads it for a command, which needs no private key and no disk's key. The result has no disk,
+   * and its security has no TLS.
+   */
+  public static Fleet readAsClient(Path file) {
+    return Yaml.parse(file.toString(), Yaml.load(file), false, System.getenv())
+        .read(top -> from(top, /* runs= */ false));
+  }
+
   static Fleet parse(Path file, byte[] content, Map<String, String> environment) {
     return read(Yaml.parse(file.toString(), content, false, environment));
   }
 
   static Fleet read(Field top) {
-    return top.read(Fleet::from);
+    return top.read(same -> from(top, /* runs= */ true));
   }
 
   /** Parses a server's capacity, for the file and for the flag that overrides it. */
@@ -102,7 +111,10 @@ public record Fleet(
         .toList();
   }
 
-  private static Fleet from(Field top) {
+  private static Fleet from(Field top, boolean runs) {
+    if (!runs) {
+      Stream.of("disk", "disk_writes", "disk_key", "tls").forEach(name -> top.get(name).defer());
+    }
     top.get("version").or("1").choice(List.of("1"));
     Map<String, List<Address>> cells = new LinkedHashMap<>();
     top.get("cells").entries().forEach((name, members) -> cells.put(name, addresses(members)));
@@ -112,13 +124,13 @@ public record Fleet(
     Map<String, BackendConfig> backends = backends(top, pool);
     return new Fleet(
         cacheBytes,
-        DiskConfig.read(top),
+        runs ? DiskConfig.read(top) : null,
         goalNanos,
         top.get("policy").or(Allocators.TAIL_BLAME).choice(Allocators.NAMES),
         top.get("observe_only").or("false").flag(),
         pool,
         top.get("pacing").or("true").flag(),
-        security(top),
+        runs ? withTls(security(top), top.get("tls")) : security(top),
         top.get("tls").ifPresent(tls -> tls.get("trust").file()),
         addresses(top.get("controllers")),
         addresses(top.get("relays")),
@@ -167,7 +179,10 @@ public record Fleet(
     if (name.present()) {
       security = name.parse(security::withFleetName);
     }
-    Field tls = top.get("tls");
+    return security;
+  }
+
+  private static Security withTls(Security security, Field tls) {
     if (!tls.present()) {
       return security;
     }

@@ -27,12 +27,14 @@ import org.slf4j.LoggerFactory;
  * Reads the fleet file, and then each edit of it.
  *
  * <p>It compares contents rather than asking for file events, which miss a swapped link, as in a
- * Kubernetes ConfigMap. An edit counts once two polls agree on it: half of a file that is being
- * written can be valid, and would drop the entries of every backend in the other half.
+ * Kubernetes ConfigMap. An edit counts once two polls agree on it, and its {@link Writers writer}
+ * has closed the file. Half of a file can be valid. It would give a backend the wrong source, and
+ * drop the entries of every backend in the other half.
  */
 public final class FleetWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FleetWatcher.class);
   private static final long POLL_MILLIS = 500;
+  private static final int PATIENT_POLLS = 10;
   private static final String LACKS_VARIABLE =
       "names a variable that this process lacks, and so takes effect at the next restart. That"
           + " will fail unless the variable is set for it";
@@ -43,7 +45,8 @@ public final class FleetWatcher implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tailblame-file", true));
   private final boolean readsSources;
   private final Retries retries = new Retries();
-  private Fleet inForce;
+  private final Writers writers;
+  private volatile Fleet inForce;
   private byte[] seen;
   private byte[] tried;
   private @Nullable Object appliedFrom;
@@ -53,8 +56,16 @@ public final class FleetWatcher implements AutoCloseable {
 
   private volatile String problem = "";
 
+  /** How many polls in a row have found the file part written. */
+  private volatile int unfinishedPolls;
+
   /** Takes whether this process reads its backends' {@code source} sections. */
   public FleetWatcher(Path file, boolean readsSources) {
+    this(file, readsSources, /* mayLoadNativeCode= */ true);
+  }
+
+  /** With no native code, it cannot tell that a writer has yet to finish. */
+  public FleetWatcher(Path file, boolean readsSources, boolean mayLoadNativeCode) {
     this.file = file;
     this.readsSources = readsSources;
     this.seen = Yaml.load(file);
@@ -62,6 +73,7 @@ public final class FleetWatcher implements AutoCloseable {
     this.appliedFrom = fileKey(file);
     this.first = Fleet.parse(file, seen, System.getenv());
     this.inForce = first;
+    this.writers = new Writers(file, mayLoadNativeCode);
     holdFile();
   }
 
@@ -72,7 +84,10 @@ public final class FleetWatcher implements AutoCloseable {
 
   /** Returns why the file as it now stands is not in force, or nothing if it is. */
   public String problem() {
-    return problem;
+    if (unfinishedPolls >= PATIENT_POLLS) {
+      return "a program has written to the file, and has not closed it";
+    }
+    return problem.isEmpty() ? inForce.top().problemOfNamedFiles() : problem;
   }
 
   /**
@@ -88,7 +103,14 @@ public final class FleetWatcher implements AutoCloseable {
     try {
       byte[] before = seen;
       seen = Yaml.load(file);
-      if (!Arrays.equals(seen, before) || Arrays.equals(seen, tried)) {
+      Writers.Activity activity = writers.look();
+      unfinishedPolls = activity == Writers.Activity.UNFINISHED ? unfinishedPolls + 1 : 0;
+      if (unfinishedPolls == PATIENT_POLLS) {
+        LOG.warn("An edit of {} waits until its writer has closed it", file);
+      }
+      if (activity != Writers.Activity.QUIET
+          || !Arrays.equals(seen, before)
+          || Arrays.equals(seen, tried)) {
         retries.reset();
       } else if (retries.isDue()) {
         tried = seen;
@@ -202,6 +224,7 @@ public final class FleetWatcher implements AutoCloseable {
   @Override
   public synchronized void close() {
     thread.shutdown();
+    writers.close();
     holdFile();
   }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -116,7 +117,14 @@ public final class Yaml {
       new UnicodeReader(new ByteArrayInputStream(content)).transferTo(text);
       try (YAMLParser parser = FACTORY.createParser(text.toString())) {
         return new Yaml(
-                new Field.Origin(name, text.toString(), inPlace, environment, spoiled), parser)
+                new Field.Origin(
+                    name,
+                    text.toString(),
+                    inPlace,
+                    environment,
+                    spoiled,
+                    ConcurrentHashMap.newKeySet()),
+                parser)
             .document();
       }
     } catch (IOException e) {

@@ -3,9 +3,11 @@ package io.tailblame.server.config;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.tailblame.server.Programs;
 import java.io.IOException;
+import java.io.Writer;
 import java.lang.ref.Reference;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -32,6 +34,76 @@ class FleetWatcherTest {
       "url: '${NOT_SET_HERE}', feed_url: '${NOT_SET_HERE}', query: 'SELECT ?'";
 
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @EnabledOnOs(OS.LINUX)
+  void anEditInPlaceWaitsUntilItsWriterHasClosedTheFile(boolean newFile) throws IOException {
+    Path file = directory.resolve("fleet.yaml");
+    List<Fleet> applied = new ArrayList<>();
+    try (FleetWatcher watcher = watcher(true)) {
+      if (newFile) {
+        Files.delete(file);
+      }
+      try (Writer writer = Files.newBufferedWriter(file)) {
+        writer.append(FILE.replace("name: a", "name: b")).flush();
+        for (int poll = 0; poll < 20; poll++) {
+          watcher.poll(applied::add, fleet -> {});
+        }
+        assertThat(applied).isEmpty();
+        assertThat(watcher.problem()).contains("has not closed it");
+        writer.append("- {name: a, type: shelf, source: {label: a}}\n");
+      }
+      watcher.poll(applied::add, fleet -> {});
+      watcher.poll(applied::add, fleet -> {});
+
+      assertThat(applied.get(0).backends()).containsOnlyKeys("a", "b");
+      assertThat(watcher.problem()).isEmpty();
+    }
+  }
+
+  @Test
+  void aFileThatIsRenamedOverAnAbandonedWriteIsApplied() throws IOException {
+    Path file = directory.resolve("fleet.yaml");
+    List<Fleet> applied = new ArrayList<>();
+    try (FleetWatcher watcher = watcher(true);
+        Writer abandoned = Files.newBufferedWriter(file)) {
+      abandoned.append("cache").flush();
+      watcher.poll(applied::add, fleet -> {});
+      Files.move(
+          Files.writeString(directory.resolve("draft"), FILE + "goal: 1s\n"), file, ATOMIC_MOVE);
+      abandoned.append(": 8MB").flush();
+      watcher.poll(applied::add, fleet -> {});
+      watcher.poll(applied::add, fleet -> {});
+
+      assertThat(applied).hasSize(1);
+    }
+  }
+
+  @Test
+  void aBadCertificateIsAProblemWithNoEditAndUntilItIsMended() throws Exception {
+    Programs.certify(directory);
+    String text = FILE + "tls: {certificate: cert.pem, key: key.pem, trust: cert.pem}\n";
+    Path file = Files.writeString(directory.resolve("fleet.yaml"), text);
+    try (FleetWatcher watcher = new FleetWatcher(file, true)) {
+      Files.writeString(directory.resolve("cert.pem"), "not a certificate");
+      await().until(() -> !watcher.problem().isEmpty());
+
+      Programs.certify(directory);
+      await().until(() -> watcher.problem().isEmpty());
+    }
+  }
+
+  @Test
+  void aCommandNeedsNeitherThePrivateKeyNorTheDisksKey() throws IOException {
+    String text =
+        FILE
+            + "tls: {certificate: lost.pem, key: lost.pem, trust: trust.pem}\n"
+            + "disk: 64GB\ndisk_key: ${NOT_SET_HERE}\n";
+    Path file = Files.writeString(directory.resolve("fleet.yaml"), text);
+
+    assertThat(Fleet.readAsClient(file).trust()).isEqualTo(directory.resolve("trust.pem"));
+  }
 
   @Test
   void anErrorIsReportedAndTheEditIsTriedAgain() throws IOException {

@@ -40,6 +40,20 @@ class OpenBugsTest {
     }
   }
 
+  /** It does what redis-lua does: it stops reading a pipeline's replies at the first error. */
+  @Test
+  @ExpectedToFail("it looks like a client that reads on, whose other commands a close would fail")
+  void aClientThatAbandonsAPipelineAtAnErrorGetsNoOtherKeysValue() throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.slow.failWith("down");
+      RawClient client = rig.connect();
+      client.send(frame("GET", "slow:1") + frame("GET", "reviews:1"));
+      client.read();
+
+      assertThat(client.call("GET", "reviews:2")).isNotEqualTo("one");
+    }
+  }
+
   @Test
   @ExpectedToFail("only its own event loop can fail a miss, and that may be kept from its core")
   void aMissEndsByItsDeadlineWhileItsLoopHasNoCore() throws IOException {

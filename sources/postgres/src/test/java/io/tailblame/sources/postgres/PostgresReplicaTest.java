@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.ReplicaSource;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -34,6 +35,15 @@ class PostgresReplicaTest implements ReplicaContract {
     replica = Shop.standbyOf(db);
     source = backend.replica(replica.url()).openSource();
     feed = backend.openFeed();
+  }
+
+  @Test
+  void aReplicaThatIsTakenOutOfUseIsSentNothing() {
+    awaitReplica();
+    ((ReplicaSource) source).useOnly(place -> false);
+
+    assertThat(ReplicaContract.afterALull("1").allowing(Duration.ofHours(1)).from(source))
+        .containsExactly("old");
   }
 
   @Test

@@ -40,12 +40,12 @@ public final class Reread<T> implements Supplier<T> {
   private final List<Path> files;
   private final Function<List<byte[]>, T> parser;
   private volatile T value;
+  private volatile String problem = "";
 
   // After the constructor, only one poll at a time touches these.
   private final Retries retries = new Retries();
   private byte[][] seen;
   private byte[][] parsed;
-  private String problem = "";
 
   private Reread(List<Path> files, Function<List<byte[]>, T> parser) {
     this.files = files;
@@ -80,6 +80,11 @@ public final class Reread<T> implements Supplier<T> {
   @Override
   public T get() {
     return value;
+  }
+
+  /** Returns why the files as they now stand are not in use, or nothing if they are. */
+  public String problem() {
+    return problem;
   }
 
   private void poll() {

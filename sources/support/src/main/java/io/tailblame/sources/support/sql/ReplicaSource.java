@@ -14,6 +14,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class ReplicaSource extends ForwardingSource implements OpenSource 
   private final List<ReadReplica> replicas;
   private final Concurrency ofEach;
   private final AtomicInteger turn = new AtomicInteger();
+  private volatile List<ReadReplica> inUse;
 
   /** Takes sources that each have the same concurrency. */
   public ReplicaSource(
@@ -40,7 +43,13 @@ public final class ReplicaSource extends ForwardingSource implements OpenSource 
     this.heartbeat = heartbeat;
     this.writers = writers;
     this.replicas = List.copyOf(replicas);
+    inUse = this.replicas;
     ofEach = primary.concurrency();
+  }
+
+  /** From now on, reads only the replicas at these places in the list that it was given. */
+  public void useOnly(IntPredicate places) {
+    inUse = IntStream.range(0, replicas.size()).filter(places).mapToObj(replicas::get).toList();
   }
 
   @Override
@@ -60,8 +69,9 @@ public final class ReplicaSource extends ForwardingSource implements OpenSource 
     ReadReplica best = null;
     int leastBatches = ofEach.batches();
     int first = turn.getAndIncrement();
-    for (int i = 0; i < replicas.size(); i++) {
-      ReadReplica replica = replicas.get(Math.floorMod(first + i, replicas.size()));
+    List<ReadReplica> usable = inUse;
+    for (int i = 0; i < usable.size(); i++) {
+      ReadReplica replica = usable.get(Math.floorMod(first + i, usable.size()));
       int batches = replica.batches.get();
       if (willDo(batch, beganNanos, replica.expectedNanos()) && batches < leastBatches) {
         best = replica;
