@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.disk.SimulatedDrive;
 import io.tailblame.disk.SimulatedDrive.Fault;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Note.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -179,6 +180,16 @@ class QuarantineTest {
     start(b);
 
     assertNoOldValueAt(b);
+  }
+
+  /** A dictionary's note lies in the arena, where only a backend can be charged for it. */
+  @Test
+  void theNoteOfAVerdictTakesNoRoomFromTheEntries() {
+    start(a);
+    a.server.accusesFeeds = true;
+    time.pass(SECOND);
+
+    assertThat(a.server.engine.store().note(Topic.DICTIONARY).length()).isZero();
   }
 
   @Test

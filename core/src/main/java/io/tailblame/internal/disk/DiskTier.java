@@ -39,7 +39,7 @@ public final class DiskTier {
 
   // The whole server has no other use for these topics.
   private static final Topic STRAY_DROPS = Topic.GROUPS;
-  private static final Topic VERDICTS = Topic.DICTIONARY;
+  private static final Topic VERDICTS = Topic.NAME;
 
   /** A sync that has taken this long shows that the disk hangs, so no more are started. */
   private static final long HUNG_NANOS = SECONDS.toNanos(2);
