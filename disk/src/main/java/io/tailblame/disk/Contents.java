@@ -33,6 +33,9 @@ final class Contents {
     void changed(boolean worthWriting);
   }
 
+  /** The oldest of these is nearly the page's oldest, and millions may have to be found. */
+  private static final int PLACES_TO_SEARCH_IN_RECOVERY = 40;
+
   private final Log log;
   private final Index index;
   private final Backlog backlog;
@@ -204,7 +207,7 @@ final class Contents {
 
   private void insert(long hash, long slot) {
     if (!index.makeRoom(hash)) {
-      remove(index.victim(hash, this::age));
+      remove(index.victim(hash, Index.PAGE_SLOTS, this::age));
     }
     uncount(index.put(hash, slot));
     count(slot, 1);
@@ -290,7 +293,7 @@ final class Contents {
       displaced.remove(hash);
     }
     if (!index.makeRoom(hash)) {
-      displace(index.victim(hash, this::age));
+      displace(index.victim(hash, PLACES_TO_SEARCH_IN_RECOVERY, this::age));
     }
     insert(hash, slot);
   }
@@ -299,7 +302,7 @@ final class Contents {
     long slot = index.remove(hash);
     uncount(slot);
     if (displaced == null) {
-      displaced = new Displaced(log.settings().maxIndexBytes());
+      displaced = new Displaced();
     }
     if (!displaced.add(hash, slot)) {
       discard();

@@ -1,5 +1,6 @@
 package io.tailblame.disk;
 
+import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 
 /**
@@ -8,15 +9,11 @@ import java.util.function.LongConsumer;
  * larger index would bring them back. The lock of {@link Contents} guards it.
  */
 final class Displaced {
-  private static final long LEAST_BYTES = 16 << 20;
+  /** A starting server's heap is all but empty, and no other memory has been set aside for this. */
+  private final Index index =
+      new Index(Runtime.getRuntime().maxMemory() / 5 * 2, ByteBuffer::allocate);
 
-  private final Index index;
   private int nextPage;
-
-  /** It takes as much memory again as the index, at most, or 16 MB. */
-  Displaced(long maxIndexBytes) {
-    index = new Index(Math.max(LEAST_BYTES, maxIndexBytes));
-  }
 
   /** Returns false if there is no room. */
   boolean add(long hash, long slot) {

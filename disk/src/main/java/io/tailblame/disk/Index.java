@@ -6,6 +6,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -15,21 +16,23 @@ import java.util.function.LongUnaryOperator;
  * picks where probing starts. A full page splits in two, so growth never pauses a caller for long
  * and leaves no garbage.
  *
- * <p>Clearing a shelf touches no page. Clearings are numbered, and each page catches up with them
- * when it is next used, so no caller can tell that its slots went late.
+ * <p>Clearing a shelf touches no page. Clearings are numbered, and a page catches up with them just
+ * before a caller could tell the difference: when it seems full, or a cleared shelf's slot in it is
+ * to be read or written.
  */
 final class Index {
   interface Filter {
     boolean test(long hash, long slot);
   }
 
-  private static final int PAGE_SLOTS = 256;
+  static final int PAGE_SLOTS = 256;
   private static final int PAGE_WORDS = 2 * PAGE_SLOTS;
   private static final int FULL = PAGE_SLOTS * 7 / 8;
   private static final int CHUNK_PAGES = 8;
   private static final int CHUNK_BYTES = CHUNK_PAGES * PAGE_WORDS * Long.BYTES;
 
   private final long maxPages;
+  private final IntFunction<ByteBuffer> allocator;
   private final List<LongBuffer> chunks = new ArrayList<>();
   private final List<Page> pages = new ArrayList<>();
   private final long[] splitting = new long[PAGE_WORDS];
@@ -42,6 +45,12 @@ final class Index {
   private long clearings;
 
   Index(long maxBytes) {
+    this(maxBytes, ByteBuffer::allocateDirect);
+  }
+
+  /** Takes its memory from elsewhere. */
+  Index(long maxBytes, IntFunction<ByteBuffer> allocator) {
+    this.allocator = allocator;
     maxPages = Math.max(1, maxBytes / CHUNK_BYTES) * CHUNK_PAGES;
     clear();
   }
@@ -61,7 +70,7 @@ final class Index {
 
   /** Returns whether there is now room to put the hash. If not, remove its {@link #victim}. */
   boolean makeRoom(long hash) {
-    for (Page page = pageOf(hash); page.count >= FULL; page = pageOf(hash)) {
+    for (Page page = pageOf(hash); isFull(page); page = pageOf(hash)) {
       if (get(hash) != Slot.NONE) {
         return true;
       }
@@ -74,12 +83,22 @@ final class Index {
     return true;
   }
 
-  /** Returns the hash with the highest rank among those that share this hash's page. */
-  long victim(long hash, LongUnaryOperator rankOfSlot) {
+  private boolean isFull(Page page) {
+    return page.count >= FULL && caughtUp(page).count >= FULL;
+  }
+
+  /**
+   * Returns the hash with the highest rank in so many places of this hash's full page.
+   *
+   * @param places more than an eighth of a page, which is how much of it is empty
+   */
+  long victim(long hash, int places, LongUnaryOperator rankOfSlot) {
     Page page = pageOf(hash);
+    int first = places == PAGE_SLOTS ? 0 : Page.home(hash);
     long victim = 0;
     long highest = Long.MIN_VALUE;
-    for (int at = 0; at < PAGE_SLOTS; at++) {
+    for (int place = 0; place < places; place++) {
+      int at = Page.wrap(first + place);
       long rank = page.slot(at) == Slot.NONE ? highest : rankOfSlot.applyAsLong(page.slot(at));
       if (rank > highest) {
         highest = rank;
@@ -91,7 +110,7 @@ final class Index {
 
   /** Returns the slot that it replaces. A new hash must have room. */
   long put(long hash, long slot) {
-    long old = pageOf(hash).put(hash, slot);
+    long old = caughtUpFor(slot, pageOf(hash)).put(hash, slot);
     count(old, -1);
     count(slot, 1);
     return old;
@@ -147,7 +166,12 @@ final class Index {
   }
 
   private Page pageOf(long hash) {
-    return caughtUp(directory[(int) hash & (directory.length - 1)]);
+    Page page = directory[(int) hash & (directory.length - 1)];
+    return page.clearings == clearings ? page : caughtUpFor(page.slot(page.find(hash)), page);
+  }
+
+  private Page caughtUpFor(long slot, Page page) {
+    return clearedAt[Slot.shelf(slot)] > page.clearings ? caughtUp(page) : page;
   }
 
   private Page caughtUp(Page page) {
@@ -162,8 +186,7 @@ final class Index {
   private Page newPage(int depth) {
     int number = pages.size();
     if (number / CHUNK_PAGES == chunks.size()) {
-      chunks.add(
-          ByteBuffer.allocateDirect(CHUNK_BYTES).order(ByteOrder.nativeOrder()).asLongBuffer());
+      chunks.add(allocator.apply(CHUNK_BYTES).order(ByteOrder.nativeOrder()).asLongBuffer());
     }
     Page page = new Page(chunks.get(number / CHUNK_PAGES), number % CHUNK_PAGES * PAGE_WORDS);
     page.empty(depth);
