@@ -164,7 +164,8 @@ class DebeziumTest implements FeedContract {
       eventually()
           .until(
               () -> {
-                DATABASE.sql("UPDATE products SET name = name; INSERT INTO prices DEFAULT VALUES");
+                write("903", "proof");
+                DATABASE.sql("INSERT INTO prices DEFAULT VALUES");
                 return FeedReader.verdict(waitsForWrites).equals(FeedReader.FOLLOWED);
               });
       FeedReader reader = FeedReader.caughtUp(waitsForWrites);
