@@ -1,11 +1,8 @@
 package io.tailblame.sources.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
-import io.tailblame.sources.support.Landmarks;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  * What one transaction changed.
  *
  * @param reset why any key may have changed, or null if only {@code keys} have
- * @param marker the text of its marker, if that is from a relay of this feed, or an empty string
  */
-record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
+record Commit(Id id, List<Key> keys, @Nullable String reset) {
   /** A commit record is at least 32 bytes long, so this many offsets are its own. */
   private static final int PIECES = 32 * Slot.OFFSETS_PER_LSN;
 
@@ -34,16 +30,19 @@ record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
     return key.length() + KEY_OVERHEAD_BYTES;
   }
 
+  boolean changesAnything() {
+    return reset != null || !keys.isEmpty();
+  }
+
   long keyBytes() {
     return keys.stream().mapToLong(Commit::weight).sum();
   }
 
   /**
    * A feed's answer can end only between offsets, so a transaction is spread over several. A key's
-   * offset depends on the key alone, since two relays may differ in what else they name. A marker's
-   * depends on its time, so that no other history of the database has a round there.
+   * offset depends on the key alone, since two relays may differ in what else they name.
    */
-  void publish(ChangeLog log, Slot slot, Landmarks rounds) {
+  void publish(ChangeLog log, Slot slot) {
     Position end = slot.position(id.endLsn());
     if (reset != null) {
       log.restartAt(end, reset);
@@ -57,16 +56,5 @@ record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
                     TreeMap::new,
                     Collectors.toList()));
     pieces.forEach(log::append);
-    if (!marker.isEmpty()) {
-      long offset = end.offset() - (Math.floorMod(id.timeMicros() << 1, PIECES) | 1);
-      rounds.add(offset);
-      log.append(offset, List.of());
-    }
-  }
-
-  /** Returns whether the log has reached any of this commit's offsets. */
-  boolean isIn(ChangeLog log, Slot slot) {
-    Position end = slot.position(id.endLsn());
-    return requireNonNull(log.head()).isAfter(new Position(end.epoch(), end.offset() - PIECES));
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -110,22 +111,29 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
   static Fingerprint take(Connection connection, List<String> objects, String publication)
       throws SQLException {
     Fingerprint blank = new Fingerprint(objects, publication, Map.of());
-    return new Fingerprint(objects, publication, sumsIn(blank.readWith(connection, "SELECT")));
+    return new Fingerprint(objects, publication, sumsIn(blank.read(connection)));
   }
 
   /**
-   * Reads the catalog again, and runs a query of one row in the same statement. Each row of the
+   * Returns a statement that reads the catalog again, and runs a query of one row. Each row of the
    * result has a topic, its sum, and then that query's columns.
    */
-  List<List<String>> readWith(Connection connection, String query, String... parameters)
-      throws SQLException {
+  static String statement(Connection connection, String query) throws SQLException {
     String sql = connection.getMetaData().getDatabaseMajorVersion() < 15 ? BEFORE_15 : SINCE_15;
-    return Jdbc.rows(
-        connection,
-        "WITH rider AS MATERIALIZED (" + query + ") SELECT * FROM (" + sql + ") sums, rider",
-        Stream.of(List.of(parameters), objects, List.of(publication))
-            .flatMap(List::stream)
-            .toArray());
+    return "WITH rider AS MATERIALIZED (" + query + ") SELECT * FROM (" + sql + ") sums, rider";
+  }
+
+  /** Runs statements whose one query is a {@link #statement}, and returns its rows. */
+  List<List<String>> read(Connection connection, String statements) throws SQLException {
+    List<Object> parameters = new ArrayList<>(objects);
+    parameters.add(publication);
+    try (Results results = Results.of(connection, statements, parameters)) {
+      return Jdbc.rows(results.next());
+    }
+  }
+
+  private List<List<String>> read(Connection connection) throws SQLException {
+    return read(connection, statement(connection, "SELECT"));
   }
 
   private static Map<String, String> sumsIn(List<List<String>> rows) {
@@ -154,10 +162,10 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
 
   /** Reads the catalog again, and says what has changed, if anything has. */
   Optional<String> change(Connection connection) throws SQLException {
-    return changeIn(readWith(connection, "SELECT"));
+    return changeIn(read(connection));
   }
 
-  /** Does the same for the result of {@link #readWith}. */
+  /** Does the same for the result of a {@link #statement}. */
   Optional<String> changeIn(List<List<String>> rows) {
     Map<String, String> now = sumsIn(rows);
     String topics =

@@ -37,7 +37,6 @@ final class PgOutput {
 
     long keyBytes;
     @Nullable String reset;
-    String marker = "";
 
     Transaction(int xid) {
       this.xid = xid;
@@ -45,7 +44,6 @@ final class PgOutput {
   }
 
   private final Map<Long, String> keyColumns;
-  private final String markerPrefix;
   private final Tally tally;
   private final Map<Long, Integer> keyIndexes = new HashMap<>();
   private final Map<Long, String> tableNames = new HashMap<>();
@@ -54,16 +52,15 @@ final class PgOutput {
   private boolean inWhole;
   private boolean inPart;
 
-  PgOutput(Map<Long, String> keyColumns, String markerPrefix, Tally tally) {
+  PgOutput(Map<Long, String> keyColumns, Tally tally) {
     this.tally = tally;
     this.keyColumns = keyColumns;
-    this.markerPrefix = markerPrefix;
   }
 
   /** Returns the transaction that this message ends, if it ends one. */
   @Nullable Commit read(DataInputStream message) throws IOException {
     byte type = message.readByte();
-    if (inPart && "RIUDTM".indexOf(type) >= 0) {
+    if (inPart && "RIUDT".indexOf(type) >= 0) {
       message.skipNBytes(Integer.BYTES); // Its subtransaction, whose keys do no harm if it aborts.
     }
     switch (type) {
@@ -101,14 +98,6 @@ final class PgOutput {
       case 'R' -> readRelation(message);
       case 'I', 'U', 'D' -> readChange(message);
       case 'T' -> readTruncate(message);
-      case 'M' -> {
-        boolean transactional = message.readByte() == 1;
-        message.skipNBytes(Long.BYTES);
-        String prefix = readString(message);
-        if (transactional && prefix.startsWith(markerPrefix)) {
-          current.marker = prefix;
-        }
-      }
       default -> {} // Origins and types name no rows.
     }
     return null;
@@ -117,7 +106,7 @@ final class PgOutput {
   private Commit commit(Transaction ended, DataInputStream message) throws IOException {
     message.skipNBytes(1 + Long.BYTES); // Flags, and where the commit record starts.
     Commit.Id id = new Commit.Id(ended.xid, message.readLong(), message.readLong());
-    Commit commit = new Commit(id, List.copyOf(ended.keys), ended.reset, ended.marker);
+    Commit commit = new Commit(id, List.copyOf(ended.keys), ended.reset);
     keyIndexes.putAll(ended.keyIndexes);
     current = new Transaction(0);
     return commit;
@@ -230,7 +219,7 @@ final class PgOutput {
     return Integer.toUnsignedLong(message.readInt());
   }
 
-  /** Keeps only the start of a long one, such as the prefix of another program's message. */
+  /** Keeps only the start of one that is longer than any name. */
   private static String readString(DataInputStream message) throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     for (byte next = message.readByte(); next != 0; next = message.readByte()) {

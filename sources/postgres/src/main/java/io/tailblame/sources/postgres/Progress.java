@@ -1,6 +1,5 @@
 package io.tailblame.sources.postgres;
 
-import io.tailblame.sources.support.Landmarks;
 import io.tailblame.sources.support.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +8,7 @@ final class Progress {
   static final String GAP =
       "the slot could not be shown to hold every change since it was last read";
 
-  /** Where the markers of this feed's relays are. */
-  final Landmarks rounds = new Landmarks();
+  final Rounds rounds = new Rounds();
 
   /** The limit on a stand-in for the relays, or null for any other reader. */
   @Nullable SpareSlots spare;
@@ -20,6 +18,9 @@ final class Progress {
 
   /** The server process that streamed it to us. */
   int sender;
+
+  /** How far the log has that slot's changes, or 0 if it has not started from that slot. */
+  long publishedLsn;
 
   /** The last commit published from that slot. */
   Commit.@Nullable Id lastCommit;
@@ -38,6 +39,14 @@ final class Progress {
 
   /** That of the last connection, which may have outlasted it. */
   @Nullable SlotSweeper sweeper;
+
+  /** Leaves the last slot for another. */
+  void moveTo(Slot next) {
+    slot = next;
+    publishedLsn = 0;
+    lastCommit = null;
+    rounds.clear();
+  }
 
   /** Gives the slot up, and returns the refusal that ends the session. */
   Refusal lose(String reason) {

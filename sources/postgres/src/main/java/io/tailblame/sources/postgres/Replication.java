@@ -53,8 +53,7 @@ final class Replication implements Follower.Session {
   private static final String CONTROL_SETTINGS =
       "SET synchronous_commit = local; SET statement_timeout = '10s'";
 
-  private static final String MARK =
-      "SELECT %s, pg_current_snapshot(), pg_logical_emit_message(true, ?, '')";
+  private static final String MARK = "SELECT %s, pg_current_snapshot(), " + Marker.COLUMNS;
 
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
   private static final int MAX_MOVES_PUT_OFF = 4;
@@ -89,7 +88,7 @@ final class Replication implements Follower.Session {
     this.watch = watch;
     this.log = log;
     this.progress = progress;
-    log.screenReaders(offset -> Slot.isWholeLsn(offset) || progress.rounds.contains(offset));
+    log.screenReaders(offset -> Slot.isWholeLsn(offset) || progress.rounds.admit(offset));
   }
 
   @Override
@@ -253,17 +252,16 @@ final class Replication implements Follower.Session {
   /** Goes on with the log if the slot is our own, and otherwise from where the slot is. */
   private void resume(Slot slot, Slots slots)
       throws SQLException, IOException, Refusal, InterruptedException {
-    Commit.Id last = slot.equals(progress.slot) ? progress.lastCommit : null;
-    progress.slot = slot;
-    progress.lastCommit = last;
+    if (!slot.equals(progress.slot)) {
+      progress.moveTo(slot);
+    }
     try {
       SlotReader resumed = read(slot, 0);
-      if (last == null) {
-        progress.rounds.clear();
-        long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
-        log.restartAt(slot.position(confirmedLsn), "the relay restarted after it had moved on");
+      long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
+      if (progress.publishedLsn == 0) {
+        restartAt(confirmedLsn, "the relay restarted after it had moved on");
       } else {
-        resumed.expect(last);
+        resumed.replayFrom(confirmedLsn);
       }
       readRound(resumed);
     } catch (SQLException | RuntimeException e) {
@@ -278,13 +276,16 @@ final class Replication implements Follower.Session {
   private void begin(Slot slot, Slots slots)
       throws SQLException, IOException, Refusal, InterruptedException {
     String reason = requireNonNullElse(progress.loss, whyNoSlotWasLeft(slot));
-    progress.slot = slot;
-    progress.lastCommit = null;
+    progress.moveTo(slot);
     progress.loss = reason;
-    progress.rounds.clear();
     long startLsn = slots.create(slot, temporary, requireNonNull(replication));
     read(slot, 0).awaitEarlierCommits();
-    log.restartAt(slot.position(startLsn), reason);
+    restartAt(startLsn, reason);
+  }
+
+  private void restartAt(long lsn, String reason) {
+    log.restartAt(requireNonNull(progress.slot).position(lsn), reason);
+    progress.publishedLsn = lsn;
   }
 
   private String whyNoSlotWasLeft(Slot wanted) {
@@ -335,7 +336,7 @@ final class Replication implements Follower.Session {
     Confirmations.Move move =
         dueMove != null
             ? dueMove
-            : requireNonNull(confirmations).due(current.readLsn()).orElse(null);
+            : requireNonNull(confirmations).due(progress.publishedLsn).orElse(null);
     dueMove = null;
     if (move != null && move.reportable()) {
       current.confirm(move.lsn());
@@ -353,7 +354,9 @@ final class Replication implements Follower.Session {
   /** A stream that was cut off, and so has lost its sender, may do better on a new connection. */
   private void readRound(SlotReader current)
       throws SQLException, IOException, Refusal, InterruptedException {
-    if (!current.catchUp(checkCatalogAndMark(current.marker))) {
+    List<String> marked = checkCatalogAndMark();
+    Marker marker = Marker.parse(marked.get(1), marked.get(2));
+    if (!current.catchUp(marker, Snapshot.parse(marked.get(0)))) {
       Slots slots = new Slots(database, requireNonNull(control));
       throw slots.find(requireNonNull(progress.slot)).filter(this::isOurs).isPresent()
           ? progress.lose("the stream fell 30 s behind")
@@ -367,19 +370,20 @@ final class Replication implements Follower.Session {
   }
 
   /**
-   * Commits a round's marker, and returns a snapshot from just before it. This is one statement,
-   * since each round trip to a distant primary ages the evidence by two.
+   * Writes a round's marker, and returns a snapshot from just before it and the marker's columns.
+   * This is one round trip, since each to a distant primary ages the evidence by two.
    */
-  private Snapshot checkCatalogAndMark(String marker) throws SQLException, Refusal {
+  private List<String> checkCatalogAndMark() throws SQLException, Refusal {
     Fingerprint fingerprint = requireNonNull(progress.proof).fingerprint();
-    List<List<String>> rows =
-        fingerprint.readWith(
-            requireNonNull(control), MARK.formatted(watch.session().view()), marker);
+    String statements =
+        Marker.rolledBack(
+            Fingerprint.statement(requireNonNull(control), MARK.formatted(watch.session().view())));
+    List<List<String>> rows = fingerprint.read(control, statements);
     Optional<String> change = fingerprint.changeIn(rows);
     if (change.isPresent() || !rows.get(0).get(2).equals(view)) {
       throw progress.lose(change.orElse("DDL or a grant changed something that the query may use"));
     }
-    return Snapshot.parse(rows.get(0).get(3));
+    return rows.get(0).subList(3, 6);
   }
 
   /**
@@ -411,7 +415,7 @@ final class Replication implements Follower.Session {
     progress.slot = next;
     successor.setNetworkTimeout(Runnable::run, LONGEST_MOVE_MILLIS);
     Slots.advance(next, lsn, successor);
-    read(next, old.readLsn());
+    read(next, progress.publishedLsn);
   }
 
   @Override

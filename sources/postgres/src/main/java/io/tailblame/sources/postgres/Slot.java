@@ -46,12 +46,7 @@ record Slot(int backend, int session, long epoch, int id) {
   }
 
   String name() {
-    return feedName() + "%08x".formatted(id);
-  }
-
-  /** Returns how the names of all this feed's slots begin. */
-  String feedName() {
-    return "tailblame_%08x_%08x_%016x_".formatted(backend, session, epoch);
+    return "tailblame_%08x_%08x_%016x_%08x".formatted(backend, session, epoch, id);
   }
 
   /** Returns whether a reader of either could go on with the other. */

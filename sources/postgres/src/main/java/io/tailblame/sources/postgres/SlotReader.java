@@ -14,17 +14,16 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one slot's stream into a log. For one thread.
  *
- * <p>In each round the caller commits a marker, and this reads up to it. Commits are streamed in
- * log order, so every write acknowledged before the round is then in hand, even one whose commit
- * did not wait for the disk. A commit can be streamed before queries see it, so it is published
- * only once they do.
+ * <p>In each round the caller writes a {@link Marker}, and this reads up to it. Commits are
+ * streamed in log order, so every write acknowledged before the round is then in hand, even one
+ * whose commit did not wait for the disk. A commit can be streamed before queries see it, so it is
+ * published only once they do.
  */
 final class SlotReader implements AutoCloseable {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
@@ -42,10 +41,9 @@ final class SlotReader implements AutoCloseable {
   private final Progress progress;
   private final Tally tally = new Tally(new Allowance());
 
-  /** Tells this reader's markers from those of the slot's earlier readers. */
-  final String marker;
+  /** A commit from after the last round's marker, which the next round begins with. */
+  private @Nullable Commit early;
 
-  private long readLsn;
   private Commit.@Nullable Id expected;
 
   SlotReader(
@@ -60,13 +58,7 @@ final class SlotReader implements AutoCloseable {
     this.slot = slot;
     this.log = log;
     this.progress = progress;
-    marker = slot.name() + " " + UUID.randomUUID();
-    decoder = new PgOutput(keyColumns, slot.feedName(), tally);
-  }
-
-  /** Returns where the last round ended. */
-  long readLsn() {
-    return readLsn;
+    decoder = new PgOutput(keyColumns, tally);
   }
 
   void confirm(long lsn) throws IOException {
@@ -80,65 +72,92 @@ final class SlotReader implements AutoCloseable {
   }
 
   /**
-   * Has the next round refuse to go past this commit unless the stream replays it. Another relay
-   * may have moved the slot up meanwhile, or the server's machine gone back to a snapshot.
+   * Refuses to go on with the log unless the slot, which starts here, replays just the changes that
+   * the log has from there. Another relay may have moved the slot up meanwhile, or the server's
+   * machine gone back to a snapshot.
    */
-  void expect(Commit.Id published) {
-    expected = published;
+  void replayFrom(long confirmedLsn) throws Refusal {
+    if (confirmedLsn > progress.publishedLsn) {
+      throw progress.lose(Progress.GAP);
+    }
+    Commit.Id last = progress.lastCommit;
+    expected = last != null && last.endLsn() > confirmedLsn ? last : null;
   }
 
   /** Reads up to the marker, and returns false if it ran out of time. Takes any recent snapshot. */
-  boolean catchUp(Snapshot recent) throws SQLException, IOException, Refusal, InterruptedException {
+  boolean catchUp(Marker marker, Snapshot recent)
+      throws SQLException, IOException, Refusal, InterruptedException {
     long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
     List<Commit> held = new ArrayList<>();
     long heldBytes = 0;
-    while (Clock.SYSTEM.nanos() < giveUpNanos) {
-      DataInputStream message = stream.next();
-      Commit commit = message == null ? null : decoder.read(message);
-      if (commit == null) {
-        continue;
+    while (!hasPassed(marker)) {
+      if (Clock.SYSTEM.nanos() > giveUpNanos) {
+        return false;
       }
-      requireExpected(commit);
-      held.add(commit);
-      heldBytes += COMMIT_OVERHEAD_BYTES + commit.keyBytes();
-      boolean done = commit.marker().equals(marker);
-      if (done || heldBytes > GROUP_BYTES) {
+      Commit commit = nextCommit();
+      if (commit != null && commit.id().endLsn() > marker.lsn()) {
+        early = commit;
+      } else if (commit != null && isNews(commit)) {
+        held.add(commit);
+        heldBytes += COMMIT_OVERHEAD_BYTES + commit.keyBytes();
+      } else if (commit != null) {
+        tally.remove(commit.keyBytes());
+      }
+      if (heldBytes > GROUP_BYTES) {
         publish(held, recent);
         held.clear();
         heldBytes = 0;
       }
-      if (done) {
-        readLsn = commit.id().endLsn();
-        return true;
-      }
     }
-    return false;
-  }
-
-  private void requireExpected(Commit commit) throws Refusal {
-    if (commit.id().equals(expected)) {
-      expected = null;
-    } else if (expected != null
-        && (commit.id().endLsn() >= expected.endLsn() || commit.marker().equals(marker))) {
+    if (expected != null || marker.lsn() <= progress.publishedLsn) {
       throw progress.lose(Progress.GAP);
     }
+    publish(held, recent);
+    progress.rounds.add(marker.offset(slot), marker.tick());
+    log.append(marker.offset(slot), List.of());
+    progress.publishedLsn = marker.lsn();
+    return true;
+  }
+
+  private boolean hasPassed(Marker marker) {
+    return early == null ? stream.sentLsn() >= marker.lsn() : early.id().endLsn() > marker.lsn();
+  }
+
+  private @Nullable Commit nextCommit() throws IOException, SQLException {
+    Commit waiting = early;
+    if (waiting != null) {
+      early = null;
+      return waiting;
+    }
+    DataInputStream message = stream.next();
+    return message == null ? null : decoder.read(message);
+  }
+
+  /** Returns whether the log needs this commit, and throws if it shows another history. */
+  private boolean isNews(Commit commit) throws Refusal {
+    long lsn = commit.id().endLsn();
+    if (commit.id().equals(expected)) {
+      expected = null;
+      return false;
+    }
+    if (expected != null
+        ? lsn >= expected.endLsn()
+        : lsn <= progress.publishedLsn && commit.changesAnything()) {
+      throw progress.lose(Progress.GAP);
+    }
+    return expected == null && commit.changesAnything();
   }
 
   private void publish(List<Commit> commits, Snapshot recent)
       throws SQLException, IOException, Refusal, InterruptedException {
-    List<Commit> unseen =
-        commits.stream()
-            .filter(each -> each.reset() != null || !each.keys().isEmpty())
-            .filter(each -> !recent.sees(each.id().xid()))
-            .toList();
+    List<Commit> unseen = commits.stream().filter(each -> !recent.sees(each.id().xid())).toList();
     if (!unseen.isEmpty()) {
       awaitSnapshot(snapshot -> unseen.stream().allMatch(each -> snapshot.sees(each.id().xid())));
     }
     for (Commit commit : commits) {
-      if (!commit.isIn(log, slot)) {
-        commit.publish(log, slot, progress.rounds);
-        progress.lastCommit = commit.id();
-      }
+      commit.publish(log, slot);
+      progress.lastCommit = commit.id();
+      progress.publishedLsn = commit.id().endLsn();
       tally.remove(commit.keyBytes());
     }
   }

@@ -31,6 +31,10 @@ import org.postgresql.util.ServerErrorMessage;
  */
 final class WalStream {
   private static final int HEARTBEAT_MILLIS = 1000;
+
+  /** A server that is idle says unasked how far it has sent the log. A busy one must be asked. */
+  private static final int ASK_EVERY_MILLIS = 20;
+
   private static final int PATIENCE_MILLIS = 30_000;
   private static final int MAX_ERROR_BYTES = 8192;
   private static final long NO_LSN = 0;
@@ -39,6 +43,7 @@ final class WalStream {
   private final Body body = new Body();
   private final DataInputStream message = new DataInputStream(body);
   private long lastReportNanos = Clock.SYSTEM.nanos();
+  private long sentLsn;
 
   /** Asks for the commits after this one, or after the slot's position if that is later. */
   WalStream(Connection replication, Slot slot, String publication, long lsn)
@@ -46,7 +51,7 @@ final class WalStream {
     wire = wireOf(replication);
     byte[] command =
         ("START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'true',"
-                + " messages 'true', publication_names '\"%s\"')\0")
+                + " publication_names '\"%s\"')\0")
             .formatted(slot.name(), LogSequenceNumber.valueOf(lsn).asString(), publication)
             .getBytes(UTF_8);
     wire.setNetworkTimeout(PATIENCE_MILLIS);
@@ -71,11 +76,11 @@ final class WalStream {
 
   /**
    * Returns the output plugin's next message, which can be read until the next call. Returns null
-   * if something else came, or nothing for a second.
+   * if something else came, or nothing for a moment.
    */
   @Nullable DataInputStream next() throws IOException, SQLException {
     body.discard();
-    keepAlive();
+    reportEvery(ASK_EVERY_MILLIS);
     if (!awaitMessage()) {
       return null;
     }
@@ -83,16 +88,29 @@ final class WalStream {
     if (type == 'c' || type == 'C') {
       throw new EOFException("PostgreSQL has ended the replication stream");
     }
-    if (type != 'd' || message.readByte() != 'w') {
-      return null; // A notice or a keepalive, which the next heartbeat answers.
+    if (type != 'd') {
+      return null; // A notice.
+    }
+    if (message.readByte() == 'k') {
+      sentLsn = message.readLong();
+      return null;
     }
     message.skipNBytes(3 * Long.BYTES); // Two positions and the time.
     return message;
   }
 
+  /** Returns a position up to which every commit has come, as the last keepalive gave it. */
+  long sentLsn() {
+    return sentLsn;
+  }
+
   /** Tells the server that this reader lives, if that is due. */
   void keepAlive() throws IOException {
-    if (Clock.SYSTEM.nanos() - lastReportNanos > MILLISECONDS.toNanos(HEARTBEAT_MILLIS)) {
+    reportEvery(HEARTBEAT_MILLIS);
+  }
+
+  private void reportEvery(int millis) throws IOException {
+    if (Clock.SYSTEM.nanos() - lastReportNanos >= MILLISECONDS.toNanos(millis)) {
       report(NO_LSN);
       wire.flush();
     }
@@ -112,7 +130,7 @@ final class WalStream {
     sendLong(flushedLsn);
     sendLong(NO_LSN); // Applied.
     sendLong(0); // The time, which is only shown.
-    wire.sendChar(0); // No reply is wanted.
+    wire.sendChar(1); // A keepalive is wanted in reply.
     lastReportNanos = Clock.SYSTEM.nanos();
   }
 
@@ -128,7 +146,7 @@ final class WalStream {
 
   /** Only a wait between two messages can be broken off with no harm to the stream. */
   private boolean awaitMessage() throws IOException {
-    wire.setNetworkTimeout(HEARTBEAT_MILLIS);
+    wire.setNetworkTimeout(ASK_EVERY_MILLIS);
     try {
       wire.peekChar();
       return true;

@@ -5,6 +5,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
@@ -181,6 +182,36 @@ class FeedTest {
         """);
     try (OpenFeed feed = backend.query(query).openFeed()) {
       FeedReader.awaitRefusal(feed, words);
+    }
+  }
+
+  /** Debezium would send a message to a topic of its own, and wait for that to be made. */
+  @Test
+  void anotherReaderOfTheLogGetsNothingOfOurs() {
+    try (ScratchPostgres db = new ScratchPostgres()) {
+      PostgresBackend shop = Shop.reset(db);
+      db.sql("SELECT pg_create_logical_replication_slot('theirs', 'test_decoding')");
+      try (OpenFeed feed = shop.openFeed()) {
+        FeedReader.caughtUp(feed);
+      }
+
+      assertThat(
+              db.sql(
+                  "SELECT count(*) FROM pg_logical_slot_get_changes('theirs', NULL, NULL) WHERE data !~ '^(BEGIN|COMMIT)'"))
+          .isEqualTo("0");
+    }
+  }
+
+  @Test
+  void aCommitThatIsNotFlushedYetIsInTheNextRound() throws Exception {
+    try (ScratchPostgres db = new ScratchPostgres();
+        SteppedRelay relay = new SteppedRelay(db.url())) {
+      Shop.reset(db);
+      Shop.set(db, "wal_writer_delay", "10s");
+      Position before = relay.connect().log.head();
+      db.sql("SET synchronous_commit = off; DELETE FROM p WHERE id = 2");
+
+      assertThat(relay.round().log.read(before).keys()).containsExactly(Key.of("2"));
     }
   }
 

@@ -39,7 +39,6 @@ class PgOutputTest {
   private static final String DELETE = "D" + TABLE + "K\0\2t\0\0\0\1cn";
   private static final String DELETE_ROW = "D" + TABLE + "O\0\2t\0\0\0\1ct\0\0\0\1d";
   private static final String TRUNCATE = "T\0\0\0\1\0" + TABLE;
-  private static final String MARKER = "M\1" + LSN + "marker\0\0\0\0\0";
 
   private static Commit transaction(String... messages) {
     PgOutput decoder = decoder(1 << 30);
@@ -63,7 +62,7 @@ class PgOutputTest {
   }
 
   private static PgOutput decoder(MemoryBudget budget) {
-    return new PgOutput(Map.of(7L, "id"), "marker", new Tally(new Allowance(budget)));
+    return new PgOutput(Map.of(7L, "id"), new Tally(new Allowance(budget)));
   }
 
   /** Sends part of a transaction, which inserts this many keys and stays open. */
@@ -104,10 +103,9 @@ class PgOutputTest {
 
   @Test
   void namesEachKeyThatChanged() {
-    Commit commit = transaction(INSERT, KEY_CHANGE, DELETE, MARKER);
+    Commit commit = transaction(INSERT, KEY_CHANGE, DELETE);
 
     assertThat(commit.keys()).containsExactly(Key.of("a"), Key.of("b"), Key.of("c"));
-    assertThat(commit.marker()).isEqualTo("marker");
     assertThat(transaction(TRUNCATE).reset()).isEqualTo("items was truncated");
   }
 
@@ -180,7 +178,7 @@ class PgOutputTest {
 
   @Test
   void aDamagedMessageIsReadOrRefused() {
-    Fuzzer.ofText(BEGIN, COMMIT, RELATION, KEY_SECOND, INSERT, KEY_CHANGE, DELETE, TRUNCATE, MARKER)
+    Fuzzer.ofText(BEGIN, COMMIT, RELATION, KEY_SECOND, INSERT, KEY_CHANGE, DELETE, TRUNCATE)
         .splicing("t", "n", "u", "\0", "\377\377\377\363", "\177\377\377\377")
         .refusingWith(IllegalArgumentException.class)
         .refusingWith(UncheckedIOException.class)
