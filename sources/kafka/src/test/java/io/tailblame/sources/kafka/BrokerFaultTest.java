@@ -33,6 +33,7 @@ class BrokerFaultTest {
       replica.lag.time.max.ms=2000
       replica.socket.timeout.ms=2000
       request.timeout.ms=2000
+      controller.socket.timeout.ms=2000
       auto.create.topics.enable=false
       """;
 
