@@ -9,6 +9,11 @@ public final class FeedKind {
   /** A feed that sees a change to the database's catalog only if it looks while that lasts. */
   public static final char POLLS_CATALOG = 't';
 
+  /**
+   * A replication feed of PostgreSQL that does so too, since its source cannot check for itself.
+   */
+  public static final char SEPARATE_REPLICATION = 'q';
+
   /** MySQL's binary log needs more bits than a letter leaves, so its top three bits are 001. */
   public static final int BINARY_LOG_SHIFT = 61;
 
@@ -19,7 +24,9 @@ public final class FeedKind {
    * as a policy, or a write that a machine's snapshot takes back.
    */
   public static boolean missesWhatIsUndone(Position position) {
-    return of(position) == POLLS_CATALOG || position.offset() >>> BINARY_LOG_SHIFT == 1;
+    return of(position) == POLLS_CATALOG
+        || of(position) == SEPARATE_REPLICATION
+        || position.offset() >>> BINARY_LOG_SHIFT == 1;
   }
 
   public static long of(Position position) {

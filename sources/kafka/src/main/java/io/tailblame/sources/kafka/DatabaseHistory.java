@@ -111,7 +111,7 @@ final class DatabaseHistory {
         if (!look.identity().equals(known.getValue())) {
           throw new LostChanges(
               known.getKey()
-                  + " has restarted, failed over or been restored, or a table of it was made, dropped or rewritten. If the service does not read that table, list those that it reads in the database's tables. On MySQL and MariaDB, any TRUNCATE, ALTER TABLE or RENAME TABLE on the server counts, whatever you list");
+                  + " has restarted, reloaded, failed over or been restored, a function of it has changed, or a table of it was made, altered, dropped or rewritten. If the service does not read that table, list those that it reads in the database's tables. On MySQL and MariaDB, any TRUNCATE, ALTER TABLE or RENAME TABLE on the server counts, whatever you list");
         }
         checkedNanos = Math.min(checkedNanos, look.beganNanos());
         looks.add(look);

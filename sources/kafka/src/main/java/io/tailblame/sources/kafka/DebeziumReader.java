@@ -12,6 +12,7 @@ import io.tailblame.sources.kafka.DebeziumFormat.RowEvent;
 import io.tailblame.sources.kafka.DebeziumFormat.TransactionEnd;
 import io.tailblame.sources.kafka.PendingTransactions.Ended;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.ChangeTable;
 import io.tailblame.sources.support.sql.PostgresReloads;
 import io.tailblame.time.Clock;
 import java.util.List;
@@ -38,7 +39,7 @@ final class DebeziumReader implements TopicReader {
   private static final long LOG_BYTES = 64 << 20;
 
   /** This may be a new primary, and a source leaves the old primary within this time. */
-  private static final long SETTLING_NANOS = SECONDS.toNanos(2);
+  private static final long SETTLING_NANOS = ChangeTable.SETTLING.toNanos();
 
   /** Probes that arrive this soon show that the connector is up to date. */
   private static final long PROMPT_NANOS = SECONDS.toNanos(2);

@@ -69,14 +69,16 @@ final class ProbeTable {
       SELECT FROM pg_class WHERE oid = ANY(ARRAY(TABLE parts)) AND relreplident = 'f' LIMIT 1
       """;
 
-  /** A crash resets the statistics. A publication's tables and schemas each depend on it. */
+  /** A publication's tables and schemas each depend on it. An index is the replica identity. */
   private static final String VIEW =
       """
       WITH RECURSIVE asked(id) AS (SELECT to_regclass(name)::oid FROM unnest(?::text[]) name),
-      above(id) AS (TABLE asked UNION SELECT inhparent FROM pg_inherits JOIN above ON inhrelid = id)
+      above(id) AS (TABLE asked UNION SELECT inhparent FROM pg_inherits JOIN above ON inhrelid = id),
+      below(id) AS (TABLE asked UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = id)
       SELECT txid_snapshot_xmax(seen), ARRAY(SELECT txid_snapshot_xip(seen)), md5(concat_ws('/',
-        extract(epoch FROM pg_postmaster_start_time()),
-        (SELECT extract(epoch FROM stats_reset) FROM pg_stat_bgwriter),
+        %3$s,
+        ARRAY(SELECT concat(indexrelid, ':', xmin) FROM pg_index
+          WHERE indrelid = ANY(ARRAY(TABLE below)) AND (indisprimary OR indisreplident) ORDER BY indexrelid),
         ARRAY(SELECT concat(oid, ':', xmin) FROM pg_publication ORDER BY oid),
         ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = ANY(ARRAY(TABLE above)) ORDER BY oid),
         ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_publication'::regclass
@@ -86,7 +88,10 @@ final class ProbeTable {
       FROM txid_current_snapshot() seen LEFT JOIN pg_replication_slots
         ON database = current_database() AND NOT temporary AND slot_name !~ '^tailblame(_[0-9a-f]+){4}$'
       """
-          .formatted(PostgresCatalog.version("ARRAY(TABLE asked)"), PostgresReloads.LOADED);
+          .formatted(
+              PostgresCatalog.versionWithNoTrigger("ARRAY(TABLE asked)"),
+              PostgresReloads.LOADED,
+              PostgresCatalog.HISTORY);
 
   /**
    * Gives the reasons why a table's events may not name every key that changes. It reads only the
@@ -181,7 +186,7 @@ final class ProbeTable {
 
   static String sql(String user) {
     return PostgresSetup.loggedTable(
-        NAME, COLUMNS, FILL.formatted(NAME, PostgresSetup.quoted(user)));
+        NAME, COLUMNS, "true", FILL.formatted(NAME, PostgresSetup.quoted(user)));
   }
 
   Connection connect() throws SQLException, Refusal {
@@ -208,8 +213,10 @@ final class ProbeTable {
     if (secret != null) {
       login.setProperty("password", secret);
     }
+    // A pooler would mix up named statements. This follows the URL's options, and so outranks them.
+    String unnamed = dialled + (dialled.contains("?") ? "&" : "?") + "prepareThreshold=0";
     // DriverManager.getConnection would quote the URL, with any secret in it.
-    return DriverManager.getDriver(dialled).connect(dialled, login);
+    return DriverManager.getDriver(dialled).connect(unnamed, login);
   }
 
   /** Writes a probe, and returns its transaction. */

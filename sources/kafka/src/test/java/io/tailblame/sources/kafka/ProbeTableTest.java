@@ -37,8 +37,9 @@ class ProbeTableTest {
         CREATE SCHEMA public; CREATE USER cache; GRANT USAGE ON SCHEMA public TO cache;
         CREATE TYPE mood AS ENUM ('old');
         CREATE TABLE "Items" (id int PRIMARY KEY, sku text, day date, moods mood[]) PARTITION BY RANGE (id);
-        CREATE TABLE low PARTITION OF "Items" FOR VALUES FROM (0) TO (10)
-        """);
+        CREATE TABLE low PARTITION OF "Items" FOR VALUES FROM (0) TO (10);
+        """
+            + PostgresMigrations.COUNT_NOW);
     DATABASE.sql(watching("id").sql());
     DATABASE.sql(
         "CREATE PUBLICATION p FOR TABLE \"Items\", tailblame.debezium_probe WITH (publish_via_partition_root)");
@@ -173,6 +174,44 @@ class ProbeTableTest {
     DATABASE.sql(watching("id").sql());
 
     assertThat(DATABASE.dump("backup")).contains("COPY public.low");
+  }
+
+  @Test
+  void aDumpOfRowsAloneLoadsThoughItHasTheProbesRow() {
+    DATABASE.sql("INSERT INTO low VALUES (1)");
+    DATABASE.client(ScratchPostgres.USER, "pg_dump --data-only -Fc -f rows postgres");
+    DATABASE.sql("TRUNCATE low");
+    DATABASE.client(ScratchPostgres.USER, "pg_restore --single-transaction -d postgres rows");
+
+    assertThat(DATABASE.sql("SELECT id FROM low")).isEqualTo("1");
+  }
+
+  @Test
+  void aPrimaryKeyThatMovesOffTheCachesKeyStopsTheFeed() throws Exception {
+    DATABASE.sql(
+        "CREATE TABLE offers (sku text PRIMARY KEY, id int NOT NULL); ALTER PUBLICATION p ADD TABLE offers");
+    DebeziumPipeline pipeline = watching("id").watch("offers", "sku").pipeline();
+    try (var prober =
+        new TableProber(
+            pipeline.probeTable(), new DebeziumReader(pipeline, List.of(), "", () -> 0))) {
+      prober.send(0);
+      DATABASE.sql("ALTER TABLE offers DROP CONSTRAINT offers_pkey, ADD PRIMARY KEY (id)");
+
+      assertThatThrownBy(() -> prober.send(0)).hasMessageContaining("old value of sku");
+    }
+  }
+
+  @Test
+  void probesLeaveNoPreparedStatementInAPoolersSession() throws Exception {
+    ProbeTable table = watching("id").pipeline().probeTable();
+    try (Connection connection = table.connect()) {
+      for (int probe = 0; probe < 10; probe++) {
+        table.write(connection, "", 0);
+      }
+
+      assertThat(Jdbc.ask(connection, "SELECT count(*) FROM pg_prepared_statements"))
+          .isEqualTo("0");
+    }
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.ChangeTable;
@@ -24,7 +23,8 @@ import java.util.SortedMap;
  * <p>A dump from {@code pg_dump --clean} drops each schema that it has, and fails if that holds a
  * newer object. So a change table named {@code tailblame_NAME.changes} has a schema of its own, as
  * has each trigger's function, and no set-up adds to a schema that an earlier one made. Change
- * tables with plain names share the schema {@code tailblame}, which is all that 0.8.0 can read.
+ * tables with plain names share the schema {@code tailblame}, as do the functions that were made
+ * with them.
  *
  * @param watched how each table that has a trigger spells its keys
  */
@@ -125,16 +125,22 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
     return hasOwnSchema() ? name : "tailblame_" + name;
   }
 
-  /** Returns the name, with its schema, of the function for a table and key with this hash. */
+  /** Returns the name, with a schema of its own, of the function for a table and key. */
   String function(String hash) {
-    return hasOwnSchema() ? schemaName() + "_" + hash + ".note" : table() + "_" + hash;
+    return (hasOwnSchema() ? schemaName() : "tailblame_%08x".formatted(name.hashCode()))
+        + "_"
+        + hash
+        + ".note";
+  }
+
+  /** Returns the name of the function for a key, if that is in the change table's schema. */
+  String sharedFunction(String hash) {
+    return table() + "_" + hash;
   }
 
   /** Returns an expression for the array of the watched tables' OIDs. */
   String watchedIds() {
-    return watched.keySet().stream()
-        .map(table -> "to_regclass(" + SqlText.literal(table) + ")")
-        .collect(joining(", ", "ARRAY[", "]::oid[]"));
+    return SqlText.tableIds(watched.keySet());
   }
 
   /** Returns a query for the reasons why no trigger could log the watched tables' writes. */
@@ -161,7 +167,10 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
   Version check(Connection connection, Session session, Settings settings)
       throws SQLException, Refusal {
     String own = OWN.formatted(bareName(), schemaName());
-    String version = PostgresCatalog.version(watchedIds() + " || (SELECT oid " + own + ")");
+    String tables = watchedIds() + " || (SELECT oid " + own + ")";
+    boolean knowsQuery = !session.catalogSum().equals(CatalogSum.NONE);
+    String version =
+        knowsQuery ? PostgresCatalog.version(tables) : PostgresCatalog.versionForAnyQuery(tables);
     // The version comes first, so the next check finds any change that the others missed.
     String statements =
         String.join(

@@ -9,6 +9,9 @@ final class ChangeScript {
    * Each row gets the id of its transaction, by which a snapshot tells whether it sees the row. The
    * tables are unlogged, which keeps them out of publications. That loses their rows only in a
    * crash or a failover, which starts an epoch anyway.
+   *
+   * <p>The head has no unique key, since a dump of rows alone brings a second head row. Its
+   * constraint keeps the name of the key that it once was, which older dumps drop.
    */
   private static final String TABLES =
       """
@@ -22,7 +25,7 @@ final class ChangeScript {
         ALTER TABLE %1$s REPLICA IDENTITY FULL;
       END IF;
       CREATE UNLOGGED TABLE IF NOT EXISTS %1$s_head (
-        sole boolean PRIMARY KEY DEFAULT true CHECK (sole),
+        sole boolean NOT NULL DEFAULT true CONSTRAINT %6$s_head_pkey CHECK (sole),
         run timestamptz NOT NULL DEFAULT pg_postmaster_start_time(),
         mark pg_snapshot NOT NULL DEFAULT pg_current_snapshot(),
         marked_at timestamptz NOT NULL DEFAULT now(),
@@ -31,6 +34,12 @@ final class ChangeScript {
         stamps int[] NOT NULL DEFAULT '{0}',
         stamped_at timestamptz NOT NULL DEFAULT 'epoch'
       );
+      IF to_regclass('%1$s_head_pkey') IS NOT NULL THEN BEGIN
+        ALTER TABLE %1$s_head REPLICA IDENTITY FULL, DROP CONSTRAINT %6$s_head_pkey,
+          ADD CONSTRAINT %6$s_head_pkey CHECK (sole);
+      EXCEPTION WHEN lock_not_available THEN
+        RAISE WARNING 'a backup is reading %1$s_head. Run this SQL again later, or a dump of rows alone will not load';
+      END; END IF;
 
       -- Readers call this. It keeps the last 30 to 60 s of changes, and deletes some older ones.
       CREATE OR REPLACE FUNCTION %1$s_prune() RETURNS void
@@ -39,12 +48,15 @@ final class ChangeScript {
         head %1$s_head;
         floor xid8;
       BEGIN
-        SELECT * INTO head FROM %1$s_head FOR UPDATE SKIP LOCKED;
-        IF NOT FOUND THEN
-          IF EXISTS (TABLE %1$s_head) THEN RETURN; END IF;
-          INSERT INTO %1$s_head DEFAULT VALUES ON CONFLICT DO NOTHING RETURNING * INTO head;
-          IF NOT FOUND THEN RETURN; END IF;
+        IF (SELECT count(*) FROM %1$s_head) <> 1 THEN
+          PERFORM pg_advisory_xact_lock(hashtext('%1$s'));
+          IF (SELECT count(*) FROM %1$s_head) <> 1 THEN
+            DELETE FROM %1$s_head;
+            INSERT INTO %1$s_head DEFAULT VALUES;
+          END IF;
         END IF;
+        SELECT * INTO head FROM %1$s_head FOR UPDATE SKIP LOCKED;
+        IF NOT FOUND THEN RETURN; END IF;
         PERFORM set_config('tailblame.pruning', 'on', true);
         -- After a time with no reader, the other readers get as long as ever to come back.
         IF now() - head.stamped_at > make_interval(secs => %2$d) THEN
@@ -98,12 +110,16 @@ final class ChangeScript {
   /**
    * The functions run as their owner. Whoever owns the tables or their schema could have them run
    * other code, so they get no more rights than that role has.
+   *
+   * <p>An older dump from {@code pg_dump --clean} drops each trigger and function that it has, and
+   * fails if one is gone. So those stay until nothing is watched.
    */
   private static final String TIDY =
       """
 
       FOR item IN %3$s LOOP
-        EXECUTE format('DROP TRIGGER "%5$s" ON %%s', item.tgrelid);
+        EXECUTE format(CASE WHEN %8$s THEN 'DROP TRIGGER "%5$s" ON %%s'
+          ELSE 'ALTER TABLE %%s DISABLE TRIGGER "%5$s"' END, item.tgrelid);
       END LOOP;
 
       DECLARE
@@ -119,12 +135,15 @@ final class ChangeScript {
         FOR item IN SELECT oid::regclass FROM pg_class WHERE oid = ANY(tables) AND relowner <> keeper LOOP
           EXECUTE format('ALTER TABLE %%s OWNER TO %%s', item.oid, keeper);
         END LOOP;
-        FOR item IN SELECT oid FROM pg_namespace WHERE nspname || '.note' ~ '^(%7$s)$' AND nspowner <> keeper LOOP
+        FOR item IN SELECT oid FROM pg_namespace WHERE nspname || '.note' ~ '^(%7$s)$' AND nspowner <> keeper
+          AND pg_has_role(nspowner, 'USAGE')
+        LOOP
           EXECUTE format('ALTER SCHEMA %%s OWNER TO %%s', item.oid::regnamespace, keeper);
         END LOOP;
         FOR item IN SELECT oid::regprocedure, proowner, pronamespace::regnamespace,
-            prorettype = 'trigger'::regtype AND oid NOT IN (SELECT tgfoid FROM pg_trigger) AS unused
+            %8$s AND prorettype = 'trigger'::regtype AND oid NOT IN (SELECT tgfoid FROM pg_trigger) AS unused
           FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace || '.' || proname ~ '^(%7$s)$'
+            AND pg_has_role(proowner, 'USAGE')
         LOOP
           IF item.unused THEN
             EXECUTE format('DROP FUNCTION %%s', item.oid);
@@ -166,7 +185,13 @@ final class ChangeScript {
     if (!schema.watched().isEmpty()) {
       steps.append(PartitionLog.sql(schema.watchedIds()));
     }
-    String functions = schema.table() + "_(prune|lost)|" + schema.function("[0-9a-f]{16}");
+    String hash = "[0-9a-f]{16}";
+    String functions =
+        String.join(
+            "|",
+            schema.table() + "_(prune|lost)",
+            schema.sharedFunction(hash),
+            schema.function(hash));
     steps.append(
         TIDY.formatted(
             schema.table(),
@@ -175,11 +200,13 @@ final class ChangeScript {
             PostgresSetup.PUBLISHES_ALL,
             schema.trigger(),
             schema.schemaName(),
-            functions.replace(".", "[.]")));
+            functions.replace(".", "[.]"),
+            schema.watched().isEmpty()));
     return PostgresSetup.script(
         schema.faults(),
         "SELECT unnest(%s)\nUNION ALL %s\nUNION ALL SELECT to_regclass('%s')"
             .formatted(schema.watchedIds(), unwatched, schema.table()),
+        schema.watched().isEmpty() ? unwatched : PostgresSetup.NO_TABLE,
         steps.toString(),
         List.of(schema.table(), schema.table() + "_head"));
   }

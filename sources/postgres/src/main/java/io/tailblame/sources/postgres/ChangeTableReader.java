@@ -74,11 +74,21 @@ final class ChangeTableReader implements Follower.Session {
         CASE WHEN bytes <= ? THEN ARRAY(TABLE changed) END,
         deleted_below < pg_snapshot_xmax(kept_since) OR abs(extract(epoch FROM now() - marked_at)) > %3$d
           OR abs(extract(epoch FROM now() - stamped_at)) > 1,
-        stamps
+        stamps, %4$s
       FROM size, %1$s_head
       """;
 
-  private static final String HEAD = "SELECT %1$s_prune(); SELECT kept_since FROM %1$s_head";
+  /**
+   * The prepared transactions that are older than what is kept. One of those can outlive a crash or
+   * a failover, which its rows in the change table do not. So its end starts an epoch.
+   */
+  private static final String OLD_PREPARED =
+      """
+      ARRAY(SELECT old FROM pg_snapshot_xip(kept_since) old WHERE old::xid IN (
+        SELECT transaction FROM pg_prepared_xacts WHERE database = current_database()))""";
+
+  private static final String HEAD =
+      "SELECT %1$s_prune(); SELECT kept_since, " + OLD_PREPARED + " FROM %1$s_head";
 
   /**
    * What one statement found.
@@ -92,7 +102,8 @@ final class ChangeTableReader implements Follower.Session {
       long bytes,
       @Nullable List<Key> keys,
       boolean needsPruning,
-      List<Integer> stamps) {}
+      List<Integer> stamps,
+      String oldPrepared) {}
 
   private final Database database;
   private final Primary primary;
@@ -107,6 +118,7 @@ final class ChangeTableReader implements Follower.Session {
   private Settings settings = Settings.NONE;
   private ChangeSchema.Version catalog = new ChangeSchema.Version("", "", "");
   private String history = "";
+  private String oldPrepared = "";
 
   /** What a feed remembers from one connection to the next. */
   static final class Memory {
@@ -165,9 +177,9 @@ final class ChangeTableReader implements Follower.Session {
       settings = session.naming(connection);
       catalog = checkCatalog(connection);
       requireDefaults(connection, defaults);
-      history = Primary.history(connection);
+      history = PostgresCatalog.history(connection);
       memory.settleInto(history, log);
-      Snapshot keptSince = keptSince(connection);
+      Snapshot keptSince = readHead(connection);
       Position head = log.head();
       if (head == null || head.epoch() != position(keptSince, 0).epoch()) {
         restartAt(
@@ -201,18 +213,22 @@ final class ChangeTableReader implements Follower.Session {
     return found;
   }
 
-  private Snapshot keptSince(Connection open) throws SQLException, Refusal {
+  /** Notes the old prepared transactions, and returns the start of what is kept. */
+  private Snapshot readHead(Connection open) throws SQLException, Refusal {
     String sql = TRANSACTION.formatted(HEAD.formatted(schema.table()));
     try (Results results = Results.of(open, sql, List.of())) {
       results.next();
-      return Snapshot.parse(headRow(results).getString(1));
+      ResultSet row = headRow(results);
+      oldPrepared = row.getString(2);
+      return Snapshot.parse(row.getString(1));
     }
   }
 
   private ResultSet headRow(Results results) throws SQLException, Refusal {
     ResultSet row = results.next();
-    if (!row.next()) {
-      throw new Refusal(schema.table() + "_head is empty; if it stays so, " + ChangeSchema.FIX);
+    if (!row.next() || !row.isLast()) {
+      throw new Refusal(
+          schema.table() + "_head was emptied or restored; if this lasts, " + ChangeSchema.FIX);
     }
     return row;
   }
@@ -234,7 +250,7 @@ final class ChangeTableReader implements Follower.Session {
         found = read(open, takenBytes);
       }
       // These come after the read, and before it counts. A pooler can hide a restart.
-      if (!checkCatalog(open).equals(catalog) || !Primary.history(open).equals(history)) {
+      if (!checkCatalog(open).equals(catalog) || !PostgresCatalog.history(open).equals(history)) {
         throw new Refusal("a table was altered or truncated, or PostgreSQL restarted");
       }
       publish(found);
@@ -256,7 +272,8 @@ final class ChangeTableReader implements Follower.Session {
 
   private Found read(Connection open, long roomBytes) throws SQLException, Refusal {
     String sql =
-        TRANSACTION.formatted(READ.formatted(schema.table(), WEIGHT, ChangeSchema.MARK_SECONDS));
+        TRANSACTION.formatted(
+            READ.formatted(schema.table(), WEIGHT, ChangeSchema.MARK_SECONDS, OLD_PREPARED));
     List<Object> parameters =
         List.of(requireNonNull(memory.lastRead).text(), MAX_KEYS + 1, roomBytes);
     try (Results results = Results.of(open, sql, parameters)) {
@@ -274,7 +291,8 @@ final class ChangeTableReader implements Follower.Session {
                   .map(KeyTemplate::changeFor)
                   .toList(),
           row.getBoolean(6),
-          List.of((Integer[]) row.getArray(7).getArray()));
+          List.of((Integer[]) row.getArray(7).getArray()),
+          row.getString(8));
     }
   }
 
@@ -286,6 +304,9 @@ final class ChangeTableReader implements Follower.Session {
     if (now.ended() < last.ended()) {
       memory.rewind = UUID.randomUUID().toString();
       throw new Refusal(REWOUND);
+    } else if (!found.oldPrepared().equals(oldPrepared)) {
+      oldPrepared = found.oldPrepared();
+      restartAt(now, stamp, "a prepared transaction is old enough to have lost its changed keys");
     } else if (last.ended() < found.keptSince().ended()) {
       restartAt(
           now, stamp, "the feed was stopped for over 30 s, and changes were deleted meanwhile");
@@ -315,9 +336,8 @@ final class ChangeTableReader implements Follower.Session {
 
   private Position position(Snapshot snapshot, int stamp) {
     long lap = snapshot.ended() >> Stamps.ENDED_BITS;
-    long epoch =
-        Key.of(history + catalog.rows() + catalog.sum() + catalog.loaded() + memory.rewind + lap)
-            .hash();
+    String proof = history + catalog.rows() + catalog.sum() + catalog.loaded() + oldPrepared;
+    long epoch = Key.of(proof + memory.rewind + lap).hash();
     boolean summed = !catalog.sum().isEmpty();
     return new ServerRun(summed ? SUMMED_KIND : KIND, requireNonNull(reached).run())
         .position(

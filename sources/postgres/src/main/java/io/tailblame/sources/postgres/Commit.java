@@ -42,8 +42,7 @@ record Commit(Id id, List<Key> keys, @Nullable String reset) {
    * A feed's answer can end only between offsets, so a transaction is spread over several. A key's
    * offset depends on the key alone, since two relays may differ in what else they name.
    */
-  void publish(ChangeLog log, Slot slot) {
-    Position end = slot.position(id.endLsn());
+  void publish(ChangeLog log, Position end) {
     if (reset != null) {
       log.restartAt(end, reset);
       return;

@@ -48,7 +48,8 @@ record HeartbeatRow(Connection connection, Primary primary, Primary.Sighting rea
 
   static String script(Set<String> roles) {
     String grantees = roles.stream().sorted().map(PostgresSetup::quoted).collect(joining(", "));
-    return PostgresSetup.loggedTable("tailblame._heartbeat", COLUMNS, GRANTS.formatted(grantees));
+    return PostgresSetup.loggedTable(
+        "tailblame._heartbeat", COLUMNS, "NEW.written_at <> now()", GRANTS.formatted(grantees));
   }
 
   /** Returns the query for the time that a replica shows. */

@@ -37,8 +37,8 @@ record Marker(long lsn, long tick) {
     return new Marker(LogSequenceNumber.valueOf(lsn).asLong(), Long.parseLong(tick));
   }
 
-  long offset(Slot slot) {
-    long end = slot.position(lsn).offset();
+  /** Takes the offset that a commit would have if it ended where the record does. */
+  long offset(long end) {
     return end - Math.floorMod(end - (2 * tick + 1), OFFSETS);
   }
 

@@ -31,7 +31,7 @@ final class Overlays {
       hiding(top, id) AS (SELECT above.oid, below.oid FROM named above JOIN named below USING (relname)
         WHERE above.place < below.place AND (
           SELECT bool_and(tgrelid = below.oid) FROM pg_trigger
-          WHERE tgrelid IN (above.oid, below.oid) AND starts_with(tgname, 'tailblame_')))
+          WHERE tgrelid IN (above.oid, below.oid) AND starts_with(tgname, 'tailblame_') AND tgenabled <> 'D'))
       SELECT array_to_string(ARRAY(SELECT top FROM hiding
           UNION SELECT oid FROM pg_policy WHERE polrelid = ANY(ARRAY(SELECT id FROM reads)) ORDER BY 1), ' '),
         EXISTS (TABLE hiding EXCEPT TABLE reads), pg_current_snapshot()""";

@@ -237,19 +237,30 @@ public final class PostgresBackend implements SqlBackend {
         .toString();
   }
 
-  /** Returns a feed that connects in the background, and again whenever it must. */
+  /**
+   * Returns a feed for {@link #openSource this backend's own source}. It connects in the
+   * background, and again whenever it must.
+   */
   public OpenFeed openFeed() {
-    return openFeed(/* standsIn= */ false);
+    return openFeed(Pairing.OWN, /* standsIn= */ false);
+  }
+
+  /**
+   * Returns a feed for any other source or loader that runs this query. It also starts afresh at
+   * each change that only this backend's own source would notice for itself, such as a reload.
+   */
+  public OpenFeed openSeparateFeed() {
+    return openFeed(Pairing.SEPARATE, /* standsIn= */ false);
   }
 
   /** A stand-in for the relays takes only a spare slot, which goes with its connection. */
-  OpenFeed openFeed(boolean standsIn) {
+  OpenFeed openFeed(Pairing pairing, boolean standsIn) {
     if (keyColumns.isEmpty()) {
       throw new IllegalStateException("a feed needs tables to watch");
     }
     Database database = new Database(requireNonNullElse(feedUrl, url), user, password);
     Watch watch = new Watch(requiredQuery(), keyColumns, publication, session());
-    Progress progress = new Progress();
+    Progress progress = new Progress(pairing);
     progress.spare = standsIn ? new SpareSlots() : null;
     return Follower.start(
         database.toString(), log -> new Replication(database, watch, log, progress));

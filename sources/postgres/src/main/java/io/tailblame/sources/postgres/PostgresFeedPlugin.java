@@ -13,7 +13,7 @@ public final class PostgresFeedPlugin implements FeedPlugin {
 
   @Override
   public ConfiguredFeed configure(Setting feed) {
-    ConfiguredFeed changes = new PostgresPlugin().configure(feed).ownFeed();
+    ConfiguredFeed changes = new PostgresPlugin().separateFeed(feed);
     if (changes == null) {
       throw feed.get("watch")
           .error("name each table to follow and its key column, as in {products: id}");

@@ -1,14 +1,16 @@
 package io.tailblame.sources.postgres;
 
-import static java.util.stream.Collectors.toMap;
-
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.DatabaseIdentity;
 import io.tailblame.sources.support.sql.DatabaseIdentity.Survey;
 import io.tailblame.sources.support.sql.HistoryToken;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.PostgresCatalog;
+import io.tailblame.sources.support.sql.PostgresReloads;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -38,6 +40,19 @@ public final class PostgresIdentity implements DatabaseIdentity.Reader {
       SELECT given, mark FROM asked LEFT JOIN sums USING (name) WHERE name = '' OR mark IS NOT NULL
       """;
 
+  /** The empty name finds no table, since a version of every table would be too slow. */
+  private static final String VERSIONS =
+      PostgresCatalog.transaction(
+          2,
+          "SELECT given, %s, %s, %s FROM unnest(?::text[]) given"
+              .formatted(
+                  PostgresCatalog.versionForAnyQuery(
+                      """
+                      ARRAY(SELECT oid FROM pg_class WHERE relpersistence <> 't' AND relname = regexp_replace(given, '.*[.]', '')::name
+                        AND given IN (relname, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace) || '.' || relname))"""),
+                  PostgresCatalog.HISTORY,
+                  PostgresReloads.LOADED));
+
   public PostgresIdentity() {}
 
   @Override
@@ -56,12 +71,20 @@ public final class PostgresIdentity implements DatabaseIdentity.Reader {
   private static Survey survey(Database database, Set<String> tables) throws SQLException, Refusal {
     try (Connection connection = database.connectForFetches()) {
       database.requirePrimary(connection, Standing.of(connection));
-      Map<String, String> marks =
-          Jdbc.rows(connection, MARKS, (Object) tables.toArray(String[]::new)).stream()
-              .collect(toMap(row -> row.get(0), row -> row.get(1)));
+      Object names = tables.toArray(String[]::new);
+      Map<String, String> marks = new HashMap<>();
+      Jdbc.rows(connection, MARKS, names).forEach(row -> marks.put(row.get(0), row.get(1)));
+      List<List<String>> versions;
+      try (Results results = Results.of(connection, VERSIONS, List.of(names))) {
+        versions = Jdbc.rows(results.next());
+      }
+      versions.forEach(
+          row -> marks.computeIfPresent(row.get(0), (name, mark) -> mark + row.get(1)));
+      String loaded = versions.get(0).get(3);
+      new PostgresReloads().require(connection, loaded);
       return new Survey(
           DatabaseIdentity.serverOf(connection),
-          Primary.history(connection),
+          versions.get(0).get(2) + " " + loaded,
           marks,
           HistoryToken.now(connection));
     }

@@ -48,12 +48,24 @@ public final class PostgresPlugin extends SqlSourcePlugin<PostgresBackend> {
 
   @Override
   protected @Nullable ConfiguredFeed otherFeed(PostgresBackend backend, Setting source) {
+    return replicationFeed(backend, source, Pairing.OWN);
+  }
+
+  /** Returns the feed of a {@code feed} section, or null if that watches nothing. */
+  @Nullable ConfiguredFeed separateFeed(Setting feed) {
+    PostgresBackend backend = read(feed);
+    feed.find("password").ifPresent(password -> backend.password(password.secret()));
+    return replicationFeed(backend, feed, Pairing.SEPARATE);
+  }
+
+  private static @Nullable ConfiguredFeed replicationFeed(
+      PostgresBackend backend, Setting source, Pairing pairing) {
     return source.get("watch").entries().isEmpty()
         ? null
         : new ConfiguredFeed(
                 backend.dataset(),
                 /* needsRelay= */ true,
-                context -> context.own(backend.openFeed(context.standsIn())))
+                context -> context.own(backend.openFeed(pairing, context.standsIn())))
             .withStandIns(StandInRule.ALWAYS);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
-import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,19 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   private static final Shared<PrimaryWatch.Sightings<Sighting>> SIGHTINGS = new Shared<>();
   private static final long SLOW_LOGIN_NANOS = MILLISECONDS.toNanos(500);
-
-  /**
-   * The run, and what tells two histories apart within a run. Recovery from a backend's crash can
-   * undo commits that fetches have seen, and it resets the statistics. A copy of the database can
-   * take over its name, with the same catalog.
-   */
-  private static final String HISTORY =
-      """
-      SELECT extract(epoch FROM pg_postmaster_start_time())::text
-        || (extract(epoch FROM stats_reset), d.oid)::text
-      FROM pg_stat_archiver, pg_database d
-      WHERE datname = current_database()
-      """;
 
   /**
    * What a connection reached.
@@ -46,11 +32,6 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   Primary(Database database) {
     this.database = database;
     watch = new PrimaryWatch<>(SIGHTINGS, database.loginHash(), this);
-  }
-
-  /** Names one unbroken history of the connection's database. */
-  static String history(Connection connection) throws SQLException {
-    return Jdbc.ask(connection, HISTORY);
   }
 
   /** Identifies the server behind a connection that began to open then, if it is the primary. */

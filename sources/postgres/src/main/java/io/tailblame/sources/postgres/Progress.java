@@ -1,5 +1,8 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.source.Position;
 import io.tailblame.sources.support.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +11,7 @@ final class Progress {
   static final String GAP =
       "the slot could not be shown to hold every change since it was last read";
 
+  final Pairing pairing;
   final Rounds rounds = new Rounds();
 
   /** The limit on a stand-in for the relays, or null for any other reader. */
@@ -39,6 +43,18 @@ final class Progress {
 
   /** That of the last connection, which may have outlasted it. */
   @Nullable SlotSweeper sweeper;
+
+  /** The last history in which the source was given time to settle. */
+  String settledIn = "";
+
+  Progress(Pairing pairing) {
+    this.pairing = pairing;
+  }
+
+  /** Returns the position in the current slot of a commit that ends here. */
+  Position position(long lsn) {
+    return requireNonNull(slot).position(pairing, lsn);
+  }
 
   /** Leaves the last slot for another. */
   void moveTo(Slot next) {

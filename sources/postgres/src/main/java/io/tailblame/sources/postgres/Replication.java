@@ -10,6 +10,8 @@ import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
 import io.tailblame.sources.support.sql.Jdbc;
+import io.tailblame.sources.support.sql.PostgresCatalog;
+import io.tailblame.sources.support.sql.PostgresReloads;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -77,7 +79,11 @@ final class Replication implements Follower.Session {
   private final Lock spareSender;
 
   private Confirmations.@Nullable Move dueMove;
-  private String view = "";
+
+  /** Three columns that must stay as they are: the session's view, and those of the pairing. */
+  private final String watched;
+
+  private List<String> seen = List.of();
   private boolean temporary;
   private int movesPutOff;
 
@@ -88,6 +94,7 @@ final class Replication implements Follower.Session {
     this.watch = watch;
     this.log = log;
     this.progress = progress;
+    watched = watch.session().view() + ", " + progress.pairing.columns(watch);
     log.screenReaders(offset -> Slot.isWholeLsn(offset) || progress.rounds.admit(offset));
   }
 
@@ -124,7 +131,11 @@ final class Replication implements Follower.Session {
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
       String run = reached.run();
-      String history = Primary.history(control);
+      String history = PostgresCatalog.history(control);
+      if (!history.equals(progress.settledIn)) {
+        log.holdBackResets(progress.pairing.settling());
+        progress.settledIn = history;
+      }
       Proof proof = prove(control, slots, history);
       control.unwrap(PGConnection.class).setPrepareThreshold(1);
 
@@ -133,13 +144,22 @@ final class Replication implements Follower.Session {
       }
       replication = connectForReplication();
       confirmations = new Confirmations(control, Jdbc.ask(replication, "SHOW application_name"));
-      view = Jdbc.ask(control, "SELECT " + watch.session().view());
+      seen = Jdbc.rows(control, "SELECT " + watched).get(0);
+      if (progress.pairing.isSeparate()) {
+        new PostgresReloads().require(control, seen.get(2));
+      }
       Slot wanted =
           Slot.of(
-              watch + Jdbc.ask(control, "SELECT current_user"),
-              view,
+              watch
+                  + Jdbc.ask(control, "SELECT current_user")
+                  + (progress.pairing.isSeparate() ? " separate" : ""),
+              seen.get(0),
               run,
-              history + proof.fingerprint().sums() + new TreeMap<>(proof.keyColumns()),
+              history
+                  + proof.fingerprint().sums()
+                  + new TreeMap<>(proof.keyColumns())
+                  + seen.get(1)
+                  + seen.get(2),
               RANDOM.nextInt());
       requireNoRewind(control, wanted);
       Optional<Slot> left = progress.spare != null ? Optional.empty() : slotToResume(slots, wanted);
@@ -230,7 +250,9 @@ final class Replication implements Follower.Session {
   private void requireNoRewind(Connection connection, Slot wanted) throws SQLException, Refusal {
     Position head = log.head();
     String end = Jdbc.ask(connection, "SELECT pg_current_wal_lsn()");
-    if (head != null && head.isAfter(wanted.position(LogSequenceNumber.valueOf(end).asLong()))) {
+    if (head != null
+        && head.isAfter(
+            wanted.position(progress.pairing, LogSequenceNumber.valueOf(end).asLong()))) {
       throw progress.lose("the log has gone back, as to a machine's snapshot; restart PostgreSQL");
     }
   }
@@ -284,7 +306,7 @@ final class Replication implements Follower.Session {
   }
 
   private void restartAt(long lsn, String reason) {
-    log.restartAt(requireNonNull(progress.slot).position(lsn), reason);
+    log.restartAt(progress.position(lsn), reason);
     progress.publishedLsn = lsn;
   }
 
@@ -307,7 +329,6 @@ final class Replication implements Follower.Session {
         new SlotReader(
             requireNonNull(control),
             new WalStream(requireNonNull(replication), slot, watch.publication(), afterLsn),
-            slot,
             requireNonNull(progress.proof).keyColumns(),
             log,
             progress);
@@ -376,14 +397,14 @@ final class Replication implements Follower.Session {
   private List<String> checkCatalogAndMark() throws SQLException, Refusal {
     Fingerprint fingerprint = requireNonNull(progress.proof).fingerprint();
     String statements =
-        Marker.rolledBack(
-            Fingerprint.statement(requireNonNull(control), MARK.formatted(watch.session().view())));
+        Marker.rolledBack(Fingerprint.statement(requireNonNull(control), MARK.formatted(watched)));
     List<List<String>> rows = fingerprint.read(control, statements);
     Optional<String> change = fingerprint.changeIn(rows);
-    if (change.isPresent() || !rows.get(0).get(2).equals(view)) {
-      throw progress.lose(change.orElse("DDL or a grant changed something that the query may use"));
+    if (change.isPresent() || !rows.get(0).subList(2, 5).equals(seen)) {
+      throw progress.lose(
+          change.orElse("DDL, a grant or a reload changed something that the query may use"));
     }
-    return rows.get(0).subList(3, 6);
+    return rows.get(0).subList(5, 8);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import io.tailblame.data.Key;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.KeyTemplate;
+import java.util.stream.Stream;
 
 /** The trigger that logs a watched table's keys. It runs in users' writes, and must fail none. */
 final class RowTrigger {
@@ -76,6 +77,15 @@ final class RowTrigger {
   private static final String SCHEMA =
       "\nIF to_regnamespace('%1$s') IS NULL THEN CREATE SCHEMA %1$s; END IF;";
 
+  /** A dump that has the change table could not drop its schema if that gained a function. */
+  private static final String SHARED_IF_MADE_WITH_TABLE =
+      """
+
+      IF table_is_new OR EXISTS (SELECT FROM pg_trigger
+        WHERE tgrelid = to_regclass(%s) AND tgfoid = to_regproc('%s'))
+      THEN%sELSE%sEND IF;
+      """;
+
   /**
    * Gives what PostgreSQL's own casts to text give, which for three types is not what is printed. A
    * cast of the column itself could be a function of the table's owner, and would run with our
@@ -94,26 +104,33 @@ final class RowTrigger {
   private RowTrigger() {}
 
   static String sql(ChangeSchema schema, String table, KeyTemplate key) {
-    String function = function(schema, table, key);
-    return (schema.hasOwnSchema() ? SCHEMA.formatted(function.replaceFirst("\\..*", "")) : "")
-        + SQL.formatted(table, function, body(schema, key), schema.trigger());
-  }
-
-  /**
-   * The name must be the same in every release, since a restore drops the function by its name. A
-   * restore cannot drop a function that a newer table shares.
-   */
-  private static String function(ChangeSchema schema, String table, KeyTemplate key) {
+    // A restore drops a function by its name, and cannot drop one that a newer table shares.
     String text =
         String.join(" || ", key.pieces(SqlText::literal, column -> "row." + column + "::text"));
-    return schema.function(
-        "%016x".formatted(Key.of(schema.hasOwnSchema() ? table + " " + text : text).hash()));
+    String function = schema.function(hash(table + " " + text));
+    String apart =
+        SCHEMA.formatted(function.replaceFirst("\\..*", ""))
+            + SQL.formatted(table, function, body(schema, key, true), schema.trigger());
+    if (schema.hasOwnSchema()) {
+      return apart;
+    }
+    String shared = schema.sharedFunction(hash(text));
+    return SHARED_IF_MADE_WITH_TABLE.formatted(
+        SqlText.literal(table),
+        shared,
+        SQL.formatted(table, shared, body(schema, key, false), schema.trigger()),
+        apart);
+  }
+
+  private static String hash(String text) {
+    return "%016x".formatted(Key.of(text).hash());
   }
 
   /** Refuses a table's trigger unless its function has the right body. */
   static void check(ChangeSchema schema, String table, KeyTemplate key, String body)
       throws Refusal {
-    if (!squeezed(body).equals(squeezed(body(schema, key)))) {
+    if (Stream.of(true, schema.hasOwnSchema())
+        .noneMatch(apart -> squeezed(body).equals(squeezed(body(schema, key, apart))))) {
       String fault =
           body.contains("WHEN datatype_mismatch THEN")
               ? "is from tailblame 0.7.0 or earlier, and can fail your writes, backups and migrations"
@@ -123,14 +140,15 @@ final class RowTrigger {
     }
   }
 
-  private static String body(ChangeSchema schema, KeyTemplate key) {
+  /** Takes whether the function is apart from the change table, in a schema of its own. */
+  private static String body(ChangeSchema schema, KeyTemplate key, boolean apart) {
     return BODY.formatted(
         schema.table(),
         spell(key, "OLD"),
         spell(key, "NEW"),
         spell(key, "($1)"),
         spell(key, "($2)"),
-        schema.hasOwnSchema() ? UNLESS_DROPPED.formatted(schema.table()) : "",
+        apart ? UNLESS_DROPPED.formatted(schema.table()) : "",
         schema.hasOwnSchema() ? WAIT_FOR_READERS.formatted(schema.table()) : "interval '1 minute'");
   }
 

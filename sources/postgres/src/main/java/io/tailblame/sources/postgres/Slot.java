@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record Slot(int backend, int session, long epoch, int id) {
   private static final Pattern NAME =
       Pattern.compile("tailblame_([0-9a-f]{8})_([0-9a-f]{8})_([0-9a-f]{16})_([0-9a-f]{8})");
-  private static final char KIND = 'p';
+  private static final char KIND = Pairing.OWN.kind();
 
   /** A large transaction needs many offsets, which must all come after the commit before it. */
   static final int OFFSETS_PER_LSN = 8;
@@ -68,8 +68,8 @@ record Slot(int backend, int session, long epoch, int id) {
   }
 
   /** Returns the position of a commit that ends here, which is the same for every reader. */
-  Position position(long lsn) {
-    return new Position(epoch, ((long) KIND << 56) + lsn * OFFSETS_PER_LSN);
+  Position position(Pairing pairing, long lsn) {
+    return new Position(epoch, ((long) pairing.kind() << FeedKind.SHIFT) + lsn * OFFSETS_PER_LSN);
   }
 
   /** Returns whether a record could end just here, as one does where a relay's log begins. */

@@ -35,7 +35,6 @@ final class SlotReader implements AutoCloseable {
 
   private final Connection control;
   private final WalStream stream;
-  private final Slot slot;
   private final PgOutput decoder;
   private final ChangeLog log;
   private final Progress progress;
@@ -49,13 +48,11 @@ final class SlotReader implements AutoCloseable {
   SlotReader(
       Connection control,
       WalStream stream,
-      Slot slot,
       Map<Long, String> keyColumns,
       ChangeLog log,
       Progress progress) {
     this.control = control;
     this.stream = stream;
-    this.slot = slot;
     this.log = log;
     this.progress = progress;
     decoder = new PgOutput(keyColumns, tally);
@@ -113,8 +110,9 @@ final class SlotReader implements AutoCloseable {
       throw progress.lose(Progress.GAP);
     }
     publish(held, recent);
-    progress.rounds.add(marker.offset(slot), marker.tick());
-    log.append(marker.offset(slot), List.of());
+    long offset = marker.offset(progress.position(marker.lsn()).offset());
+    progress.rounds.add(offset, marker.tick());
+    log.append(offset, List.of());
     progress.publishedLsn = marker.lsn();
     return true;
   }
@@ -155,7 +153,7 @@ final class SlotReader implements AutoCloseable {
       awaitSnapshot(snapshot -> unseen.stream().allMatch(each -> snapshot.sees(each.id().xid())));
     }
     for (Commit commit : commits) {
-      commit.publish(log, slot);
+      commit.publish(log, progress.position(commit.id().endLsn()));
       progress.lastCommit = commit.id();
       progress.publishedLsn = commit.id().endLsn();
       tally.remove(commit.keyBytes());

@@ -33,4 +33,11 @@ final class SqlText {
     return "SELECT t.%1$s, %2$s FROM %3$s t WHERE t.%1$s = ANY(?)"
         .formatted(rows.key(), value, rows.table());
   }
+
+  /** Returns an expression for the array of these tables' OIDs. */
+  static String tableIds(Collection<String> tables) {
+    return tables.stream()
+        .map(table -> "to_regclass(" + literal(table) + ")")
+        .collect(joining(", ", "ARRAY[", "]::oid[]"));
+  }
 }

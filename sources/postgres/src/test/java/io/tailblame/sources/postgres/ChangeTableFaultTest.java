@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
@@ -107,6 +108,27 @@ class ChangeTableFaultTest {
 
       assertThat(cache.get("1")).isEqualTo("old");
       assertThat(cache.hits("2")).isTrue();
+    }
+  }
+
+  @Test
+  void aPreparedWriteWhoseKeysWereLostInACrashResetsEveryReaderAsItCommits() throws Exception {
+    db.sql("ALTER SYSTEM SET max_prepared_transactions = 2");
+    db.restart();
+    db.sql("BEGIN; UPDATE p SET v = 'new'; PREPARE TRANSACTION 'checkout'");
+    db.restart();
+    try (SteppedReader running = new SteppedReader(changes)) {
+      Position server = running.round().to();
+      db.sql("COMMIT PREPARED 'checkout'");
+
+      assertThat(running.round().from()).isNull();
+      try (SteppedReader started = new SteppedReader(changes)) {
+        assertThat(started.log.read(server).from()).isNull();
+      }
+      db.sql("BEGIN; DELETE FROM p WHERE id = 1; PREPARE TRANSACTION 'usual'");
+      assertThat(running.round().from()).isNotNull();
+      db.sql("COMMIT PREPARED 'usual'");
+      assertThat(running.round().keys()).containsExactly(Key.of("1"));
     }
   }
 

@@ -318,15 +318,15 @@ class ChangeTableTest extends EachVersion {
 
   @Test
   void writersKeepAnUnreadTableSmallAndItsReaderThenDropsEverything() throws Exception {
+    db.sql(
+        """
+        CREATE PROCEDURE fill() LANGUAGE plpgsql AS $$BEGIN FOR n IN 1..2000 LOOP
+          INSERT INTO p (id) SELECT generate_series(100 * n, 100 * n + 99);
+          SET LOCAL synchronous_commit = off; COMMIT;
+        END LOOP; END$$
+        """);
     try (SteppedReader reader = new SteppedReader(changes)) {
       db.sql("UPDATE tailblame.changes_head SET stamped_at = now() - interval '2 minutes'");
-      db.sql(
-          """
-          CREATE PROCEDURE fill() LANGUAGE plpgsql AS $$BEGIN FOR n IN 1..2000 LOOP
-            INSERT INTO p (id) SELECT generate_series(100 * n, 100 * n + 99);
-            SET LOCAL synchronous_commit = off; COMMIT;
-          END LOOP; END$$
-          """);
       db.sql("CALL fill()");
 
       assertThat(Long.parseLong(db.sql("SELECT count(*) FROM tailblame.changes")))

@@ -71,7 +71,8 @@ class FaultTest {
   void aReaderThatStallsLosesItsSlot() throws Exception {
     Database database = new Database(db.url(), ScratchPostgres.USER, null);
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
-    try (Replication stalled = new Replication(database, Shop.WATCH, log, new Progress())) {
+    try (Replication stalled =
+        new Replication(database, Shop.WATCH, log, new Progress(Pairing.OWN))) {
       stalled.start();
       assertThat(db.sql(SLOTS)).isEqualTo("1");
       db.sql("INSERT INTO p SELECT i, repeat('x', 1000) FROM generate_series(4, 20000) i");

@@ -28,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With our tables or without, the user's writes, migrations, backups and copies end the same. */
 class HarmlessSetupTest extends EachVersion {
@@ -66,6 +65,10 @@ class HarmlessSetupTest extends EachVersion {
 
   private PostgresChangeTable watchingProducts() {
     return PostgresChangeTable.at(db.url(), "changes").user("follower").watch("products", "id");
+  }
+
+  private PostgresChangeTable watchingNothing() {
+    return PostgresChangeTable.at(db.url(), "changes").user("follower");
   }
 
   private static String resource(String name) throws IOException {
@@ -241,7 +244,7 @@ class HarmlessSetupTest extends EachVersion {
           backup,
           "BEGIN; LOCK products, prices, tailblame.changes, tailblame.changes_head IN ACCESS SHARE MODE");
       Future<String> setup =
-          startAndAwaitItsWait((dropsATrigger ? watchingProducts() : changes).sql());
+          startAndAwaitItsWait((dropsATrigger ? watchingNothing() : changes).sql());
       db.sql("SET lock_timeout = '10s'; DELETE FROM products");
       Jdbc.execute(backup, dropsATrigger ? "COMMIT" : "");
       setup.get();
@@ -251,13 +254,11 @@ class HarmlessSetupTest extends EachVersion {
   }
 
   @Test
-  void aTableThatLeavesWatchLosesItsTrigger() {
+  void aTableThatLeavesWatchFiresNoTrigger() {
     db.sql(changes.sql() + watchingProducts().sql());
+    db.sql("INSERT INTO prices VALUES (7); INSERT INTO products VALUES (8)");
 
-    assertThat(
-            db.sql(
-                "SELECT array_agg(tgrelid::regclass) FROM pg_trigger WHERE tgname = 'tailblame_changes'"))
-        .isEqualTo("{products}");
+    assertThat(db.sql("SELECT array_agg(key) FROM tailblame.changes")).isEqualTo("{8}");
   }
 
   @Test
@@ -293,9 +294,6 @@ class HarmlessSetupTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the dump drops our schema, but not the function that is newer than the dump",
-      withExceptions = AssertionError.class)
   void aDumpFromBeforeANewKeyWasWatchedLoadsOverTheDatabase() throws Exception {
     runAs("app", watchingProducts().sql());
     assertThatADumpLoadsAfter(changes.sql());
@@ -325,6 +323,21 @@ class HarmlessSetupTest extends EachVersion {
     runAs("app", "DROP SCHEMA tailblame CASCADE");
 
     assertThatAWriteIsNamed();
+  }
+
+  /** The manual's steps. With the triggers still on, the drop would deadlock with this writer. */
+  @Test
+  void aChangeTableIsRemovedWhileATransactionReadsATableAndThenWritesIt() throws Exception {
+    db.sql(changes.sql());
+    try (Connection checkout = db.connect()) {
+      Jdbc.execute(checkout, "BEGIN; TABLE products");
+      Future<String> removal =
+          startAndAwaitItsWait(watchingNothing().sql() + "DROP SCHEMA tailblame CASCADE");
+      Jdbc.execute(checkout, "UPDATE products SET v = 'sold' WHERE id = 1; COMMIT");
+      removal.get();
+    }
+
+    assertThat(db.sql("SELECT v FROM products WHERE id = 1")).isEqualTo("sold");
   }
 
   @Test

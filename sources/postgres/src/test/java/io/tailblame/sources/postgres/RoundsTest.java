@@ -6,16 +6,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RoundsTest {
-  private static final Slot SLOT = Slot.of("backend", "session", "run", "proof", 0);
-
   /** The ticks run across a multiple of {@link Marker#TICKS}. */
   @ParameterizedTest
   @CsvSource({"510, true", "512, true", "514, true", "500, false", "520, false"})
   void anotherRelaysRoundIsAdmittedOnlyIfItsTimeFitsItsPlace(long tick, boolean admitted) {
     Rounds rounds = new Rounds();
-    rounds.add(new Marker(1000, 511).offset(SLOT), 511);
-    rounds.add(new Marker(3000, 513).offset(SLOT), 513);
+    rounds.add(offset(1000, 511), 511);
+    rounds.add(offset(3000, 513), 513);
 
-    assertThat(rounds.admit(new Marker(2000, tick).offset(SLOT))).isEqualTo(admitted);
+    assertThat(rounds.admit(offset(2000, tick))).isEqualTo(admitted);
+  }
+
+  private static long offset(long lsn, long tick) {
+    return new Marker(lsn, tick).offset(lsn * Slot.OFFSETS_PER_LSN);
   }
 }

@@ -24,7 +24,7 @@ class SpareSlotsTest {
   }
 
   private OpenFeed open(boolean standsIn) {
-    return Store.backend(db, Shop.QUERY, "p:id").openFeed(standsIn);
+    return Store.backend(db, Shop.QUERY, "p:id").openFeed(Pairing.OWN, standsIn);
   }
 
   private void giveStandbysSlots(int first, int last) {

@@ -100,7 +100,7 @@ class StallTest {
   void aFeedHoldsNoLockBetweenRequests() throws Exception {
     tap.beforeWrite = () -> locksBetweenRequests.add(db.sql(LOCKS));
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
-    try (Replication feed = new Replication(database, Shop.WATCH, log, new Progress())) {
+    try (Replication feed = new Replication(database, Shop.WATCH, log, new Progress(Pairing.OWN))) {
       feed.start();
       feed.catchUp();
     }

@@ -11,7 +11,7 @@ final class SteppedRelay implements AutoCloseable {
 
   private final Database database;
   private final Watch watch;
-  private final Progress progress = new Progress();
+  private final Progress progress;
   private @Nullable Replication session;
 
   SteppedRelay(String url) {
@@ -19,6 +19,11 @@ final class SteppedRelay implements AutoCloseable {
   }
 
   SteppedRelay(String url, Watch watch) {
+    this(url, watch, Pairing.OWN);
+  }
+
+  SteppedRelay(String url, Watch watch, Pairing pairing) {
+    progress = new Progress(pairing);
     this.database = new Database(url, ScratchPostgres.USER, null);
     this.watch = watch;
   }

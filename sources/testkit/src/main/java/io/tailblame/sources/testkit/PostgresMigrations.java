@@ -13,6 +13,7 @@ public final class PostgresMigrations {
       DROP ROLE IF EXISTS staff, clerk, visitor; CREATE ROLE staff; CREATE ROLE clerk IN ROLE staff;
       CREATE TYPE unit AS ENUM ('cm'); CREATE TYPE size AS (width int, depth int, unit unit);
       CREATE TYPE grade AS ENUM ('fine'); CREATE FUNCTION taxed(int) RETURNS int RETURN $1;
+      CREATE FUNCTION rounded(int) RETURNS int RETURN $1;
       CREATE TABLE goods (id int PRIMARY KEY, size size) PARTITION BY LIST (id);
       CREATE TABLE first_goods PARTITION OF goods FOR VALUES IN (1);
       ALTER TABLE goods ENABLE ROW LEVEL SECURITY; CREATE POLICY seen ON goods TO staff USING (true);
@@ -35,6 +36,7 @@ public final class PostgresMigrations {
         "ALTER TYPE size DROP ATTRIBUTE depth",
         "ALTER TYPE size RENAME ATTRIBUTE depth TO height",
         "CREATE OR REPLACE FUNCTION taxed(int) RETURNS int RETURN 2 * $1",
+        "CREATE OR REPLACE FUNCTION rounded(int) RETURNS int RETURN $1 / 10 * 10",
         "REVOKE staff FROM clerk",
         "ALTER ROLE clerk BYPASSRLS",
         "ALTER ROLE clerk SET search_path = green",
@@ -48,6 +50,8 @@ public final class PostgresMigrations {
         "REFRESH MATERIALIZED VIEW report",
         "CREATE TABLE unrelated (size size)",
         "CREATE ROLE visitor",
+        "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
+        "BEGIN; CREATE FUNCTION pg_temp.scratch() RETURNS int RETURN 1; COMMIT",
         "ALTER ROLE clerk SET statement_timeout = '1s'",
         "VACUUM (FREEZE, ANALYZE) goods");
   }

@@ -96,18 +96,19 @@ public final class ScratchPostgres extends Child {
 
   /** Returns what pg_dump writes for this user. It starts by dropping what it will make. */
   public String dump(String user) {
-    run(
-        command(
-            "pg_dump --clean --if-exists -h 127.0.0.1 -f dump.sql -p "
-                + port()
-                + " -U "
-                + user
-                + " postgres"));
+    client(user, "pg_dump --clean --if-exists -f dump.sql postgres");
     try {
       return Files.readString(directory().resolve("dump.sql"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Runs one of PostgreSQL's clients, such as pg_dump, in its directory. It throws if that fails.
+   */
+  public void client(String user, String line) {
+    run(command(line.replaceFirst(" ", " -h 127.0.0.1 -p %d -U %s ".formatted(port(), user))));
   }
 
   /** Stops it as an operator would. {@link #restart} starts it again. */

@@ -1,7 +1,42 @@
 package io.tailblame.sources.support.sql;
 
-/** What the feeds that poll PostgreSQL ask of its catalog. None of it locks a user's table. */
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/**
+ * What can change a value in PostgreSQL with no write to a watched row. None of it locks a user's
+ * table.
+ *
+ * <p>Every feed's epoch rests on the {@link #HISTORY}. A feed that does not see its source's own
+ * session adds one of the versions below, and {@link PostgresReloads}. It then gives that source
+ * {@link ChangeTable#SETTLING} to leave an old primary.
+ */
 public final class PostgresCatalog {
+  /**
+   * An expression that names one unbroken history of the session's database. Recovery from a
+   * backend's crash can undo commits that fetches have seen, and it resets the statistics. A copy
+   * of the database can take over its name, with the same catalog.
+   */
+  public static final String HISTORY =
+      """
+      (SELECT extract(epoch FROM pg_postmaster_start_time())::text
+          || (extract(epoch FROM stats_reset), d.oid)::text
+        FROM pg_stat_archiver, pg_database d WHERE datname = current_database())""";
+
+  /** A query may call any function but a trigger's, and nothing records what a function calls. */
+  private static final String FUNCTIONS =
+      """
+      (SELECT sum(hashtextextended((oid, xmin)::text, 0)) FROM pg_proc
+        WHERE oid >= 16384 AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
+          AND pronamespace <> ALL(ARRAY(SELECT oid FROM pg_namespace WHERE nspname ~ '^(pg_temp_|tailblame(_|$))')))""";
+
+  /** A partition that is attached and removed leaves a trace only in the statistics. */
+  private static final String ATTACHMENTS =
+      """
+      (SELECT pg_stat_get_tuples_inserted('pg_inherits'::regclass)
+        WHERE current_setting('server_version_num')::int >= 150000
+          AND EXISTS (SELECT FROM pg_class WHERE oid = ANY(%s) AND (relkind = 'p' OR relhassubclass)))""";
+
   /**
    * It follows PostgreSQL's own record of dependencies, and so needs no list of kinds of DDL. Roles
    * decide values only under row security, and some sites make new ones all day. A table that a
@@ -75,6 +110,22 @@ public final class PostgresCatalog {
    */
   public static String version(String tables) {
     return VERSION.formatted(tables);
+  }
+
+  /** Does the same for a query that the feed does not know, which may call functions. */
+  public static String versionForAnyQuery(String tables) {
+    return "concat(%s, %s)".formatted(version(tables), FUNCTIONS);
+  }
+
+  /** Does the same for a feed that has no event trigger to show it each new partition. */
+  public static String versionWithNoTrigger(String tables) {
+    return "concat(%s, '/', %s)"
+        .formatted(versionForAnyQuery(tables), ATTACHMENTS.formatted(tables));
+  }
+
+  /** Returns the {@link #HISTORY}. */
+  public static String history(Connection connection) throws SQLException {
+    return Jdbc.ask(connection, "SELECT " + HISTORY);
   }
 
   /**

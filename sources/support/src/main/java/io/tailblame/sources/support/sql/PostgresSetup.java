@@ -14,6 +14,9 @@ public final class PostgresSetup {
   public static final String PUBLISHES_ALL =
       "EXISTS (SELECT FROM pg_publication WHERE puballtables)";
 
+  /** A query for the OIDs of no tables. */
+  public static final String NO_TABLE = "SELECT NULL::oid";
+
   private static final String SCRIPT =
       """
       DO $setup$
@@ -29,6 +32,7 @@ public final class PostgresSetup {
         locks regclass[];
         busy regclass;
         item record;
+        table_is_new boolean;
       BEGIN
         LOOP
           BEGIN
@@ -49,19 +53,28 @@ public final class PostgresSetup {
             let_go_at := clock_timestamp() + wait_ms * interval '1 ms';
             PERFORM set_config('lock_timeout', wait_ms::text, true);
             FOREACH busy IN ARRAY locks LOOP
-              EXECUTE format('LOCK %%s IN SHARE ROW EXCLUSIVE MODE', busy);
+              -- To strengthen this lock later would deadlock with a reader that goes on to write.
+              EXECUTE format('LOCK %%s IN %%s EXCLUSIVE MODE', busy,
+                CASE WHEN busy::oid IN (%8$s) THEN 'ACCESS' ELSE 'SHARE ROW' END);
               PERFORM set_config('lock_timeout',
                 greatest(1, 1000 * extract(epoch FROM let_go_at - clock_timestamp()))::int::text, true);
             END LOOP;
 
             IF to_regnamespace('%6$s') IS NULL THEN
               CREATE SCHEMA %6$s;
+              -- Whoever could restore the database still can: the role that owns every table.
+              FOR item IN SELECT min(relowner)::regrole AS heir FROM (%7$s) theirs
+                WHERE oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e')
+                HAVING count(DISTINCT relowner) = 1 AND pg_has_role(min(relowner), 'USAGE')
+              LOOP BEGIN
+                EXECUTE format('ALTER SCHEMA %6$s OWNER TO %%s', item.heir);
+              EXCEPTION WHEN insufficient_privilege THEN NULL; END; END LOOP;
             END IF;
+            table_is_new := to_regclass('%5$s') IS NULL;
       %3$s
             -- Whoever could dump the database still can: its owner, and each role that reads every table.
             FOR item IN
-              WITH theirs AS (SELECT * FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p')
-                AND relpersistence <> 't' AND NOT starts_with(relnamespace::regnamespace::text, 'tailblame'))
+              WITH theirs AS (%7$s)
               SELECT rolname, direct FROM pg_roles r, LATERAL (SELECT rolname = 'pg_database_owner' OR r.oid IN (
                 SELECT relowner FROM theirs UNION SELECT (aclexplode(relacl)).grantee FROM theirs)) named(direct)
               WHERE rolname = 'pg_database_owner' OR NOT rolsuper AND r.oid >= 16384
@@ -95,6 +108,33 @@ public final class PostgresSetup {
       END $setup$;
       """;
 
+  private static final String USERS_TABLES =
+      "SELECT * FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't'"
+          + " AND NOT starts_with(relnamespace::regnamespace::text, 'tailblame')";
+
+  /**
+   * A dump of rows alone brings rows that the table still has. The function has a schema of its
+   * own, which an older dump leaves alone.
+   */
+  private static final String SKIP_RESTORED_ROWS =
+      """
+      IF to_regnamespace('%2$s') IS NULL THEN CREATE SCHEMA %2$s; END IF;
+      CREATE OR REPLACE FUNCTION %2$s.skip() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        RETURN CASE WHEN NOT EXISTS (SELECT FROM %1$s WHERE id = NEW.id) THEN NEW END;
+      END $$;
+      CREATE OR REPLACE TRIGGER restored BEFORE INSERT ON %1$s
+      FOR EACH ROW WHEN (%3$s) EXECUTE FUNCTION %2$s.skip();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER restored;
+      FOR item IN SELECT nspowner::regrole, nspowner = relowner AS owns
+        FROM pg_namespace n JOIN pg_class c ON n.oid = relnamespace
+        WHERE c.oid = '%1$s'::regclass AND pg_has_role(nspowner, 'USAGE')
+      LOOP
+        EXECUTE format('ALTER SCHEMA %2$s OWNER TO %%1$s; ALTER FUNCTION %2$s.skip OWNER TO %%1$s', item.nspowner);
+        CONTINUE WHEN item.owns;
+        EXECUTE format('ALTER TABLE %1$s OWNER TO %%s', item.nspowner);
+      END LOOP;
+      """;
+
   /** A publisher cannot see its subscribers' tables. Debezium and our own slots need none. */
   private static final String UNREADY_SUBSCRIBERS =
       """
@@ -116,10 +156,13 @@ public final class PostgresSetup {
    *
    * @param faults a query for reasons to change nothing, in a column named "fault"
    * @param locked a query for the OIDs of the tables whose writers must wait
-   * @param steps PL/pgSQL statements, which may loop with the record {@code item}
+   * @param closed a query for the OIDs of those whose readers must wait too
+   * @param steps PL/pgSQL statements, which may loop with the record {@code item}, and ask {@code
+   *     table_is_new} of the first table
    * @param tables the tables that the steps make, each with their one schema
    */
-  public static String script(String faults, String locked, String steps, List<String> tables) {
+  public static String script(
+      String faults, String locked, String closed, String steps, List<String> tables) {
     return SCRIPT
         .formatted(
             faults.indent(8),
@@ -127,17 +170,26 @@ public final class PostgresSetup {
             steps.indent(6),
             String.join(", ", tables),
             tables.get(0),
-            tables.get(0).replaceFirst("\\..*", ""))
+            tables.get(0).replaceFirst("\\..*", ""),
+            USERS_TABLES,
+            closed)
         .replaceAll("(?m)^ +$", "");
   }
 
-  /** Returns a script that makes a table whose writes must be logged, and then takes more steps. */
-  public static String loggedTable(String table, String columns, String steps) {
+  /**
+   * Returns a script that makes a table whose writes must be logged, and then takes more steps.
+   *
+   * @param columns these have the key {@code id}
+   * @param restored a condition on a {@code NEW} row, which is true if that is from a dump
+   */
+  public static String loggedTable(String table, String columns, String restored, String steps) {
+    String functionSchema = table.replaceFirst("\\._?", "_restored_");
     String create = "CREATE TABLE IF NOT EXISTS %s (%s);".formatted(table, columns);
     return script(
         UNREADY_SUBSCRIBERS.formatted(table, create, PUBLISHES_ALL),
-        "SELECT NULL::oid",
-        create + "\n" + steps,
+        "SELECT to_regclass('%s')::oid".formatted(table),
+        NO_TABLE,
+        create + "\n" + SKIP_RESTORED_ROWS.formatted(table, functionSchema, restored) + steps,
         List.of(table));
   }
 
