@@ -53,6 +53,9 @@ final class DebeziumReader implements TopicReader {
    */
   private static final long MAX_UNPROBED_NANOS = SECONDS.toNanos(30);
 
+  /** A connector that has sent none of our probes for this long is taken to be down. */
+  private static final long DOWN_NANOS = SECONDS.toNanos(30);
+
   /** The first and the latest looks at the database, which have the same history. */
   private record Views(
       DatabaseView first, long firstNanos, DatabaseView latest, long latestNanos) {}
@@ -74,6 +77,7 @@ final class DebeziumReader implements TopicReader {
   /** Whether it has reached the transactions whose events all come after this reading began. */
   private boolean counting;
 
+  private volatile long heardNanos;
   private long lastBeat = -1;
   private int probesHeldUp;
   private long firstBackNanos = Long.MAX_VALUE;
@@ -85,6 +89,7 @@ final class DebeziumReader implements TopicReader {
     this.topics = topics;
     this.reason = reason;
     this.clock = clock;
+    heardNanos = clock.nanos();
     connector =
         new ConnectorWatch(
             pipeline.slot(),
@@ -176,9 +181,21 @@ final class DebeziumReader implements TopicReader {
   private void takeRow(RowEvent event) throws LostChanges {
     connector.takeEvent(event);
     pending.add(event, clock.nanos(), unpublished);
-    if (clock.nanos() - sentNanos(event.beat()) < PROMPT_NANOS) {
+    long sentNanos = sentNanos(event.beat());
+    if (sentNanos != Probes.NEVER) {
+      heardNanos = clock.nanos();
+    }
+    if (clock.nanos() - sentNanos < PROMPT_NANOS) {
       probesHeldUp++;
     }
+  }
+
+  /**
+   * The slot of a connector that is down keeps every probe in PostgreSQL's log. Those that it has
+   * already will show whether it skips anything as it comes back.
+   */
+  boolean wantsProbes() {
+    return clock.nanos() - heardNanos < DOWN_NANOS;
   }
 
   private long sentNanos(@Nullable Beat beat) {

@@ -1,6 +1,7 @@
 package io.tailblame.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
@@ -11,6 +12,7 @@ import io.tailblame.source.ChangeSet;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,6 +41,9 @@ final class PartitionChanges {
   /** Compaction is taken to leave a record for this long, whatever the topic's settings. */
   private static final long LEAST_KEPT_NANOS = SECONDS.toNanos(2);
 
+  /** How far a record's timestamp may be ahead of the brokers' clocks. */
+  private static final long SKEW_NANOS = SECONDS.toNanos(60);
+
   private final EventFormat format;
   private final EventFormat keysOnly;
   private final DatabaseHistory history;
@@ -53,6 +58,9 @@ final class PartitionChanges {
   private ChangeSet unpublished = new ChangeSet();
   private @Nullable Bookmark place;
   private long provenNanos = Probes.NEVER;
+
+  /** The timestamp of the last probe, or else of the first record. What follows is no older. */
+  private long passedMillis;
 
   /** Where the log is to start afresh when it is next published, and why. */
   private @Nullable Bookmark restart;
@@ -96,7 +104,7 @@ final class PartitionChanges {
   }
 
   /** Moves past a record, and resets the log if others may have been lost just before it. */
-  void moveTo(ConsumerRecord<?, ?> record) {
+  void moveTo(ConsumerRecord<byte[], byte[]> record) {
     Bookmark before = Bookmark.before(record);
     if (place == null) {
       restartAt(before, reason);
@@ -104,12 +112,21 @@ final class PartitionChanges {
       restartAt(
           before,
           "the partition changed leader while this reader was away, and may have lost records");
-    } else if (before.offset() != place.offset() && awayFor(keptNanos)) {
+    } else if (before.offset() != place.offset() && mayBeCompacted()) {
       restartAt(
           before,
           "the partition may have been compacted while this reader was away. Raise the topic's min.compaction.lag.ms");
     }
+    if (place == null || Probes.isProbe(record)) {
+      passedMillis = record.timestamp();
+    }
     place = Bookmark.after(record);
+  }
+
+  /** A transaction's marker leaves a gap too. A reader that is replaying has no evidence yet. */
+  private boolean mayBeCompacted() {
+    long ageNanos = MILLISECONDS.toNanos(Instant.now().toEpochMilli() - passedMillis);
+    return awayFor(keptNanos) && Math.max(0, ageNanos) > keptNanos - SKEW_NANOS;
   }
 
   private boolean awayFor(long nanos) {

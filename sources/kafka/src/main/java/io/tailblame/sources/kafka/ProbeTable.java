@@ -130,7 +130,7 @@ final class ProbeTable {
         WHERE name NOT IN (SELECT attname FROM keys)
       UNION ALL SELECT format('has a key in %I, which Debezium may spell otherwise than lookups do. Use a column of type integer, text or uuid', attname)
         FROM keys WHERE atttypid <> ALL('{int2, int4, int8, text, varchar, uuid}'::regtype[])
-      UNION ALL SELECT format('does not log the old value of %I. Run ALTER TABLE %s REPLICA IDENTITY FULL. On PostgreSQL 18 or later that fails updates of a table with a generated column, so there prefer REPLICA IDENTITY USING INDEX', attname, oid::regclass)
+      UNION ALL SELECT format('does not log the old value of %I. Run ALTER TABLE %s REPLICA IDENTITY USING INDEX, with a unique index that holds that column. REPLICA IDENTITY FULL will do too, but on PostgreSQL 18 or later it fails the updates of a table that has a generated column', attname, oid::regclass)
         FROM keys WHERE relreplident <> 'f' AND NOT EXISTS (
           SELECT FROM pg_index WHERE indrelid = keys.oid AND attnum = ANY(indkey[0 : indnkeyatts - 1])
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)

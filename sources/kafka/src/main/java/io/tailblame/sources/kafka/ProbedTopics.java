@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
@@ -50,6 +51,10 @@ final class ProbedTopics implements TopicReader {
   private final NamedLogs feed;
   private final Tally unpublishedRoom = new Tally(new Allowance());
   private final Set<String> unhinted = new HashSet<>();
+
+  /** Counts the records that have named every key. */
+  private final AtomicLong undoings = new AtomicLong();
+
   private long taken;
   private long refusedEchoNanos = Probes.NEVER;
   private long warnedNanos = Probes.NEVER;
@@ -95,13 +100,17 @@ final class ProbedTopics implements TopicReader {
 
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    long undoingsBefore = undoings.get();
     return ChangeFeed.askThen(
         feed,
         since,
-        changes ->
-            since != null && since.epoch() != changes.to().epoch() && !reason.isEmpty()
-                ? Changes.startAt(changes.to(), reason)
-                : changes);
+        changes -> {
+          if (since != null && since.epoch() != changes.to().epoch() && !reason.isEmpty()) {
+            return Changes.startAt(changes.to(), reason);
+          }
+          // One partition's answer can wait for a reader that is ahead, while the others' are made.
+          return undoings.get() == undoingsBefore ? changes : changes.withValues(List.of());
+        });
   }
 
   @Override
@@ -166,6 +175,7 @@ final class ProbedTopics implements TopicReader {
       // It may tell of undone writes, whose values could follow it from other partitions.
       history.excludeWritesSoFar();
       logs.values().stream().filter(other -> other != log).forEach(PartitionChanges::forgetValues);
+      undoings.incrementAndGet();
     }
     if (unhinted.contains(record.topic()) && record.value() != null) {
       hintAtHeader(record);

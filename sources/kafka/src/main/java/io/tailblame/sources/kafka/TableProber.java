@@ -15,6 +15,7 @@ final class TableProber implements TopicReader.Prober {
   private @Nullable Connection connection;
   private String checkedHistory = "";
   private boolean logsOldRows;
+  private int probeXid;
 
   TableProber(ProbeTable table, DebeziumReader reader) {
     this.table = table;
@@ -24,11 +25,10 @@ final class TableProber implements TopicReader.Prober {
   @Override
   public void send(long nanos) throws SQLException, Refusal, LostChanges {
     boolean trial = reader.connector.needsTrial();
-    int probeXid;
     if (connection == null) { // A reading starts from a probe that was written after it began.
       connection = table.connect();
       probeXid = table.writer.write(table, connection, trial);
-    } else {
+    } else if (reader.wantsProbes()) {
       probeXid = table.writer.writeIfDue(table, connection, trial, nanos);
     }
     DatabaseView view = table.view(connection, reloads, probeXid);

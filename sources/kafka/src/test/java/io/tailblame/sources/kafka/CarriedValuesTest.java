@@ -1,5 +1,6 @@
 package io.tailblame.sources.kafka;
 
+import static io.tailblame.sources.kafka.ScratchKafka.delivered;
 import static io.tailblame.sources.kafka.ScratchKafka.record;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,16 +15,20 @@ import io.tailblame.source.Wildcards;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +175,35 @@ class CarriedValuesTest {
         assertThat(changes.values()).isEmpty();
       } while (changes.more());
     }
+  }
+
+  @Test
+  void aServerThatHasHadARecordOfEveryKeyGetsNoOlderValueFromARelayThatLags() throws Exception {
+    EventPipeline pipeline = events.pipeline();
+    var facts = new TopicFacts(topic, Uuid.ONE_UUID, 2, Long.MAX_VALUE, Long.MAX_VALUE);
+    DatabaseHistory history = DatabaseHistory.of(pipeline.databases(), Clock.SYSTEM);
+    ProbedTopics relay = new ProbedTopics(pipeline, List.of(facts), history, "", Clock.SYSTEM);
+    probe(relay, 0, 0);
+    probe(relay, 1, 0);
+    Position start = relay.changesSince(null).join().to();
+    relay.take(delivered(write(database, 1, "undone", 2), 0, 1));
+    probe(relay, 1, 2);
+    assertThat(relay.changesSince(start).join().values()).hasSize(1);
+
+    Position ahead =
+        Position.of(start.epoch(), start.logs(), log -> log == 0 ? 2 : start.offsetIn(log));
+    CompletableFuture<Changes> answer = relay.changesSince(ahead);
+    relay.take(delivered(record(topic, 0, "{}*", ""), 0, 1));
+    probe(relay, 0, 2);
+
+    assertThat(answer.join().keys()).contains(Key.of("undone"));
+    assertThat(answer.join().values()).isEmpty();
+  }
+
+  private void probe(ProbedTopics relay, int partition, long offset) {
+    var probe =
+        record(topic, partition, relay.name(), null, Probes.HEADER, "" + Clock.SYSTEM.nanos());
+    relay.take(delivered(probe, 0, offset));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tailblame.sources.kafka;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,10 +10,12 @@ import io.tailblame.sources.support.sql.Jdbc;
 import io.tailblame.sources.support.sql.PostgresReloads;
 import io.tailblame.sources.testkit.PostgresMigrations;
 import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +71,7 @@ class ProbeTableTest {
           code | SELECT 1 | has no column code
           code | ALTER TABLE "Items" ADD code text GENERATED ALWAYS AS (lower(sku)) STORED, REPLICA IDENTITY FULL; ALTER TABLE low REPLICA IDENTITY FULL | generated column code
           day  | SELECT 1 | may spell otherwise
-          sku  | ALTER TABLE "Items" REPLICA IDENTITY FULL | ALTER TABLE low REPLICA IDENTITY FULL
+          sku  | ALTER TABLE "Items" REPLICA IDENTITY FULL | ALTER TABLE low REPLICA IDENTITY USING INDEX
           id   | ALTER PUBLICATION p DROP TABLE "Items" | is not published whole
           id   | ALTER PUBLICATION p SET (publish = 'insert, update') | is not published whole
           id   | ALTER PUBLICATION p SET (publish_via_partition_root = false) | is not published whole
@@ -212,6 +215,22 @@ class ProbeTableTest {
       assertThat(Jdbc.ask(connection, "SELECT count(*) FROM pg_prepared_statements"))
           .isEqualTo("0");
     }
+  }
+
+  @Test
+  void probesStopFillingTheLogOnceNoneHasComeBackForHalfAMinute() throws Exception {
+    DebeziumPipeline pipeline = watching("id").pipeline();
+    AtomicLong nanos = new AtomicLong(Clock.SYSTEM.nanos());
+    try (var prober =
+        new TableProber(
+            pipeline.probeTable(), new DebeziumReader(pipeline, List.of(), "", nanos::get))) {
+      for (int round = 0; round < 5; round++) {
+        prober.send(nanos.get() + SECONDS.toNanos(100));
+        nanos.addAndGet(SECONDS.toNanos(20));
+      }
+    }
+
+    assertThat(DATABASE.sql("SELECT beat FROM tailblame.debezium_probe")).isEqualTo("2");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -182,7 +183,7 @@ final class ScratchKafka implements AutoCloseable {
         sent.topic(),
         sent.partition(),
         offset,
-        0,
+        Objects.requireNonNullElse(sent.timestamp(), 0L),
         TimestampType.CREATE_TIME,
         0,
         0,

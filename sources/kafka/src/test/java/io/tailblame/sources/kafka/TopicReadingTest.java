@@ -10,6 +10,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.NameWatch;
@@ -87,6 +89,29 @@ class TopicReadingTest {
     probe(reader, 0, 3);
 
     assertThat(reader.changesSince(before).join().from()).isNull();
+  }
+
+  @Test
+  void aNewReaderTakesNoGapForCompactionWhileItsRecordsAreTooNewForThat() {
+    var topic = new TopicFacts("t", Uuid.ONE_UUID, 1, DAYS.toNanos(1), DAYS.toNanos(1));
+    EventFormat format =
+        FeedChecks.unsweptService(UNUSED).topic("t", "$key").pipeline().formats().get("t");
+    PartitionChanges partition =
+        new PartitionChanges(
+            topic,
+            format,
+            DatabaseHistory.UNWATCHED,
+            1,
+            new Tally(new Allowance()),
+            "",
+            () -> nowNanos);
+    var sent = new ProducerRecord<>("t", 0, System.currentTimeMillis(), new byte[1], new byte[1]);
+    partition.moveTo(delivered(sent, 0, 0));
+    partition.moveTo(delivered(sent, 0, 2));
+    partition.takeProbe("", 1, nowNanos);
+    Position start = new Position(partition.feed().changesSince(null).join().to().epoch(), 0);
+
+    assertThat(partition.feed().changesSince(start).join().from()).isEqualTo(start);
   }
 
   @Test
