@@ -89,12 +89,24 @@ final class ChangeScript {
       REVOKE ALL ON FUNCTION %1$s_prune FROM PUBLIC;
 
       -- Rows that anyone else deletes may not have been read, so every key counts as changed.
+      -- With no reader, writers delete them. That could fail a serializable transaction later.
       CREATE OR REPLACE FUNCTION %1$s_lost() RETURNS trigger
-      LANGUAGE plpgsql AS $$
+      LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
       BEGIN
-        INSERT INTO %1$s (key) VALUES ('{}*');
+        IF TG_OP <> 'INSERT' THEN
+          INSERT INTO %1$s (key) VALUES ('{}*');
+        ELSIF current_setting('transaction_isolation') <> 'serializable' AND NOT EXISTS (
+          SELECT FROM %1$s_head WHERE run = pg_postmaster_start_time() AND stamped_at > now() - %8$s)
+        THEN BEGIN
+          DELETE FROM %1$s WHERE ctid = ANY(ARRAY(
+            SELECT ctid FROM %1$s ORDER BY xid LIMIT 20000 FOR UPDATE SKIP LOCKED));
+        EXCEPTION WHEN serialization_failure THEN NULL; END; END IF;
         RETURN NULL;
       END $$;
+      REVOKE ALL ON FUNCTION %1$s_lost FROM PUBLIC;
+      CREATE OR REPLACE TRIGGER unread AFTER INSERT ON %1$s FOR EACH ROW
+      WHEN (date_part('microseconds', clock_timestamp())::int %% 4093 = 0 AND NEW.key <> '{}*')
+      EXECUTE FUNCTION %1$s_lost();
       CREATE OR REPLACE TRIGGER lost AFTER DELETE OR UPDATE ON %1$s
       WHEN (current_setting('tailblame.pruning', true) IS DISTINCT FROM 'on')
       EXECUTE FUNCTION %1$s_lost();
@@ -180,7 +192,8 @@ final class ChangeScript {
                 1 << Stamps.BITS,
                 Stamps.KEPT,
                 schema.bareName(),
-                schema.schemaName()));
+                schema.schemaName(),
+                RowTrigger.WAIT_FOR_READERS.formatted(schema.table())));
     schema.watched().forEach((table, key) -> steps.append(RowTrigger.sql(schema, table, key)));
     if (!schema.watched().isEmpty()) {
       steps.append(PartitionLog.sql(schema.watchedIds()));

@@ -39,10 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class ChangeTableReader implements Follower.Session {
   private static final char KIND = FeedKind.POLLS_CATALOG;
 
-  /** That of a source's own change table, whose epoch ends with some bits of its catalog's sum. */
-  private static final char SUMMED_KIND = 'u';
-
-  private static final int SUM_BITS = 12;
   private static final int MAX_KEYS = 1_000_000;
 
   private static final String REWOUND =
@@ -339,24 +335,10 @@ final class ChangeTableReader implements Follower.Session {
     String proof = history + catalog.rows() + catalog.sum() + catalog.loaded() + oldPrepared;
     long epoch = Key.of(proof + memory.rewind + lap).hash();
     boolean summed = !catalog.sum().isEmpty();
-    return new ServerRun(summed ? SUMMED_KIND : KIND, requireNonNull(reached).run())
+    return new ServerRun(summed ? EpochSums.KIND : KIND, requireNonNull(reached).run())
         .position(
-            summed ? epoch << SUM_BITS | bitsOf(catalog.sum()) : epoch,
+            summed ? EpochSums.appendTo(epoch, catalog.sum()) : epoch,
             Stamps.offset(snapshot, stamp));
-  }
-
-  /**
-   * Returns whether a fetch saw another catalog than the feed did at a position. Such a change may
-   * be undone before any reader looks, and leave no trace.
-   */
-  static boolean sawAnotherCatalog(Position feed, Transactions.Server fetch) {
-    return FeedKind.of(feed) == SUMMED_KIND
-        && !fetch.sum().isEmpty()
-        && (!fetch.steady() || (feed.epoch() & ((1 << SUM_BITS) - 1)) != bitsOf(fetch.sum()));
-  }
-
-  private static long bitsOf(String sum) {
-    return Key.of(sum).hash() >>> (Long.SIZE - SUM_BITS);
   }
 
   @Override

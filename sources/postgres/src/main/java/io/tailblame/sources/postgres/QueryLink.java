@@ -54,6 +54,7 @@ final class QueryLink implements FetchThreads.Link {
     private final String query;
     private final AppSettings appSettings = new AppSettings();
     private final Overlays overlays = new Overlays();
+    private final EpochSums sums = new EpochSums();
     private final Allowance allowance;
     private final @Nullable Heartbeat heartbeat;
     private volatile boolean warned;
@@ -276,11 +277,11 @@ final class QueryLink implements FetchThreads.Link {
     return false;
   }
 
-  private static boolean hasSameView(@Nullable Position ownFeed, Transactions.Server server) {
+  private boolean hasSameView(@Nullable Position ownFeed, Transactions.Server server) {
     return ownFeed == null
         || (Slot.issued(ownFeed)
             ? server.isFollowedAt(ownFeed)
-            : !ChangeTableReader.sawAnotherCatalog(ownFeed, server));
+            : opener.sums.agree(ownFeed, server));
   }
 
   /** A new connection would do better only if this is left behind, which the looks show. */

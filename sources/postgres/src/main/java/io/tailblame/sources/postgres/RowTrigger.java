@@ -68,9 +68,9 @@ final class RowTrigger {
 
   /**
    * Lets rows wait for readers whose machines have lost power, if a new reader could take them all
-   * at once. Release 0.8.0 would refuse a trigger that has this.
+   * at once.
    */
-  private static final String WAIT_FOR_READERS =
+  static final String WAIT_FOR_READERS =
       "interval '1 minute' * CASE WHEN pg_relation_size('%s') < 32e6 THEN 15 ELSE 1 END";
 
   /** Unlike {@code IF NOT EXISTS}, this needs no right to make a schema once there is one. */

@@ -335,6 +335,23 @@ class ChangeTableTest extends EachVersion {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"read committed", "repeatable read"})
+  void writersThatNameKeysThemselvesKeepAnUnreadTableSmallToo(String isolation) throws Exception {
+    try (SteppedReader reader = new SteppedReader(changes);
+        Connection writer = db.connect()) {
+      db.sql("UPDATE tailblame.changes_head SET stamped_at = now() - interval '20 minutes'");
+      Jdbc.execute(writer, "SET default_transaction_isolation = '" + isolation + "'");
+      for (int write = 0; write < 100; write++) {
+        Jdbc.execute(writer, "INSERT INTO tailblame.changes SELECT generate_series(1, 2000)");
+      }
+
+      assertThat(Long.parseLong(db.sql("SELECT count(*) FROM tailblame.changes")))
+          .isLessThan(150_000);
+      assertThat(reader.round().keys()).contains(Wildcards.EVERYTHING);
+    }
+  }
+
   @Test
   void aNewReaderGoesOnFromWhereAllTheReadersStoppedTenMinutesAgo() throws Exception {
     PostgresChangeTable own =
