@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -464,11 +466,18 @@ public final class Pool implements Pooling {
    * Waits for {@link #passDropsOn}, and warns if peers may lack drops. No event loop may call it.
    */
   public void awaitDropsPassedOn(boolean expectsPeers) {
-    boolean passed =
-        passDropsOn(expectsPeers)
-            .toCompletableFuture()
-            .completeOnTimeout(false, DropFarewell.FOR_ONE_NANOS * 3 / 2, NANOSECONDS)
-            .join();
+    boolean passed = false;
+    try {
+      // Its timers are on an event loop, which may have been stopped.
+      passed =
+          passDropsOn(expectsPeers)
+              .toCompletableFuture()
+              .get(DropFarewell.FOR_ONE_NANOS * 3 / 2, NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.debug("The wait for peers to hear drops did not end", e);
+    }
     if (!passed) {
       LOG.warn(
           "Stopping, though no peer has shown that it has heard the latest drops. Other servers"
