@@ -6,12 +6,12 @@ The limits counted connections, and an HTTP/2 stream was one. They did not count
 
 ## Choices
 
-These were reasoned, and only the chosen ones were built.
+These were reasoned, and only one rejected option was built.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
 | Who pays for a stream? | Its socket, which is also what is closed. | Closing streams frees a few KB at a time, and hides the client that holds the most. |
-| When does a socket start no more streams? | When 8MB of its replies wait to be read, or all its replies take 64MB. One reply counts as 2MB at most towards the first. | 8MB of all replies, as in a pipeline. A hung backend would then hold up pages that do not need it, which is what HTTP/2 is there to prevent. |
+| When does a socket start no more streams? | When its replies take 128MB, which is two thirds of the limit. | When 8MB of its replies are unread, as in a pipeline. That was built first. But a client that awaits every head before it reads a body, as `Promise.all` of `fetch` does, then lost 78 of 120 pages. |
 | Which stranger is closed? | The one that has held memory for longest. | The largest. That may be an app whose `AUTH` came with a long pipeline, and waits for its turn. |
 | Is the strangers' budget shared? | Each loop has 8MB, so it needs no lock, and a close is immediate. | One budget. A loop could read faster than another closes. |
 | What if strangers hold every connection? | The oldest gives way. | Refusing the newcomer, as before, lets a stranger keep every app out. |

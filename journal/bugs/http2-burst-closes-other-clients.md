@@ -6,8 +6,8 @@
 
 **Cause.** Each stream had its own account. So nothing held the socket back, and the client with the largest single page was closed.
 
-**Fix.** Streams are charged to their socket, and wait in order while its replies are unread. See [the design](../limits-by-socket.md).
+**Fix.** Streams are charged to their socket, and wait in order while its replies take 128MB. See [the design](../limits-by-socket.md).
 
-**Cost.** A client that leaves 8MB of replies unread holds up its own later pages.
+**Cost.** A client that leaves that much unread holds up its own later pages.
 
 **Test.** `SocketLimitsTest.aBurstOfStreamsThatIsReadInTurnHoldsLittleAndLosesNothing`.

@@ -421,7 +421,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     out.rest();
     settle();
     if (stream != null && !closed) {
-      stream.update(outbox.heldBytes(), sender.isSuspended(), !starter.isStarved());
+      stream.update(outbox.heldBytes(), !starter.isStarved());
     }
     if (goodbye != null && goodbye.isHolding() && !isAnswering()) {
       execute(goodbye::reconsider);

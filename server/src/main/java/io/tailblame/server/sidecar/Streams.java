@@ -10,24 +10,20 @@ import java.util.TreeSet;
 /**
  * The open streams of one socket. For its event loop only.
  *
- * <p>While the socket's replies are not being read, or take much memory, its further streams wait
- * to start, as the commands of a pipeline do. They then start in order, since a client may read
- * them in order.
+ * <p>While the socket's replies take much memory, its further streams wait to start. They then
+ * start in order, since a client may read them in order. The limit is high, since a client may also
+ * read no body until it has every head.
  */
 final class Streams {
-  /** One large reply that is left unread should not hold up all the others. */
-  private static final long MOST_UNSENT_OF_ONE = Limits.PIPELINE_BYTES / 4;
-
   private final long mostReplyBytes;
   private final Set<Stream> open = new HashSet<>();
   private final NavigableSet<Stream> heldBack =
       new TreeSet<>(Comparator.comparingLong(it -> it.id));
   private long lastId;
   private long allReplyBytes;
-  private long allUnsentBytes;
 
   Streams(Limits limits) {
-    mostReplyBytes = limits.heldBytes() / 3;
+    mostReplyBytes = limits.heldBytes() / 3 * 2;
   }
 
   Stream open(Connection connection) {
@@ -45,7 +41,7 @@ final class Streams {
   }
 
   private boolean hasRoom() {
-    return allUnsentBytes < Limits.PIPELINE_BYTES && allReplyBytes < mostReplyBytes;
+    return allReplyBytes < mostReplyBytes;
   }
 
   /** One stream's place among them. */
@@ -53,7 +49,6 @@ final class Streams {
     private final long id = ++lastId;
     private final Connection connection;
     private long replyBytes;
-    private long unsentBytes;
 
     private Stream(Connection connection) {
       this.connection = connection;
@@ -66,15 +61,11 @@ final class Streams {
     /**
      * Notes what its reply holds, and gives the next stream its turn if there is room.
      *
-     * @param sending whether the reply waits only to be sent
      * @param unstarted whether it has a request to start
      */
-    void update(long bytes, boolean sending, boolean unstarted) {
-      long unsent = sending ? Math.min(bytes, MOST_UNSENT_OF_ONE) : 0;
+    void update(long bytes, boolean unstarted) {
       allReplyBytes += bytes - replyBytes;
-      allUnsentBytes += unsent - unsentBytes;
       replyBytes = bytes;
-      unsentBytes = unsent;
       if (!unstarted) {
         heldBack.remove(this);
       } else if (!mayStart()) {
@@ -87,7 +78,7 @@ final class Streams {
 
     void close() {
       open.remove(this);
-      update(0, /* sending= */ false, /* unstarted= */ false);
+      update(0, /* unstarted= */ false);
     }
   }
 }

@@ -36,20 +36,37 @@ class SocketLimitsTest {
 
   @Test
   void aBurstOfStreamsThatIsReadInTurnHoldsLittleAndLosesNothing() throws Exception {
-    try (Rig rig = rig(40 << 20);
+    try (Rig rig = rig(12 << 20);
         PageClient job = new PageClient(Version.HTTP_2, rig.port())) {
       job.stalls = true;
       job.widenWindow();
       List<Answer> answers = Stream.generate(() -> job.post(PAGE)).limit(200).toList();
-      await().until(() -> rig.server.clients().heldBytes() >= Limits.PIPELINE_BYTES);
+      await().until(() -> rig.server.clients().heldBytes() >= 8 << 20);
       assertThat(rig.connect().call("GET", "item:1")).isEqualTo(VALUE);
-      assertThat(rig.server.clients().heldBytes()).isLessThan(Limits.PIPELINE_BYTES + (2 << 20));
+      assertThat(rig.server.clients().heldBytes()).isLessThan(10 << 20);
 
       for (Answer answer : answers) {
         answer.channel.config().setAutoRead(true);
         assertThat(answer.body().contains(VALUE)).isTrue();
       }
       assertThat(rig.server.clients().dropped()).isZero();
+    }
+  }
+
+  @Test
+  void aClientMayReadNoBodyUntilEveryPageHasBegun() throws Exception {
+    try (Rig rig = rig(192 << 20);
+        PageClient job = new PageClient(Version.HTTP_2, rig.port())) {
+      job.stalls = true;
+      job.widenWindow();
+      List<Answer> answers = Stream.generate(() -> job.post(PAGE)).limit(100).toList();
+
+      await().until(() -> rig.server.clients().heldBytes() > 100L * VALUE.length());
+
+      for (Answer answer : answers) {
+        answer.channel.config().setAutoRead(true);
+        assertThat(answer.body().contains(VALUE)).isTrue();
+      }
     }
   }
 
