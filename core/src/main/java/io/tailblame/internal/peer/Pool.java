@@ -467,6 +467,7 @@ public final class Pool implements Pooling {
    */
   public void awaitDropsPassedOn(boolean expectsPeers) {
     boolean passed = false;
+    boolean interrupted = Thread.interrupted(); // An app often closes after an interrupt.
     try {
       // Its timers are on an event loop, which may have been stopped.
       passed =
@@ -474,9 +475,12 @@ public final class Pool implements Pooling {
               .toCompletableFuture()
               .get(DropFarewell.FOR_ONE_NANOS * 3 / 2, NANOSECONDS);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      interrupted = true;
     } catch (ExecutionException | TimeoutException e) {
       LOG.debug("The wait for peers to hear drops did not end", e);
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
     if (!passed) {
       LOG.warn(
