@@ -40,6 +40,17 @@ The pool remains for values over about 60 KB, for other systems, and for any rea
 
 One wait is left. The file system may have to read its own map of the file's blocks as a read starts, and `RWF_NOWAIT` does not cover that everywhere. The map is small, since the file is allocated in one call, and every read keeps it in memory.
 
+That wait would have been on a page's thread, so reads now start on a thread of their own. I expected that to cost as much as the pool, since both wake threads twice, and meant to delete the kernel's reads if so. It did not, since reads that come together share their wake-ups.
+These are from `micro disk` with 4 KB values, in two alternating runs of two rounds each, on three cores of a busy machine:
+
+| started by | µs of processor, 32 deep | one at a time | 2,000 a second in fives | median µs, in fives |
+| --- | --- | --- | --- | --- |
+| The caller | 12 to 16 | 65 to 70 | 35 to 48 | 130 to 201 |
+| **A thread that only starts reads** | 16 to 17 | 84 to 101 | 50 to 68 | 269 to 353 |
+| The pool | 25 to 28 | 88 to 105 | 88 to 105 | 261 to 317 |
+
+The next section's figures are from before that change.
+
 ### In a whole server
 
 The aim was 1.25 times the processor time, with 5% of lookups read from disk. **It is missed.** One server took 300 pages a second, each of 50 values of 20 KB:
@@ -83,6 +94,29 @@ I wrongly feared that recovery could split other pages of a full index than the 
 | 16 GB of 2 KB | 7.0 million | 6.1, 6.2 and 6.5 s | 157 MB |
 
 That is about 0.85 µs a value, on one thread, mostly in building the index. It runs while the server warms up, which takes longer, so I left it there. The 32 GB were written at 431 MB a second.
+
+## Clearing a shelf
+
+A clearing walked the whole index, which took 0.2 s with 25 million values. The times here are for replaying that many into the index alone.
+
+| option | why not, or why |
+| --- | --- |
+| A new number for the shelf at each clearing, with old slots swept later | A slot has ten bits for it. A thousand clearings within one sweep would use them up, and dead slots would make pages split where the last process's had not. Not built. |
+| Each page catches up with the clearings whenever it is used | Built first. With a small shelf cleared after every thousandth value, nearly every put scanned its page, and the replay took 70 s against 20 s, though on shared cores. |
+| **A page catches up only when it seems full, or a cleared shelf's slot is used** | The same replay took 25 s, against 22 to 25 s with no clearing. No caller can tell it from the walk, so the log is the same. |
+
+## A smaller index
+
+A value that recovery displaces is still in the log. If its key is then dropped, there is no slot, so no removal is logged, and a later and larger index would bring the value back. So each displacement must reach the log before the disk is used.
+
+| option | why not, or why |
+| --- | --- |
+| Move the tail past the displaced values | It needs no memory. But the fullest page decides how far, so by my estimate up to half of what fits would go too. Not built. |
+| Recover into an index of the old size, and then shrink it | That memory may be just what the operator took away. Not built. |
+| A second table for the displaced, off the heap | Built first. Nothing has set that memory aside, and only a collection gives it back. |
+| **The same table on the heap** | A server has taken its whole heap by then. |
+
+Halving the index under 28 million values first took 89 s on shared cores, which is past the limit for a 128GB disk. Each displacement ranked its whole page. Recovery now ranks 40 places of the 256, and took 51 s.
 
 ## On real processes
 
