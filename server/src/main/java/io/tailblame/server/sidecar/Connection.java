@@ -267,6 +267,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     } finally {
       ReferenceCountUtil.release(message);
     }
+    if (!account.isTrusted()) {
+      guarded(starter::startStrangers);
+    }
     guarded(isAdmitted() ? pump : tenure::turnAway);
   }
 

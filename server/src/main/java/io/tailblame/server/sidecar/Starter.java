@@ -1,6 +1,7 @@
 package io.tailblame.server.sidecar;
 
 import io.tailblame.server.sidecar.Conversation.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts one connection's requests, when its {@link Outbox} has room and the loop's {@link
@@ -58,6 +59,16 @@ final class Starter implements AdmissionQueue.Member {
     }
   }
 
+  /**
+   * Runs at once the requests of a client that has yet to give the secret, which are few and look
+   * nothing up. So an app is never taken for a stranger while its {@code AUTH} waits in the queue.
+   */
+  void startStrangers() {
+    while (!connection.conversation().authenticated() && !starved && mayStart()) {
+      var unused = startNext();
+    }
+  }
+
   /** Joins the queue, if it has a request that may start. */
   void queueUp() {
     if (starved || queued) {
@@ -94,7 +105,6 @@ final class Starter implements AdmissionQueue.Member {
 
   private void startRequests() {
     AdmissionQueue queue = loop.admissions();
-    Conversation conversation = connection.conversation();
     for (boolean first = true;
         !starved && mayStart() && (first || queue.hasTime());
         first = false) {
@@ -105,34 +115,41 @@ final class Starter implements AdmissionQueue.Member {
               queue,
               Math.min(joinedNanos, arrivals.readyNanos()),
               Math.min(joinedNanos, arrivals.deadlinesFromNanos()));
-      try {
-        starved = !start(conversation) || conversation.unstartedBytes() == 0;
-      } catch (ProtocolException e) {
-        sidecar.clients().dropped.increment();
-        connection.refuse(Refusal.MALFORMED, String.valueOf(e.getMessage()));
-      }
-      stopIfOver();
-      if (conversation.unstartedBytes() == 0) {
-        conversation.clear();
+      Reply reply = startNext();
+      if (reply != null) {
+        queue.started(reply.waiting() && reply.lookups != null);
       }
     }
     connection.pump();
   }
 
-  /** Returns false if the next request has not all arrived. */
-  private boolean start(Conversation conversation) throws ProtocolException {
-    if (!conversation.next()) {
-      return false;
+  /** Returns its reply, or null if the next request has not all arrived, or is malformed. */
+  private @Nullable Reply startNext() {
+    Conversation conversation = connection.conversation();
+    Reply reply = null;
+    try {
+      reply = conversation.next() ? run(conversation) : null;
+      starved = reply == null || conversation.unstartedBytes() == 0;
+    } catch (ProtocolException e) {
+      sidecar.clients().dropped.increment();
+      connection.refuse(Refusal.MALFORMED, String.valueOf(e.getMessage()));
     }
+    stopIfOver();
+    if (conversation.unstartedBytes() == 0) {
+      conversation.clear();
+    }
+    return reply;
+  }
+
+  private Reply run(Conversation conversation) throws ProtocolException {
     connection.noteSecret();
     Reply reply = new Reply(connection);
     try {
       conversation.run(reply);
-      loop.admissions().started(reply.waiting() && reply.lookups != null);
     } finally {
       outbox.add(reply);
     }
     connection.countRequest();
-    return true;
+    return reply;
   }
 }

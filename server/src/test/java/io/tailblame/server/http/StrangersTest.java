@@ -128,6 +128,28 @@ class StrangersTest {
   }
 
   @Test
+  void appsThatConnectTogetherWithLongPipelinesAreNotTakenForStrangers() throws IOException {
+    try (Rig rig = rig(1000, 256 << 20)) {
+      String text = "x".repeat(1000);
+      List<RawClient> apps = new ArrayList<>();
+      while (apps.size() < 300) {
+        apps.add(rig.connect());
+      }
+      await().until(() -> rig.server.clients().connections() == apps.size());
+      try (var unused = rig.holdLoops()) {
+        for (RawClient app : apps) {
+          app.send("AUTH " + SECRET + "\r\n" + ("ECHO " + text + "\r\n").repeat(40));
+        }
+      }
+
+      for (RawClient app : apps) {
+        assertThat(List.of(app.read(), app.read())).containsExactly("+OK", text);
+      }
+      assertThat(rig.server.clients().dropped()).isZero();
+    }
+  }
+
+  @Test
   void anAppTakesThePlaceOfTheOldestStranger() throws IOException {
     try (Rig rig = rig(3, 1 << 20)) {
       RawClient first = app(rig);
