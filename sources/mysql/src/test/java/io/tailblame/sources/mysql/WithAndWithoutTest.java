@@ -127,6 +127,17 @@ class WithAndWithoutTest extends Twins {
     super.theDriverGetsTheIdThatAWriteGaveToLastInsertId();
   }
 
+  /** A dump of rows alone has the change table's rows too, and the user empties only their own. */
+  @Test
+  @ExpectedToFail(
+      value = "the head table still has the rows that the dump inserts",
+      withExceptions = AssertionError.class)
+  void aDumpOfRowsAloneLoadsBackIntoItsDatabase() {
+    for (String table : db.sql("SHOW TABLES LIKE 'tailblame%'").lines().toList()) {
+      assertThat(outcome(db, "INSERT INTO $ SELECT * FROM $", table)).as(table).isEmpty();
+    }
+  }
+
   @Test
   void theSmallestTriggerTakesThatIdFromTheDriverToo() throws Exception {
     assertThat(idFromCounting("q")).containsExactly(List.of("42"));
