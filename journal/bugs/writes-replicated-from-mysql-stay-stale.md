@@ -6,8 +6,8 @@
 
 **Cause.** Unlogged replication was seen only by `gtid_slave_pos`, which MySQL's events do not move.
 
-**Fix.** The feed stops, and names the setting, while a replication thread runs and logs nothing. The applier's `QUERY_ID` would show each transaction's start, but not a commit that comes seconds later.
+**Fix.** While a replication thread runs and logs nothing, each channel's committed place in its primary's log is part of the epoch. The first fix stopped the feed there, which cost a primary with an idle applier all its lasting hits. The applier's `QUERY_ID` needs no new right, but does not show a commit that comes seconds after its last row.
 
-**Cost.** A MariaDB primary with an idle applier has no lasting hits until `log_slave_updates` is on.
+**Cost.** Such a server needs `SLAVE MONITOR`, which the printed SQL now grants, and one more statement a round.
 
-**Test.** `BinlogUnloggedTest.writesThatAreReplicatedAndNotLoggedResetEveryReader`.
+**Test.** `BinlogUnloggedTest.writesThatMariaDbReplicatesFromMysqlAndDoesNotLogResetTheFeed`.

@@ -124,6 +124,10 @@ final class BinlogReader implements Follower.Session {
     private final long lap;
     private final long epoch;
 
+    /** Null unless a reset of the log may be waiting. */
+    private final @Nullable LastEvent lastEvent =
+        BinlogStamp.hasReset(connection) ? new LastEvent(connection) : null;
+
     Reading() throws SQLException, IOException, Refusal, InterruptedException {
       catalog = BinlogCatalog.read(connection, watched);
       long earlier = BinlogSettings.logEnd(connection);
@@ -218,6 +222,9 @@ final class BinlogReader implements Follower.Session {
         throw new Refusal("a dump has begun to load with logging off");
       }
       readUpTo(places.covered());
+      if (lastEvent != null && lastEvent.wasReplaced(requireNonNull(stream.last()))) {
+        throw history.newEpoch(UNDONE);
+      }
       primary.watch.checkRound(server.run, beganNanos, server::hearsKnock);
       requireSamePrimary();
     }

@@ -21,8 +21,8 @@ final class BinlogStamp {
   /**
    * A reset of the log uses its places again. A dump makes its views and functions last, with
    * logging off, and the user may not see their definitions. MariaDB's place in another's log can
-   * be set back, so its starts of replication count too. It keeps no place at all in MySQL's log,
-   * so it must not be replicating unlogged.
+   * be set back, so its starts of replication count too. Its GTIDs do not move in MySQL's log, so
+   * while it replicates unlogged, its own status counts.
    */
   private static final String COUNTS =
       """
@@ -46,14 +46,18 @@ final class BinlogStamp {
 
   private BinlogStamp() {}
 
+  /** Returns whether a reset of the log has begun in this run, and so may still be waiting. */
+  static boolean hasReset(Connection connection) throws SQLException {
+    return !Jdbc.rows(connection, "SHOW GLOBAL STATUS LIKE 'Com_reset'").get(0).get(1).equals("0");
+  }
+
   static String read(Connection connection, Set<String> tables) throws SQLException, Refusal {
     List<List<String>> counts = Jdbc.rows(connection, COUNTS);
-    if (counts.stream().anyMatch(row -> row.get(0).equals("Slaves_running"))) {
-      throw new Refusal(
-          "the server replicates from another, and does not log those writes; turn log_slave_updates on");
-    }
+    boolean replicatesUnlogged =
+        counts.stream().anyMatch(row -> row.get(0).equals("Slaves_running"));
     String made = String.join(" UNION ALL ", Collections.nCopies(tables.size(), MADE));
-    return counts.toString()
+    return counts
+        + (replicatesUnlogged ? Replication.placesApplied(connection) : "")
         + Jdbc.rows(connection, REPLICATED + " UNION ALL " + made, tables.toArray());
   }
 }

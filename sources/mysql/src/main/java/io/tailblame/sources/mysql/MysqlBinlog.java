@@ -40,7 +40,7 @@ public final class MysqlBinlog {
   /** MySQL's client strips the comments that only MariaDB would run. */
   private static final String MARIADB_ONLY =
       """
-      -- This shows the feed whether MariaDB is still committing what it has logged.
+      -- This shows the feed whether MariaDB is still committing what it has logged, and what it replicates.
       SET @tailblame_grant = IF(VERSION() LIKE '%%MariaDB%%', %s, 'DO 0');
       PREPARE tailblame_grant FROM @tailblame_grant;
       EXECUTE tailblame_grant;
@@ -92,7 +92,7 @@ public final class MysqlBinlog {
     return PREAMBLE
         + MysqlText.grants(user, rights)
         + MARIADB_ONLY.formatted(
-            MysqlText.asString("GRANT PROCESS ON *.* TO " + MysqlText.account(user)))
+            MysqlText.asString("GRANT PROCESS, SLAVE MONITOR ON *.* TO " + MysqlText.account(user)))
         + "-- These show the feed when MySQL loads a dump with logging off.\n"
         + DumpLoads.RIGHTS.stream()
             .map(right -> onlyMysql.formatted(right, MysqlText.account(user)))

@@ -66,6 +66,20 @@ final class Replication {
         .map(status -> status.stream().anyMatch(Fact::isRunningThread));
   }
 
+  /** Returns how far each of MariaDB's channels has committed, in its primary's log. */
+  static String placesApplied(Connection connection) throws SQLException, Refusal {
+    List<Fact> status = status(connection);
+    if (status == null) {
+      throw new Refusal(
+          "the server replicates from another, and does not log those writes; turn log_slave_updates on, or grant the user "
+              + MARIADB_RIGHT);
+    }
+    return status.stream()
+        .filter(fact -> fact.name.matches("relay_master_log_file|exec_master_log_pos"))
+        .toList()
+        .toString();
+  }
+
   /** Throws unless a replica shows that it applies all of its primary's writes as they are. */
   static void requireNoFilter(Connection connection) throws SQLException, Refusal {
     new Filters(connection).requireNone();
