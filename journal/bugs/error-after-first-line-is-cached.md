@@ -8,6 +8,6 @@
 
 **Fix.** It reads to the end, and keeps the worst verdict. A further line is judged only by the members that it has, so that `success: state = ok` may hold on a header line alone. Text after JSON fails under declared conditions, and is doubtful otherwise.
 
-**Cost.** A reply of many lines is now parsed whole.
+**Cost.** A reply of many lines is now parsed whole. A line of data that has a member which `success` tests must now pass that test.
 
 **Test.** `ReplyRulesTest.aFailureAfterAReplysFirstLineCounts` and `aFurtherLineIsJudgedOnlyByTheMembersThatItHas`.

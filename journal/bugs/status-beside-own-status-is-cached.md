@@ -6,7 +6,9 @@
 
 **Cause.** A `google.rpc.Status` was renamed `status` for the rules, but only if that name was free and no condition named the field.
 
-**Fix.** The rules are rewritten for the schema instead. `RpcStatuses` finds every field of that type, repeated or up to three messages deep, and the standard tests each.
+**Fix.** The rules are rewritten for the schema instead. `RpcStatuses` finds every field of that type, and the standard tests each that is at the top.
+
+The first version also let the standard test deeper ones, and lists of them beside the items. An independent, model-run test then had 20 of 20 tasks "not found" because their last attempt had code 5, and 200 good keys failed by one bad id. Those statuses now only make a value doubtful.
 
 **Cost.** None measured.
 

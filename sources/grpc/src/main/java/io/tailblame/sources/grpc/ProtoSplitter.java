@@ -16,7 +16,6 @@ import io.tailblame.sources.templates.ReplyRules;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +57,7 @@ final class ProtoSplitter {
     List<FieldDescriptor> way = Stream.concat(items.parents().stream(), Stream.of(field)).toList();
     names = way.stream().map(FieldDescriptor::getName).toList();
     itemRules = RpcStatuses.addTo(rules, itemType());
-    envelopeRules =
-        rules.withStatusesAt(
-            way.stream()
-                .flatMap(
-                    step -> RpcStatuses.atDepth(step.getContainingType(), 1, Set.of()).stream())
-                .toList());
+    envelopeRules = RpcStatuses.addToEnvelope(rules, way);
     newItem = itemRules.forItems(List.of());
     newEnvelope = envelopeRules.forEnvelopes(names.size());
   }

@@ -1,11 +1,17 @@
 package io.tailblame.sources.grpc;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.tailblame.sources.templates.ReplyRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Finds the fields of a schema that hold a {@code google.rpc.Status}, whatever they are called. */
@@ -19,19 +25,37 @@ final class RpcStatuses {
         && field.getMessageType().getFullName().equals("google.rpc.Status");
   }
 
-  /** Returns rules that judge those nearest to a message's top. Deeper ones are its data. */
+  /**
+   * Returns the rules for an item, whose outcome is at its top. If it has none there though a
+   * standard is declared, a deeper status may be its outcome, or may be data such as a job's last
+   * run.
+   */
   static ReplyRules addTo(ReplyRules rules, Descriptor type) {
     Set<String> written = new HashSet<>();
     rules.forEachDeclaredPath((path, atTop) -> written.addAll(path));
-    List<String> paths = List.of();
-    for (int depth = 1; depth <= MAX_DEPTH && paths.isEmpty(); depth++) {
-      paths = atDepth(type, depth, written);
+    List<String> own = atDepth(type, 1, written);
+    List<String> deeper = new ArrayList<>();
+    for (int depth = 2; depth <= MAX_DEPTH && own.isEmpty() && rules.hasStandard(); depth++) {
+      deeper.addAll(atDepth(type, depth, written));
     }
-    return rules.withStatusesAt(paths);
+    return rules.withStatusesAt(own, deeper);
+  }
+
+  /** Returns the rules for the fields around items. A list of statuses is about some keys only. */
+  static ReplyRules addToEnvelope(ReplyRules rules, List<FieldDescriptor> wayToItems) {
+    Map<Boolean, List<String>> byRepeated =
+        wayToItems.stream()
+            .flatMap(step -> step.getContainingType().getFields().stream())
+            .filter(RpcStatuses::isStatus)
+            .collect(
+                partitioningBy(
+                    FieldDescriptor::isRepeated, mapping(FieldDescriptor::getName, toList())));
+    return rules.withStatusesAt(
+        requireNonNull(byRepeated.get(false)), requireNonNull(byRepeated.get(true)));
   }
 
   /** Spells each field as the user has, so that a mark of absence can say which failure it is. */
-  static List<String> atDepth(Descriptor type, int depth, Set<String> written) {
+  private static List<String> atDepth(Descriptor type, int depth, Set<String> written) {
     List<String> paths = new ArrayList<>();
     for (FieldDescriptor field : type.getFields()) {
       String name = written.contains(field.getJsonName()) ? field.getJsonName() : field.getName();

@@ -41,7 +41,8 @@ class RpcStatusesTest {
           orders  | last_failure { code: 7 }                  | ABSENT
           orders  | troubles {} troubles {}                   | GOOD
           orders  | troubles { code: 5 } troubles { code: 4 } | FAILED
-          wrapped | order { last_failure { code: 14 } }       | FAILED
+          wrapped | order { last_failure { code: 14 } }       | DOUBTFUL
+          wrapped | order { last_failure { code: 5 } }        | DOUBTFUL
           """)
   void everyStatusIsJudgedWhateverItIsCalled(String items, String item, Verdict expected)
       throws Exception {

@@ -9,6 +9,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.Members;
 import io.tailblame.sources.templates.ReplyRules;
 import io.tailblame.sources.templates.Verdict;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -42,7 +43,7 @@ final class WholeReplies {
 
   /** Takes a body, and its content coding. */
   Verdict judge(byte[] body, String coding) throws Refusal {
-    boolean isPlain = coding.equals(Codings.IDENTITY);
+    boolean isPlain = coding.equals(Codings.IDENTITY) || body.length == 0;
     return rules.isEmpty() && isPlain && !mayBeObject(body)
         ? Verdict.GOOD
         : read(body, coding, rules::ofWhole);
@@ -83,7 +84,9 @@ final class WholeReplies {
             "the reply is not JSON, plain or in gzip or deflate, so the source's conditions cannot be tested");
       }
       // Text that is no JSON is a value like any other, unless it follows JSON.
-      boolean isOtherText = !isFirstWhole && e instanceof JsonProcessingException;
+      boolean isOtherText =
+          !isFirstWhole
+              && (e instanceof JsonProcessingException || e instanceof CharConversionException);
       rest = isOtherText || rules.marksAreData() ? Verdict.GOOD : Verdict.DOUBTFUL;
     }
     Verdict verdict = judgeFirst.apply(first);

@@ -160,10 +160,18 @@ class AbsentKeysTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"17,18", "v1.2,v1.3", "50000,49999"})
-  void aVersionOrATotalThatChangesFailsNoKey(String before, String after) {
+  @CsvSource({
+    "state,17,18",
+    "status,v1.2,v1.3",
+    "shards,50000,49999",
+    "currency,'',EUR",
+    "served_by,blue,green",
+    "took,40,1",
+    "cached,false,true"
+  })
+  void aHarmlessChangeAroundTheItemsFailsNoKey(String name, String before, String after) {
     for (String content : List.of(before, after)) {
-      replies = ids -> "{'version':'" + content + "'," + rows(ids) + "}";
+      replies = ids -> "{'" + name + "':'" + content + "'," + rows(ids) + "}";
       fetch("a");
 
       assertThat(fetch("a", "b")).containsExactly("1", ABSENT);

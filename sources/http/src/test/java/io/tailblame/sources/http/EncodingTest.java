@@ -81,6 +81,11 @@ class EncodingTest {
   }
 
   @Test
+  void aCompressedValueThatIsNoTextIsGood() {
+    assertThat(fetch(encoding("gzip", "\0\0\0\u0018ftypisom"))).startsWith(GZIP_MAGIC);
+  }
+
+  @Test
   void aReplyThatCannotBeDecodedIsNotTakenForGood() {
     HttpBackend unknown = encoding("br", "{}");
 

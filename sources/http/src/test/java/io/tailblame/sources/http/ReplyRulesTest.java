@@ -365,6 +365,16 @@ class ReplyRulesTest {
   }
 
   @Test
+  void aCursorSaysThatAListGoesOnUnlessItsPageIsTheLast() {
+    batch.items("rows").keyField("sku").manyPerKey();
+    String page = "{'rows':[{'sku':1}],'next_cursor':'c2'%s}";
+
+    assertThat(fetch(batch, page.formatted(""), "1").get(0)).contains("more than one page");
+    assertThat(fetch(batch, page.formatted(",'has_more':false"), "1"))
+        .containsExactly("[{'sku':1}]");
+  }
+
+  @Test
   void anUnusualLineLeavesAKeysListDoubtful() {
     try (OpenSource source = batch.keyField("sku").manyPerKey().openSource()) {
       body = "{'sku':1}\n{'done':true}";

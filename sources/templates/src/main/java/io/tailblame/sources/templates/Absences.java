@@ -95,9 +95,9 @@ final class Absences {
         : usual.odditiesOf(asked, reply.envelope.members);
   }
 
-  /** Returns whether a reply has a member that full replies have shown to be unusual. */
+  /** Returns whether a reply has an odd member that speaks of trouble. */
   boolean hasAlarm(KeyList asked, Reply reply) {
-    return usual.isKnown() && !odditiesOf(asked, reply).isEmpty();
+    return usual.isKnown() && odditiesOf(asked, reply).stream().anyMatch(usual::speaksOfTrouble);
   }
 
   /** Takes the keys that a reply left out or gave as null, and how many keys it did answer. */

@@ -68,6 +68,11 @@ public final class Envelope {
         && !PLAIN_STATUS.matcher(status.text()).matches();
   }
 
+  boolean hasOpenCursor() {
+    return ReplyRules.CURSOR.holdsWithin(members, depth)
+        && !ReplyRules.LAST_PAGE.holdsWithin(members, depth);
+  }
+
   boolean hasMorePages() {
     return ReplyRules.MORE_PAGES.holdsWithin(members, depth);
   }

@@ -137,7 +137,7 @@ public final class ItemMatcher {
       return halveOrFail(
           asked, Rejections.Cause.ERROR, reply.items.isEmpty(), "the reply reports an error");
     }
-    if (layout == Layout.MANY_PER_KEY && reply.hasMore()) {
+    if (layout == Layout.MANY_PER_KEY && (reply.hasMore() || reply.envelope.hasOpenCursor())) {
       return halveOrFail(
           asked,
           Rejections.Cause.REQUEST,

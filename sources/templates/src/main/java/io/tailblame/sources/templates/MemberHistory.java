@@ -9,8 +9,8 @@ import java.util.regex.Pattern;
  * time.
  *
  * <p>A service with one shard down still gives full replies for the other shards' keys. So a change
- * that could be an alarm, such as {@code "shards_down": 1}, is not taken for usual at once. It must
- * come and go as noise does, or outlast an ordinary fault.
+ * that reads like an alarm, such as {@code "shards_down": 1}, is not taken for usual at once. It
+ * must come and go as noise does, or outlast an ordinary fault.
  */
 final class MemberHistory {
   /** The content of a member that is missing, null, false, zero or empty. */
@@ -24,6 +24,14 @@ final class MemberHistory {
   private static final Pattern COUNT = Pattern.compile("\\d{1,3}");
   private static final Pattern WORDS = Pattern.compile("\\D+");
 
+  /** Deploys and caches change other members all the time, and those must fail no key. */
+  private static final Pattern TROUBLE =
+      Pattern.compile(
+          "(?i)down|fail|err|fault|exception|problem|issue|warn|unavail|reach|offline|lost|skip|drop"
+              + "|missing|time_?d?_?out|degrad|partial|complete|truncat|health|status|state|success"
+              + "|shard|partition|replica|nodes|backends|respond|(^|[^a-z])(ok|up)($|[^a-z])");
+
+  private final String name;
   private String usual;
   private boolean varies;
   private String last;
@@ -32,7 +40,8 @@ final class MemberHistory {
   /** A bit for each of the last replies, which is set if the content changed. */
   private long changes;
 
-  MemberHistory(String usual) {
+  MemberHistory(String name, String usual) {
+    this.name = name;
     this.usual = usual;
     this.last = usual;
   }
@@ -52,8 +61,12 @@ final class MemberHistory {
     if (isOver || nowNanos - lastSinceNanos >= ALARM_LASTS_NANOS) {
       usual = content;
     } else {
-      varies |= !mayBeAlarm(content, sharesParts);
+      varies |= !(speaksOfTrouble(name, content) && mayBeAlarm(content, sharesParts));
     }
+  }
+
+  static boolean speaksOfTrouble(String name, String content) {
+    return TROUBLE.matcher(name + " " + content).find();
   }
 
   /** Ids, times and versions are no alarms. Nor are words that may follow from a locale. */

@@ -47,18 +47,37 @@ public final class ReplyRules {
 
   static final Condition MORE_PAGES =
       new Condition(
-          "next or next_page or nextPage or next_page_token or nextPageToken"
-              + " or next_cursor or nextCursor or next_token or nextToken or NextToken"
-              + " or has_more or hasMore or hasNextPage or has_next or hasNext"
-              + " or nextLink or /@odata.nextLink");
+          "next or next_page_token or nextPageToken or has_more or hasMore or hasNextPage"
+              + " or has_next or hasNext or /@odata.nextLink");
+
+  /** Some services send one of these on the last page too, to resume from. */
+  static final Condition CURSOR =
+      new Condition(
+          "next_cursor or nextCursor or next_token or nextToken or NextToken or next_page"
+              + " or nextPage or nextLink");
+
+  static final Condition LAST_PAGE =
+      new Condition(
+          "has_more = false or hasMore = false or hasNextPage = false or has_next = false"
+              + " or hasNext = false");
 
   /** Ends {@code absent} to say that the service leaves out the keys that do not exist. */
   private static final Pattern OMITTED = Pattern.compile("(?i)(^|\\s+or\\s+)omitted$");
 
-  public static final ReplyRules NONE = new ReplyRules(new TreeMap<>(), List.of("status"));
+  /**
+   * The paths of the members that are each a {@code google.rpc.Status}.
+   *
+   * @param own those that are the outcome of the very item or reply that has them
+   * @param all also those that may be its data, and so are only common marks
+   */
+  private record Statuses(List<String> own, List<String> all) {
+    static final Statuses USUAL = new Statuses(List.of("status"), List.of("status"));
+  }
+
+  public static final ReplyRules NONE = new ReplyRules(new TreeMap<>(), Statuses.USUAL);
 
   private final NavigableMap<String, String> written;
-  private final List<String> statuses;
+  private final Statuses statuses;
   private final Standard standard;
   private final @Nullable Condition success;
   private final Condition failedItem;
@@ -73,10 +92,10 @@ public final class ReplyRules {
 
   private final Condition doubtfulEnvelope;
 
-  private ReplyRules(NavigableMap<String, String> written, List<String> statuses) {
+  private ReplyRules(NavigableMap<String, String> written, Statuses statuses) {
     this.written = written;
     this.statuses = statuses;
-    standard = Standard.named(written.get(STANDARD), statuses);
+    standard = Standard.named(written.get(STANDARD), statuses.own());
     success = declared(SUCCESS);
     failedItem = standard.failedItem().or(requireNonNullElse(declared(FAILED), NEVER));
     absent = standard.absent().or(requireNonNullElse(declared(ABSENT), NEVER));
@@ -84,10 +103,11 @@ public final class ReplyRules {
     marksAbsentKeys = declared(ABSENT) != null;
     marksAreData = "never".equalsIgnoreCase(written.get(FAILED));
     List<List<String>> tested = pathsOf(success).toList();
-    doubtfulItem = new Condition(DOUBTFUL_ITEM + Standard.codeIs("1-16", statuses));
+    doubtfulItem = new Condition(DOUBTFUL_ITEM + Standard.codeIs("1-16", statuses.all()));
     doubtfulWhole = doubtfulItem.without(tested);
     doubtfulEnvelope =
-        new Condition(DOUBTFUL_ENVELOPE + Standard.codeIs("1-4, 6-16", statuses)).without(tested);
+        new Condition(DOUBTFUL_ENVELOPE + Standard.codeIs("1-4, 6-16", statuses.all()))
+            .without(tested);
   }
 
   private @Nullable Condition declared(String field) {
@@ -109,10 +129,17 @@ public final class ReplyRules {
     return new ReplyRules(more, statuses);
   }
 
-  /** Returns these rules for a schema in which these members too are {@code google.rpc.Status}. */
-  public ReplyRules withStatusesAt(List<String> paths) {
+  /** Returns these rules for a schema that has more {@link Statuses}. */
+  public ReplyRules withStatusesAt(List<String> own, List<String> others) {
+    List<String> outcomes = Stream.concat(statuses.own.stream(), own.stream()).toList();
     return new ReplyRules(
-        written, Stream.concat(statuses.stream(), paths.stream()).distinct().toList());
+        written,
+        new Statuses(outcomes, Stream.concat(outcomes.stream(), others.stream()).toList()));
+  }
+
+  /** Returns whether the service is declared to follow a standard. */
+  public boolean hasStandard() {
+    return written.containsKey(STANDARD);
   }
 
   /** Returns these rules with those of a fleet file's source. */
@@ -195,7 +222,7 @@ public final class ReplyRules {
   /** Does the same for the members around items that are this deep in the reply. */
   public Supplier<Members> forEnvelopes(int depth) {
     Set<List<String>> named =
-        withParents(pathsOf(success, standard.failedReply(), doubtfulEnvelope, MORE_PAGES));
+        withParents(pathsOf(success, standard.failedReply(), doubtfulEnvelope, MORE_PAGES, CURSOR));
     return newMembers(named, depth + 2);
   }
 

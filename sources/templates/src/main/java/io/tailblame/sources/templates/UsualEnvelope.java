@@ -19,22 +19,22 @@ import org.jspecify.annotations.Nullable;
 final class UsualEnvelope {
   private static final int MAX_MEMBERS = 1024;
 
-  /** A longer text is known by its hash. */
+  /** A longer text is known by its start and its hash. */
   private static final int MAX_CHARS = 64;
 
-  /** A member that is not as usual, by a hash of its path and by what it holds. */
-  record Oddity(int path, String content) {
-    static final Oddity NO_LIST = new Oddity(0, "no list");
+  /** A member that is not as usual, by its path and what it holds. */
+  record Oddity(String path, String content) {
+    static final Oddity NO_LIST = new Oddity("", "no list");
   }
 
-  private final Map<Integer, MemberHistory> histories = new HashMap<>();
+  private final Map<String, MemberHistory> histories = new HashMap<>();
 
   /** What the keys of the first full reply shared, or null before that reply. */
   private @Nullable Object firstShared;
 
   /** Notes a reply that had a value for every key, and the parts that those keys share. */
   synchronized void learn(KeyList asked, Object shared, Members envelope) {
-    Map<Integer, String> now = contentsOf(asked, envelope, /* withFailures= */ false);
+    Map<String, String> now = contentsOf(asked, envelope, /* withFailures= */ false);
     boolean isFirst = firstShared == null;
     Object first = requireNonNullElse(firstShared, shared);
     firstShared = first;
@@ -42,7 +42,7 @@ final class UsualEnvelope {
         (path, content) -> {
           if (histories.size() < MAX_MEMBERS) {
             histories.computeIfAbsent(
-                path, unused -> new MemberHistory(isFirst ? content : MemberHistory.UNSET));
+                path, name -> new MemberHistory(name, isFirst ? content : MemberHistory.UNSET));
           }
         });
     long nowNanos = Clock.SYSTEM.nanos();
@@ -58,7 +58,7 @@ final class UsualEnvelope {
 
   /** Returns the members that differ from what full replies usually have. */
   synchronized Set<Oddity> odditiesOf(KeyList asked, Members envelope) {
-    Map<Integer, String> now = contentsOf(asked, envelope, /* withFailures= */ true);
+    Map<String, String> now = contentsOf(asked, envelope, /* withFailures= */ true);
     histories.keySet().forEach(path -> now.putIfAbsent(path, MemberHistory.UNSET));
     Set<Oddity> odd = new HashSet<>();
     now.forEach((path, content) -> odd.add(new Oddity(path, content)));
@@ -72,27 +72,35 @@ final class UsualEnvelope {
     return history == null || history.isOdd(member.content);
   }
 
+  boolean speaksOfTrouble(Oddity member) {
+    return MemberHistory.speaksOfTrouble(member.path, member.content);
+  }
+
+  private static String shortened(String text) {
+    return text.length() > MAX_CHARS ? text.substring(0, MAX_CHARS) + text.hashCode() : text;
+  }
+
   /**
    * An object stands for nothing but its members, so only those count. A member that says "failed"
    * can count twice, once under a path that no full reply teaches.
    */
-  private static Map<Integer, String> contentsOf(
+  private static Map<String, String> contentsOf(
       KeyList asked, Members envelope, boolean withFailures) {
     Set<List<String>> parents = new HashSet<>();
     envelope.byPath.keySet().forEach(path -> parents.add(path.subList(0, path.size() - 1)));
     MissingKeys missing = new MissingKeys(asked);
-    Map<Integer, String> contents = new HashMap<>();
+    Map<String, String> contents = new HashMap<>();
     for (Map.Entry<List<String>, Member> each : envelope.byPath.entrySet()) {
       List<String> path = each.getKey();
       String text = each.getValue().text();
       if (each.getValue().isSet()
           && !parents.contains(path)
           && !missing.explain(envelope, path, text)) {
-        String content =
-            text == null ? "a list" : text.length() > MAX_CHARS ? "#" + text.hashCode() : text;
-        contents.put(path.hashCode(), content);
+        String name = shortened(String.join(".", path));
+        String content = text == null ? "a list" : shortened(text);
+        contents.put(name, content);
         if (withFailures && envelope.saysFailed(path, text)) {
-          contents.put(~path.hashCode(), content);
+          contents.put(name + " says failed", content);
         }
       }
     }

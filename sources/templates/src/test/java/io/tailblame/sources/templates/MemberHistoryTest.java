@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class MemberHistoryTest {
-  private final MemberHistory member = new MemberHistory(UNSET);
+  private final MemberHistory member = new MemberHistory("warnings", UNSET);
 
   @Test
   void aNewMemberBecomesUsualOnceItHasOutlastedAnOrdinaryFault() {
@@ -34,7 +34,7 @@ class MemberHistoryTest {
 
   @Test
   void aSourceThatStartsDuringAFaultStillSeesTheNextFault() {
-    MemberHistory shardsDown = new MemberHistory("1");
+    MemberHistory shardsDown = new MemberHistory("shards_down", "1");
     shardsDown.note(UNSET, true, 0);
     shardsDown.note("1", true, 1);
 
