@@ -2,12 +2,17 @@ package io.tailblame.faults;
 
 import io.tailblame.disk.Disk;
 import io.tailblame.disk.DiskSettings;
+import io.tailblame.disk.Keeper;
+import io.tailblame.disk.Shelf;
 import io.tailblame.disk.SimulatedDrive;
 import io.tailblame.disk.SimulatedDrive.Fault;
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
 import io.tailblame.internal.disk.RunMark;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Note.Topic;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -59,6 +64,10 @@ final class Box {
   void start(double clockSpeed, UnaryOperator<BackendSettings> settings, Consumer<Server> then) {
     Host own = new Host(cell.time, clockSpeed);
     host = own;
+    open(own, opened -> run(opened, settings, then));
+  }
+
+  private void open(Host own, Consumer<Disk> then) {
     var diskSettings =
         new DiskSettings(
             new byte[] {1},
@@ -68,7 +77,7 @@ final class Box {
             new Random(cell.random.nextLong()));
     var unused =
         Disk.open(drive.attach(own), own, diskSettings)
-            .thenAccept(opened -> own.schedule(0, () -> run(opened, settings, then)));
+            .thenAccept(opened -> own.schedule(0, () -> then.accept(opened)));
   }
 
   /** Starts one that is not told of the drive. */
@@ -111,6 +120,24 @@ final class Box {
     end(false);
     drive.cutPower();
     memory = Server.emptyStore();
+  }
+
+  /** Boots as far as opening the disk, and loses power before any backend is open. */
+  void failToBoot() {
+    Host own = new Host(cell.time, 1);
+    host = own;
+    open(own, opened -> new Engine(memory, opened, own, cell.random.nextLong()));
+    cell.time.pass(5 * Time.SECOND);
+    cutPower();
+  }
+
+  /** Takes the rest of the disk's room for notes, as changes to groups can. */
+  @SuppressWarnings("EnumOrdinal")
+  void fillNotes() {
+    Shelf shelf = disk.shelf("grouped", Keeper.OF_READ_VALUES);
+    for (boolean room = true; room; ) {
+      room = shelf.appendToNote(Topic.GROUPS.ordinal(), ByteBuffer.allocate(16));
+    }
   }
 
   void spoilDrive(boolean on) {

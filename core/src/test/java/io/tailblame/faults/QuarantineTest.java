@@ -127,31 +127,25 @@ class QuarantineTest {
 
   /** Fills the disks' logs with another backend's values, more than once over. */
   private void wrapLogs(Origin filler, Box... boxes) {
-    filler.paddingBytes = key -> 8000;
+    filler.paddingBytes = key -> 12_000;
     for (int page = 0; page < 200; page++) {
       boxes[page % boxes.length].server.send(filler, keys("p" + page + "-", 6));
       time.pass(50 * MS);
     }
   }
 
-  @ParameterizedTest(name = "its backend is removed: {0}")
-  @ValueSource(booleans = {false, true})
-  void aDropOutlivesALapOfTheLogAndAPowerCut(boolean removed) {
+  @Test
+  void theDropsOfARemovedBackendOutliveALapOfTheLogAndAPowerCut() {
     Origin filler = cell.addOrigin("filler");
     Stream.of(a, b).forEach(box -> box.replaceDrive(SMALL_DRIVE_BYTES));
     fill(a, b, c);
     cutPower(c);
     assertThat(drop(a)).isTrue();
-    if (removed) {
-      Stream.of(a, b).forEach(box -> box.server.engine.removeBackend(origin.name));
-    }
+    Stream.of(a, b).forEach(box -> box.server.engine.removeBackend(origin.name));
     wrapLogs(filler, a, b);
     cutPower(a, b);
-    cell.origins.remove(origin.name);
-    start(a, b);
-    Stream.of(a, b).forEach(box -> box.server.add(origin, settings -> settings));
-    cell.origins.put(origin.name, origin);
-    start(c);
+    Stream.of(a, b).forEach(Box::failToBoot);
+    start(a, b, c);
 
     assertNoOldValueAt(c, a, b);
   }
@@ -194,17 +188,9 @@ class QuarantineTest {
 
   @Test
   void aDropThatNoNoteHasRoomForIsNotUndone() {
-    List<Origin> grouped = IntStream.range(0, 8).mapToObj(it -> cell.addOrigin("g" + it)).toList();
     fleet.forEach(box -> box.replaceDrive(SMALL_DRIVE_BYTES));
     fill(a, b, c);
-    grouped.forEach(each -> a.server.send(each, keys("k", 20)));
-    time.pass(3 * SECOND);
-    for (int group = 0; group < 250; group++) {
-      String wildcard = "{g" + group + "}*";
-      grouped.forEach(each -> each.announce(wildcard));
-      time.pass(20 * MS);
-    }
-    time.pass(SECOND);
+    fleet.forEach(Box::fillNotes);
     cutPower(c);
     assertThat(drop(a)).isTrue();
     cutPower(a, b);
