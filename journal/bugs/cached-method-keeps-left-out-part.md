@@ -15,4 +15,4 @@
 **What is left, and why.** Another thread, or an earlier page, can turn the part into a string and hand that over. The cache then sees the same calls as if the string had never met a part. To be right in the first case it must refuse both, and the app may keep the string for any time. So the only safe rule is to store nothing in a process that has ever left a part out. Even a rule of 2 s would turn every cached method off while one optional backend is down, and so move the overload to the database.
 The same goes for an unread part inside an object that stays on the heap, which tailblame does not look into. That part at least still says that it was left out.
 
-**Tests.** In `CacheableSetupTest`: `aValueIsNotStoredIfItsPageLeftAPartOutOnAnotherThread` and `aValueIsNotStoredIfItIsMadeFromAPartThatAnotherPageLeftOut`. `aValueIsNotStoredIfAnotherThreadReadAnotherPagesPartForIt` is expected to fail.
+**Tests.** In `CacheableSetupTest`: `aValueIsNotStoredIfItsPageLeftAPartOutOnAnotherThread` and `aValueIsNotStoredIfItIsMadeFromAPartThatAnotherPageLeftOut`. The case of a worker was [mended later](checkout-gets-cached-thin-value.md).

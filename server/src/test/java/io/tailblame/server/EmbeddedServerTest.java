@@ -171,7 +171,11 @@ class EmbeddedServerTest {
 
     Files.writeString(file(), Files.readString(file()) + "pool: false\n");
 
-    eventually(() -> loadersOfNewKeys(first).equals(Set.of("first")));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .during(Duration.ofSeconds(2))
+        .ignoreException(LookupException.class)
+        .until(() -> loadersOfNewKeys(first).equals(Set.of("first")));
   }
 
   @Test

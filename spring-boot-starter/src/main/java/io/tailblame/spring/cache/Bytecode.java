@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.asm.ClassReader;
 import org.springframework.asm.ClassVisitor;
 import org.springframework.asm.MethodVisitor;
+import org.springframework.asm.Opcodes;
 import org.springframework.asm.SpringAsmInfo;
 import org.springframework.asm.Type;
 import org.springframework.util.ClassUtils;
@@ -15,7 +16,7 @@ import org.springframework.util.ClassUtils;
 final class Bytecode {
   private Bytecode() {}
 
-  /** Returns false if the class has no file, or declares no such method. */
+  /** Returns false if the class has no file, or has no code for such a method. */
   static boolean visit(Class<?> owner, String name, String descriptor, MethodVisitor code) {
     boolean[] found = {false};
     ClassVisitor methods =
@@ -23,7 +24,10 @@ final class Bytecode {
           @Override
           public @Nullable MethodVisitor visitMethod(
               int access, String each, String type, String signature, String[] thrown) {
-            boolean isIt = each.equals(name) && type.equals(descriptor);
+            boolean isIt =
+                each.equals(name)
+                    && type.equals(descriptor)
+                    && (access & (Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE)) == 0;
             found[0] |= isIt;
             return isIt ? code : null;
           }

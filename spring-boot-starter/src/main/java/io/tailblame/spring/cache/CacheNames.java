@@ -39,7 +39,6 @@ final class CacheNames {
   /** Returns the settings under the names that the app's caches have. */
   static Map<String, OneCache> respelt(Map<String, OneCache> settings, Set<String> caches) {
     Map<String, OneCache> respelt = new LinkedHashMap<>();
-    Map<String, String> givenAs = new LinkedHashMap<>();
     settings.forEach(
         (given, one) -> {
           List<String> meant =
@@ -50,13 +49,12 @@ final class CacheNames {
                       .sorted()
                       .toList();
           String name = meant.isEmpty() ? given : meant.get(0);
-          String twin = givenAs.put(name, given);
-          if (meant.size() > 1 || twin != null) {
+          OneCache twin = respelt.put(name, one); // Two sources may each give the same settings.
+          if (meant.size() > 1 || (twin != null && !twin.equals(one))) {
             throw new IllegalStateException(
                 "%s.caches.%s does not name one cache by one spelling. In each of its properties, write the name as in %s"
                     .formatted(PREFIX, given, CacheableProperties.switchOf(name)));
           }
-          respelt.put(name, one);
         });
     return respelt;
   }

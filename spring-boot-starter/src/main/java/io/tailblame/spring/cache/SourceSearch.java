@@ -27,11 +27,12 @@ final class SourceSearch extends MethodVisitor {
       Pattern.compile(
           "java/(lang/(Object|String(Builder)?|Math|System|Boolean|Character|Integer|Long|Double|Enum|Record|\\w*(Exception|Error))"
               + "|(math|time)/\\w+|security/SecureRandom|io/PrintStream"
-              + "|util/(Optional|Objects|Collections|UUID|Random|ArrayList|\\w*Hash(Map|Set)"
+              + "|util/(Optional|Objects|Collections|UUID|Random"
               + "|concurrent/(ThreadLocalRandom|atomic/Atomic(Integer|Long))))"
               + "|org/slf4j/Logger|org/apache/commons/logging/Log|kotlin/jvm/internal/Intrinsics");
 
-  private static final Pattern FACTORIES = Pattern.compile("java/util/(List|Set|Map)");
+  /** These may be made, but one that is kept in a field may be filled from anywhere. */
+  private static final Pattern COLLECTIONS = Pattern.compile("java/util/\\w*(List|Set|Map|Deque)");
 
   private final Class<?> bean;
   private final Set<String> seen = new HashSet<>();
@@ -46,9 +47,6 @@ final class SourceSearch extends MethodVisitor {
   static boolean mayHaveOne(Class<?> bean, Method declared) {
     Method method =
         BridgeMethodResolver.findBridgedMethod(ClassUtils.getMostSpecificMethod(declared, bean));
-    if (Modifier.isAbstract(method.getModifiers()) || Modifier.isNative(method.getModifiers())) {
-      return true;
-    }
     SourceSearch search = new SourceSearch(bean);
     search.follow(method.getDeclaringClass(), method.getName(), Type.getMethodDescriptor(method));
     return search.mayHaveOne;
@@ -65,13 +63,13 @@ final class SourceSearch extends MethodVisitor {
   @Override
   public void visitMethodInsn(
       int opcode, String owner, String name, String type, boolean ofInterface) {
-    if (LOCAL.matcher(owner).matches()
-        || (opcode == Opcodes.INVOKESTATIC && FACTORIES.matcher(owner).matches())) {
+    boolean isBound = opcode == Opcodes.INVOKESTATIC || opcode == Opcodes.INVOKESPECIAL;
+    if (LOCAL.matcher(owner).matches() || (isBound && COLLECTIONS.matcher(owner).matches())) {
+      mayHaveOne |= type.contains("java/util/function/");
       return;
     }
     Class<?> called =
         owner.startsWith("java") ? null : Bytecode.load(owner, bean).findAny().orElse(null);
-    boolean isBound = opcode == Opcodes.INVOKESTATIC || opcode == Opcodes.INVOKESPECIAL;
     if (called != null && name.equals("<init>") && Throwable.class.isAssignableFrom(called)) {
       return;
     }

@@ -3,11 +3,15 @@ package io.tailblame.spring.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.Cacheable;
+import org.springframework.core.env.SystemEnvironmentPropertySource;
 
 class CacheNamesTest {
   static class Codes {
@@ -28,6 +32,24 @@ class CacheNamesTest {
 
       assertThat(store).isNotInstanceOf(CaffeineStore.class);
     }
+  }
+
+  @Test
+  void anEnvironmentVariableOverridesTheFileForACacheThatBothName() {
+    var variables =
+        new SystemEnvironmentPropertySource(
+            "systemEnvironment", Map.of("TAILBLAME_CACHEABLE_CACHES_LOGINCODES_ENABLED", "false"));
+    new ApplicationContextRunner()
+        .withUserConfiguration(Shop.AppWithNoDatabase.class, Codes.class)
+        .withPropertyValues(
+            "spring.cache.type=caffeine",
+            "tailblame.cacheable.enabled=true",
+            "tailblame.cacheable.caches.loginCodes.max-staleness=1h")
+        .withInitializer(app -> app.getEnvironment().getPropertySources().addFirst(variables))
+        .run(
+            app ->
+                assertThat(app.getBean(CacheManager.class).getCache("loginCodes").getNativeCache())
+                    .isNotInstanceOf(CaffeineStore.class));
   }
 
   @ParameterizedTest

@@ -9,6 +9,9 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import jakarta.persistence.EntityManagerFactory;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,11 +30,14 @@ import org.hibernate.event.spi.PostCommitUpdateEventListener;
 import org.hibernate.event.spi.PostUpdateEvent;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGConnection;
+import org.postgresql.jdbc.AutoSave;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
@@ -146,6 +152,22 @@ class SettingsMatrixTest {
     assertThat(run(listening, options, properties, true)).isEqualTo(onCaffeine);
 
     eventually().untilAsserted(() -> assertThat(held.get()).doesNotContainAnyElementsOf(before));
+  }
+
+  /** Some of the driver's releases end any savepoint that is made inside their own. */
+  @Test
+  void theDriversOwnSavepointsAreOffOnlyWhileTailblameHasTheConnection() throws SQLException {
+    try (Connection apps =
+        DriverManager.getConnection(
+            postgres.url() + "?autosave=always", ScratchPostgres.USER, "")) {
+      PGConnection driver = apps.unwrap(PGConnection.class);
+      try (Connection ours = KnownSettings.borrow(apps)) {
+        assertThat(ours.unwrap(PGConnection.class).getAutosave()).isEqualTo(AutoSave.NEVER);
+      }
+
+      assertThat(driver.getAutosave()).isEqualTo(AutoSave.ALWAYS);
+      assertThat(apps.isClosed()).isFalse();
+    }
   }
 
   /** Returns each answer or exception, and then the rows. */

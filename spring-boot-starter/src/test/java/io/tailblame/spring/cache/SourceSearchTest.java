@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.Logger;
@@ -77,5 +78,19 @@ class SourceSearchTest {
     Method method = Lookups.class.getDeclaredMethod(name, String.class);
 
     assertThat(SourceSearch.mayHaveOne(Lookups.class, method)).isEqualTo(mayHaveOne);
+  }
+
+  interface Repository {
+    String findBySku(String sku);
+
+    default String find(String sku) {
+      return findBySku(sku);
+    }
+  }
+
+  @Test
+  void aRepositorysMethodsHaveASourceThoughTheyHaveNoCode() {
+    assertThat(Repository.class.getDeclaredMethods())
+        .allMatch(method -> SourceSearch.mayHaveOne(Repository.class, method));
   }
 }
