@@ -46,7 +46,6 @@ public final class Round {
   final @Nullable TraceParent traceParent;
   private final long beganNanos;
   final long endsNanos;
-  private final long wokeNanos;
 
   /** How many rounds it stands for in the sample of keys, or 0, as it is for nearly all. */
   final int weight;
@@ -84,7 +83,6 @@ public final class Round {
     this.traceParent = trace.traceParent();
     this.beganNanos = beganNanos;
     this.endsNanos = beganNanos + kind.deadlineOr(longestDeadlineNanos);
-    this.wokeNanos = scheduler.wokeNanos();
     this.weight = trace.reads().weightOf(beganNanos);
   }
 
@@ -146,6 +144,7 @@ public final class Round {
         Standing.isOverlooked(standing)
             ? backend.freshness.peek(key, hit)
             : backend.freshness.read(key, hit);
+    long wokeNanos = scheduler.wokeNanos(); // A suspend may have come since the round began.
     long oldestNanos = Math.max(endsNanos - backend.pooled.leaseNanos(beganNanos), wokeNanos);
     if (entry.satisfies(oldestNanos, endsNanos) && hit.deliver(backend.packer, key, tier)) {
       long untilNanos = entry.evidenceNanos() + backend.freshness.leaseNanos(entry);

@@ -4,12 +4,16 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Round;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +41,22 @@ class SuspendTest {
     time.pass(10 * MS);
 
     assertThat(reads.get(0).content).isEqualTo("v1");
+  }
+
+  @ParameterizedTest(name = "with a feed: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRoundThatWasOpenAtTheSuspendHitsNoEntryFromBefore(boolean withFeed) {
+    Server server = cell.start("a", settings -> withFeed ? settings : settings.withFeed(null));
+    time.pass(SECOND);
+    server.read(origin, KEY);
+    Round round = server.engine.openPage().round();
+    BooleanSupplier hits =
+        () -> round.lookup(server.backend(origin), Key.of(KEY), new HeapSink()) == null;
+    assertThat(hits.getAsBoolean()).isTrue();
+
+    suspendAcrossAWrite(server);
+
+    server.host.resumeWith(() -> assertThat(hits.getAsBoolean()).isFalse(), cell.random);
   }
 
   @Test
