@@ -8,7 +8,7 @@
 
 **Fix.** The rules are rewritten for the schema instead. `RpcStatuses` finds every field of that type, and the standard tests each that is at the top.
 
-The first version also let the standard test deeper ones, and lists of them beside the items. An independent, model-run test then had 20 of 20 tasks "not found" because their last attempt had code 5, and 200 good keys failed by one bad id. Those statuses now only make a value doubtful.
+The first version also let the standard test deeper ones, and lists of them beside the items. An independent, model-run test then had 20 of 20 tasks "not found" because their last attempt had code 5, and 200 good keys failed by one bad id. Those statuses now only make a value doubtful. The same test found that a map of statuses beside the items was not read at all, so an outage gave "not found". It now counts as a list does.
 
 **Cost.** None measured.
 

@@ -75,8 +75,9 @@ final class ProtoMembers {
     long varint = FieldPath.lastOf(sent.getVarintList(), 0L);
     if (field.isRepeated()) {
       into.put(path, null, message.hasField(field.getNumber()));
-      if (RpcStatuses.isStatus(field)) {
-        into.putScalar(Members.inside(path, "code"), Long.toString(worstCode(sent)));
+      List<ByteString> statuses = RpcStatuses.inList(field, sent);
+      if (!statuses.isEmpty()) {
+        into.putScalar(Members.inside(path, "code"), Long.toString(worstCode(statuses)));
       }
       Consumer<String> listed = into.listAt(path);
       int sizeBytes = sent.getSerializedSize(field.getNumber());
@@ -134,9 +135,9 @@ final class ProtoMembers {
   }
 
   /** Returns the code of a list's first error, unless that error only says "not found". */
-  private static long worstCode(UnknownFieldSet.Field statuses) throws IOException, Refusal {
+  private static long worstCode(List<ByteString> statuses) throws IOException, Refusal {
     long worst = OK;
-    for (ByteString status : statuses.getLengthDelimitedList()) {
+    for (ByteString status : statuses) {
       var codes = FieldPath.fieldsOf(status, number -> number == 1).getField(1).getVarintList();
       long code = FieldPath.lastOf(codes, 0L);
       if (code != OK && code != NOT_FOUND) {

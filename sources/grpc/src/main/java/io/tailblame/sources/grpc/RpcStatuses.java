@@ -5,9 +5,13 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.UnknownFieldSet;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.templates.ReplyRules;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +24,7 @@ final class RpcStatuses {
 
   private RpcStatuses() {}
 
-  static boolean isStatus(FieldDescriptor field) {
+  private static boolean isStatus(FieldDescriptor field) {
     return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
         && field.getMessageType().getFullName().equals("google.rpc.Status");
   }
@@ -52,6 +56,26 @@ final class RpcStatuses {
                     FieldDescriptor::isRepeated, mapping(FieldDescriptor::getName, toList())));
     return rules.withStatusesAt(
         requireNonNull(byRepeated.get(false)), requireNonNull(byRepeated.get(true)));
+  }
+
+  /** Returns the statuses in a list or a map, each of whose elements is one or holds one. */
+  static List<ByteString> inList(FieldDescriptor list, UnknownFieldSet.Field sent)
+      throws IOException, Refusal {
+    if (isStatus(list)) {
+      return sent.getLengthDelimitedList();
+    }
+    List<ByteString> statuses = new ArrayList<>();
+    if (list.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+      for (FieldDescriptor inner : list.getMessageType().getFields()) {
+        if (isStatus(inner) && !inner.isRepeated()) {
+          for (ByteString element : sent.getLengthDelimitedList()) {
+            var fields = FieldPath.fieldsOf(element, number -> number == inner.getNumber());
+            statuses.add(FieldPath.message(fields, inner));
+          }
+        }
+      }
+    }
+    return statuses;
   }
 
   /** Spells each field as the user has, so that a mark of absence can say which failure it is. */

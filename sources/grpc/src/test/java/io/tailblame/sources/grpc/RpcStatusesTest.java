@@ -9,9 +9,11 @@ import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.TextFormat;
 import com.google.rpc.StatusProto;
 import io.tailblame.sources.templates.Layout;
+import io.tailblame.sources.templates.Members;
 import io.tailblame.sources.templates.ReplyRules;
 import io.tailblame.sources.templates.Verdict;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,7 +29,8 @@ class RpcStatusesTest {
       message_type { name: "Wrapped" field { name: "order" number: 1 type_name: "Order" } }
       message_type { name: "Page"
         field { name: "orders" number: 1 type_name: "Order" label: LABEL_REPEATED }
-        field { name: "wrapped" number: 2 type_name: "Wrapped" label: LABEL_REPEATED } }
+        field { name: "wrapped" number: 2 type_name: "Wrapped" label: LABEL_REPEATED }
+        field { name: "refused" number: 3 type_name: "Order" label: LABEL_REPEATED } }
       """;
 
   @ParameterizedTest
@@ -46,11 +49,7 @@ class RpcStatusesTest {
           """)
   void everyStatusIsJudgedWhateverItIsCalled(String items, String item, Verdict expected)
       throws Exception {
-    Descriptor page =
-        FileDescriptor.buildFrom(
-                TextFormat.parse(SCHEMA, FileDescriptorProto.class),
-                new FileDescriptor[] {StatusProto.getDescriptor()})
-            .findMessageTypeByName("Page");
+    Descriptor page = pageType();
     DynamicMessage.Builder reply = DynamicMessage.newBuilder(page);
     TextFormat.merge(items + " { " + item + " }", reply);
     ReplyRules rules =
@@ -62,5 +61,27 @@ class RpcStatusesTest {
 
     assertThat(splitter.split(reply.build().toByteArray()).items.get(0).verdict())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void aListBesideTheItemsShowsTheWorstStatusThatItsElementsHold() throws Exception {
+    DynamicMessage.Builder reply = DynamicMessage.newBuilder(pageType());
+    TextFormat.merge(
+        "refused { last_failure { code: 5 } } refused { last_failure { code: 14 } }", reply);
+    Members around = ReplyRules.NONE.forEnvelopes(1).get();
+
+    ProtoMembers.read(
+        reply.build().toByteString(), reply.getDescriptorForType(), List.of(), 1, around);
+
+    assertThat(around.at(List.of("refused", "code")))
+        .extracting(Members.Member::text)
+        .isEqualTo("14");
+  }
+
+  private static Descriptor pageType() throws Exception {
+    return FileDescriptor.buildFrom(
+            TextFormat.parse(SCHEMA, FileDescriptorProto.class),
+            new FileDescriptor[] {StatusProto.getDescriptor()})
+        .findMessageTypeByName("Page");
   }
 }
