@@ -71,13 +71,13 @@ final class ServiceLog {
   ServiceLog(@Nullable ChangeFeed direct, boolean readsPrimary, Clock clock) {
     this.direct = direct;
     this.readsPrimary = readsPrimary;
-    lags = !readsPrimary;
     this.clock = clock;
     settling = new SettlingKeys(clock);
   }
 
   /** Returns the feed, with every answer made a reset while the service has rival logs. */
   ChangeFeed follow(ChangeFeed feed) {
+    lags = !readsPrimary;
     vouchedNanos.set(clock.nanos());
     headNanos.set(clock.nanos());
     ChangeFeed watched = settling.watch(feed);
@@ -193,7 +193,8 @@ final class ServiceLog {
     if (!answer.covers(floor.in(answer.epoch()))) {
       positions.noteLag(answer.epoch(), nowNanos);
     }
-    boolean mayLag = !readsPrimary || positions.hasLagged(answer.epoch(), nowNanos);
+    boolean mayLag =
+        (!readsPrimary && isFollowed()) || positions.hasLagged(answer.epoch(), nowNanos);
     lags = mayLag;
     floor.check(answer, feed);
     positions.note(answer);
@@ -209,8 +210,12 @@ final class ServiceLog {
     if (!lags) {
       return fetchedNanos;
     }
-    boolean followed = headNanos.get() != NOT_YET;
-    return followed ? heads.knownAt(fetchedNanos) : fetchedNanos - UNKNOWN_HEAD_NANOS;
+    return isFollowed() ? heads.knownAt(fetchedNanos) : fetchedNanos - UNKNOWN_HEAD_NANOS;
+  }
+
+  /** An operator may turn a broken feed off, and the service is then read as any with no feed. */
+  private boolean isFollowed() {
+    return headNanos.get() != NOT_YET;
   }
 
   /**

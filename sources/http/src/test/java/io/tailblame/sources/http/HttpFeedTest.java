@@ -182,6 +182,14 @@ class HttpFeedTest {
   }
 
   @Test
+  void aFeedThatIsTurnedOffAgesNoValue() {
+    try (OpenSource unfollowed = backend.readsPrimary(false).openSource()) {
+      assertThat(Outcomes.of("7").from(unfollowed)).containsExactly("old");
+      assertThat(unfollowed.asOfNanos(5)).isEqualTo(5);
+    }
+  }
+
+  @Test
   void whatSuchACopyGaveIsNoHitForLongUnlessTheFeedVouchesForIt() {
     long secondAgoNanos = Clock.SYSTEM.nanos() - 1_000_000_000;
     Replica behind = new Replica(changes.headersFor("7"), "old");
