@@ -350,6 +350,18 @@ function kinds() {
     await shows(page, '#kinds [data-key="crawler"]:not(.ALARM)', /100.0%.*failing/);
     await shows(page, "#notices li", /of product pages go without an optional part/);
   });
+
+  check("another kind's breach is in the headline, and in its row", PHONE, async (page) => {
+    await shows(page, "#verdict.ALARM", /but checkout is OVER its goal, mostly because of stock/);
+    assert(await page.locator('#kinds [data-key="checkout"] td').last().isVisible());
+  });
+}
+
+function kindsReport() {
+  check("each kind is judged over the whole run", DESKTOP, async (page) => {
+    await shows(page, "#verdict.ALARM", /^product: 0% of windows .*; checkout: 73% over its goal/);
+    await shows(page, '#kinds .ALARM[data-key="checkout"]', /420 ms.*in 73% of windows/);
+  });
 }
 
 function unusual() {
@@ -435,6 +447,10 @@ function keys() {
       await shows(page, "#by-reads tr", "a:1");
       assert(!(await page.textContent("#keys")).includes("planted"));
 
+      for (const cell of await page.locator("#slow tr").first().locator("th, td").all()) {
+        assert((await cell.boundingBox()).width > 30);
+      }
+
       await page.route("**/hot", (route) => route.abort());
       await page.getByRole("button", { name: "Ask again" }).click();
       await shows(page, "#hot-note", "gave no answer");
@@ -446,4 +462,4 @@ function keys() {
   }
 }
 
-({ live, report, blind, paused, kinds, unusual, starting, standby, keys })[suite]();
+({ live, report, blind, paused, kinds, kindsReport, unusual, starting, standby, keys })[suite]();

@@ -69,7 +69,7 @@ final class FleetServer {
     // Pages and peers wait, or they would fetch what is about to be a hit.
     waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
-    node.own(new DiskWatch(engine, node.scheduler()));
+    node.own(new DiskWatch(node.id(), engine, node.scheduler()));
     member = node.own(FleetMember.join(engine, node.network(), membership, memory.policyFile()));
     if (relays != null) {
       relays.join(member.cell());

@@ -2,10 +2,12 @@ package io.tailblame.cluster.link;
 
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -35,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class Tls {
   /** While a handshake waits its turn, Netty would keep all that the other end cares to send. */
   private static final int MAX_UNREAD_BYTES = 128 << 10;
+
+  /**
+   * Netty would wait 3 s to say goodbye to an end that is not reading, and hold all that is unsent.
+   */
+  private static final long GOODBYE_MILLIS = 1;
 
   /** What a port is for, which decides the version of HTTP that a client with both is given. */
   enum Use {
@@ -188,6 +195,17 @@ public final class Tls {
             handshake.limit(handshakeFuture());
           }
 
+          /** Netty's own limit would log a warning, which any stranger could then bring about. */
+          @Override
+          @SuppressWarnings("FutureReturnValueIgnored")
+          public void close(ChannelHandlerContext context, ChannelPromise promise)
+              throws Exception {
+            super.close(context, promise);
+            if (context.channel().isOpen()) {
+              context.executor().schedule(() -> context.close(), GOODBYE_MILLIS, MILLISECONDS);
+            }
+          }
+
           @Override
           public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
             super.channelRead(context, bytes);
@@ -197,18 +215,13 @@ public final class Tls {
           }
         };
     handler.setHandshakeTimeoutMillis(0);
-    return closingAtOnce(handler);
+    handler.setCloseNotifyFlushTimeoutMillis(0);
+    return handler;
   }
 
   SslHandler newClientHandler(ByteBufAllocator allocator) {
-    return closingAtOnce(contexts.get().dialling().newHandler(allocator));
-  }
-
-  /**
-   * Netty would wait 3 s to say goodbye to an end that is not reading, and hold all that is unsent.
-   */
-  private static SslHandler closingAtOnce(SslHandler handler) {
-    handler.setCloseNotifyFlushTimeoutMillis(1);
+    SslHandler handler = contexts.get().dialling().newHandler(allocator);
+    handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MILLIS);
     return handler;
   }
 }

@@ -4,6 +4,7 @@ import io.tailblame.allocator.Allocators;
 import io.tailblame.lab.scenario.Limits;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.score.KindSummary;
 import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
 import io.tailblame.server.config.ConfigException;
@@ -174,9 +175,18 @@ public final class RunFlags {
               summary.failedPages(),
               summary.p99Ms(),
               summary.longestBreachSeconds(),
-              summary.missRatio()));
+              summary.missRatio(),
+              summary.kinds().stream()
+                  .filter(kind -> scenario.namesKinds())
+                  .map(RunFlags::scoresOf)
+                  .toList()));
       Files.writeString(html, report.html());
     }
     return summary.exitCode();
+  }
+
+  private static Dashboard.KindScores scoresOf(KindSummary kind) {
+    return new Dashboard.KindScores(
+        kind.name(), kind.windowsOverGoal(), kind.p99Ms(), kind.failedPages(), kind.thinPages());
   }
 }

@@ -142,9 +142,15 @@ final class SimControl {
       Controller controller = seat.controller;
       boolean decided = controller != null && controller.tick(machine.nanos());
       if (controller != null && decided && dashboard != null && seat.name.equals(NAME)) {
-        dashboard.add(machine.nanos() / 1e9, FleetStatus.of(NAME, settings, controller.status()));
+        dashboard.add(machine.nanos() / 1e9, FleetStatus.of(NAME, shown(), controller.status()));
       }
     }
+  }
+
+  /** Servers have a kind of page even in a scenario that names none, so the report lists it too. */
+  private ControllerSettings shown() {
+    return new ControllerSettings(
+        settings.policy(), settings.allocator().withPages(world.kinds), false);
   }
 
   /** Runs on the server's machine, as do the methods below. */

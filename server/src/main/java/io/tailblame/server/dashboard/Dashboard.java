@@ -43,7 +43,12 @@ public final class Dashboard {
       double failedPages,
       double p99Ms,
       double longestBreachSeconds,
-      double missRatio) {}
+      double missRatio,
+      List<KindScores> kinds) {}
+
+  /** The same for one kind of page, in a run that has several. */
+  public record KindScores(
+      String name, double windowsOverGoal, double p99Ms, double failedPages, double thinPages) {}
 
   /** A window's p99 as the clients measured it, or null if it had no pages. */
   private record Measured(double seconds, @Nullable Double p99Ms) {}
@@ -199,9 +204,10 @@ public final class Dashboard {
         .collect(joining());
   }
 
+  /** Leaves out the indentation, which no browser needs and every saved report would carry. */
   private static String resource(String name) {
     try (InputStream in = requireNonNull(Dashboard.class.getResourceAsStream(name), name)) {
-      return new String(in.readAllBytes(), UTF_8);
+      return new String(in.readAllBytes(), UTF_8).replaceAll("(?m)^ +", "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -105,6 +105,7 @@ final class Http2Conversation implements Conversation {
 
   @Override
   public boolean receive(Object settingsOrPing) {
+    connection.countRequest();
     return false;
   }
 

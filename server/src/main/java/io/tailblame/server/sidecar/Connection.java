@@ -185,7 +185,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  void countRequest() {
+  /** Counts a request, or a frame of the socket's own, against what a stranger may send. */
+  public void countRequest() {
     tenure.countRequest();
   }
 

@@ -190,10 +190,11 @@ public record BackendStatus(
     if (down()) {
       return "no, failing";
     }
-    if (cutAtTwiceTheSpace == null || lookupsPerSecond == 0) {
+    // While a feed is silent, entries are fetched again however much space they have.
+    if (cutAtTwiceTheSpace == null || lookupsPerSecond == 0 || Text.isSilent(feedAgeSeconds)) {
       return "unknown";
     }
     long percent = (long) (100 * cutAtTwiceTheSpace) / CUT_STEP * CUT_STEP;
-    return percent == 0 ? "no" : "yes, -" + percent + "% fetches";
+    return percent == 0 || fetchesPerSecond == 0 ? "no" : "yes, -" + percent + "% fetches";
   }
 }

@@ -17,12 +17,14 @@ public final class DiskWatch implements AutoCloseable {
 
   private static final int LEAST_FAILED_READS = 10;
 
+  private final String server;
   private final Engine engine;
   private final Scheduler scheduler;
   private @Nullable DiskUsage before;
   private volatile boolean closed;
 
-  public DiskWatch(Engine engine, Scheduler scheduler) {
+  public DiskWatch(String server, Engine engine, Scheduler scheduler) {
+    this.server = server;
     this.engine = engine;
     this.scheduler = scheduler;
     check();
@@ -35,7 +37,8 @@ public final class DiskWatch implements AutoCloseable {
     }
     String trouble = trouble(before == null ? now : before, now);
     before = now;
-    engine.backends().forEach(backend -> backend.note(Condition.DISK_FAILING, trouble));
+    String reason = trouble == null ? null : "on " + server + ", " + trouble;
+    engine.backends().forEach(backend -> backend.note(Condition.DISK_FAILING, reason));
     scheduler.schedule(PERIOD_NANOS, this::check);
   }
 

@@ -175,7 +175,7 @@ public record FleetStatus(
     String p99 = "p99 " + Text.duration(requireNonNullElse(p99Seconds, 0.0));
     String goal = " the goal of " + Text.duration(goalSeconds);
     return switch (verdict()) {
-      case WITHIN_GOAL -> p99 + ", within" + goal + butUnheard();
+      case WITHIN_GOAL -> p99 + ", within" + goal + butOtherKind() + butUnheard();
       case OVER_GOAL -> p99 + ", OVER" + goal;
       case FAILING ->
           Text.percent(failedPagesPerSecond / pagesPerSecond)
@@ -184,6 +184,14 @@ public record FleetStatus(
       case NO_PAGES -> "no pages, so no p99";
       case NO_SERVERS -> "NO SERVER IS HEARD, so the p99 is unknown";
     };
+  }
+
+  private String butOtherKind() {
+    return kinds.stream()
+        .filter(kind -> !kind.minor() && kind.verdict().isAlarm())
+        .findFirst()
+        .map(kind -> ", but " + kind.name() + " is " + kind.standing() + kind.mostlyBecauseOf())
+        .orElse("");
   }
 
   private String butUnheard() {

@@ -10,7 +10,7 @@ const SILENCES = {
 };
 const NAMES_SHOWN = 8;
 
-const inquiry = { backend: "", number: 0, timer: 0 };
+const inquiry = { backend: "", number: 0, timer: 0, failed: false };
 
 export function showKeysOf(backend) {
   if (backend === inquiry.backend) return;
@@ -28,7 +28,12 @@ function forgetKeys() {
   for (const note of document.querySelectorAll("#keys p")) note.textContent = "Asking the servers…";
 }
 
+export function askAgainIfFailed() {
+  if (inquiry.failed && inquiry.backend !== "") askAboutKeys();
+}
+
 export function askAboutKeys() {
+  inquiry.failed = false;
   inquiry.number++;
   forgetKeys();
   inquire("slow", drawSlowPages);
@@ -50,6 +55,7 @@ async function inquire(path, draw) {
     const finding = await response.json();
     if (number === inquiry.number) note = `${draw(finding)} ${describeTurnout(finding.servers)}`;
   } catch (failure) {
+    inquiry.failed = true;
     note = `The controller gave no answer: ${failure.message}`;
   }
   if (number === inquiry.number) byId(`${path}-note`).textContent = note.trim();

@@ -13,12 +13,16 @@ const view = {
 };
 
 function summariseRun(scores) {
-  const share = (part) => `${+(100 * part).toPrecision(3)}%`;
+  const [first, ...others] = scores.kinds;
+  const breaches = others
+    .filter((kind) => kind.windows_over_goal > 0)
+    .map((kind) => `; ${kind.name}: ${share(kind.windows_over_goal)} over its goal`);
   setText(
     byId("verdict"),
-    `${share(scores.windows_over_goal)} of windows were over the goal of ${millis(scores.goal_ms)}`,
+    `${others.length ? `${first.name}: ` : ""}${share(scores.windows_over_goal)} of windows were over the goal of ${millis(scores.goal_ms)}${breaches.join("")}`,
   );
-  byId("verdict").className = scores.windows_over_goal > 0 ? "ALARM" : "";
+  const breached = scores.windows_over_goal > 0 || document.querySelector("#kinds .ALARM");
+  byId("verdict").className = breached ? "ALARM" : "";
   return [
     `${share(scores.slow_pages)} of pages slow, ${share(scores.failed_pages)} failed`,
     `p99 ${millis(scores.p99_ms)}`,
@@ -32,7 +36,10 @@ function summariseFleet(status) {
   if (view.verdict !== status.verdict) byId("verdict").textContent = status.headline;
   view.verdict = status.verdict;
   setText(byId("verdict"), status.headline);
-  byId("verdict").classList.toggle("ALARM", !["WITHIN_GOAL", "NO_PAGES"].includes(status.verdict));
+  const calm =
+    ["WITHIN_GOAL", "NO_PAGES"].includes(status.verdict) &&
+    !document.querySelector("#kinds .ALARM");
+  byId("verdict").classList.toggle("ALARM", !calm);
   const doubtful = status.notices.some(({ topic }) => topic === "unheard" || topic === "old");
   byId("verdict").classList.toggle("WARNING", doubtful && status.verdict === "WITHIN_GOAL");
   const notices = new Map(status.notices.map((notice) => [notice.topic, notice]));
@@ -75,11 +82,11 @@ function draw() {
     setText(byId("verdict"), "No controller has finished a round.");
     return;
   }
+  drawKinds(data);
   const facts = data.scores ? summariseRun(data.scores) : summariseFleet(data.status);
   setText(byId("facts"), facts.join(" · "));
   setText(byId("backends-when"), data.live ? "in the last 5 s" : whenLastHeard());
   drawZones(data);
-  drawKinds(data);
   drawOtherBlame(data);
   view.colours = coloursOf(data.frames);
   view.charts = drawCharts(data, view.colours);
@@ -190,6 +197,7 @@ async function update() {
     timeline: joined(data.timeline, latest.timeline),
     moves: joined(data.moves, latest.moves),
   });
+  if (!byId("stale").hidden) askAgainIfFailed();
   view.freshAt = performance.now();
   warnIfStale();
   draw();

@@ -1,5 +1,7 @@
 const ifAny = (amount, text) => (amount > 0 ? text : NO_DATA);
 
+export const share = (part) => `${+(100 * part).toPrecision(3)}%`;
+
 const perSecond = (rate) => (rate < 10 ? rate.toFixed(1) : count(rate));
 
 function fillCells(cells, texts) {
@@ -100,20 +102,43 @@ export function drawKinds(data) {
   const kinds = new Map((data.status?.kinds ?? []).map((kind) => [kind.name, kind]));
   byId("kinds-of-page").hidden = kinds.size === 0;
   setChildren(byId("kinds"), "kind", kinds, (row, kind, name) => {
-    const pages = kind.pages_per_second;
-    const failing = kind.verdict === "FAILING";
-    row.classList.toggle("ALARM", !kind.minor && (failing || kind.verdict === "OVER_GOAL"));
+    const scores = data.scores?.kinds.find((each) => each.name === name);
+    const { breached, p99, failed, thin, standing } = scores ? overTheRun(scores) : lately(kind);
+    row.classList.toggle("ALARM", !kind.minor && breached);
     fillCells(row.children, [
       name,
-      failing ? NO_DATA : ifAny(pages, millis(kind.p99_seconds * 1000)),
+      p99,
       millis(kind.goal_seconds * 1000),
-      ifAny(pages, percent(kind.failed_pages_per_second / pages)),
-      ifAny(pages, percent(kind.thin_ratio)),
-      perSecond(pages),
+      failed,
+      thin,
+      perSecond(kind.pages_per_second),
       String(kind.priority),
-      kind.standing,
+      standing,
     ]);
   });
+}
+
+function lately(kind) {
+  const pages = kind.pages_per_second;
+  const failing = kind.verdict === "FAILING";
+  return {
+    breached: failing || kind.verdict === "OVER_GOAL",
+    p99: failing ? NO_DATA : ifAny(pages, millis(kind.p99_seconds * 1000)),
+    failed: ifAny(pages, percent(kind.failed_pages_per_second / pages)),
+    thin: ifAny(pages, percent(kind.thin_ratio)),
+    standing: kind.standing,
+  };
+}
+
+function overTheRun(scores) {
+  const over = scores.windows_over_goal;
+  return {
+    breached: over > 0,
+    p99: millis(scores.p99_ms),
+    failed: percent(scores.failed_pages),
+    thin: percent(scores.thin_pages),
+    standing: over > 0 ? `over its goal in ${share(over)} of windows` : "within its goal",
+  };
 }
 
 /** Each cell's bar is that cause's part of its backend's fetches. */

@@ -152,7 +152,7 @@ class DashboardTest {
     for (int window = 0; window < 20; window++) {
       dashboard.addMeasured(2 * window, window == 3 ? 9000 : window < 7 ? 200 : 20);
     }
-    dashboard.finish(new Dashboard.Scores(150, 8, 0.7, 0.05, 0, 210, 35, 0.02));
+    dashboard.finish(new Dashboard.Scores(150, 8, 0.7, 0.05, 0, 210, 35, 0.02, List.of()));
 
     checkSaved("report");
   }
@@ -173,7 +173,7 @@ class DashboardTest {
     for (int second = 0; second < 100; second += 5) {
       dashboard.addMeasured(second, List.of(10, 40, 45, 70, 75).contains(second) ? 400 : 20);
     }
-    dashboard.finish(new Dashboard.Scores(150, 5, 0.26, 0.05, 0, 210, 10, 0.02));
+    dashboard.finish(new Dashboard.Scores(150, 5, 0.26, 0.05, 0, 210, 10, 0.02, List.of()));
 
     checkSaved("blind");
   }
@@ -193,7 +193,7 @@ class DashboardTest {
     for (int second = 0; second < 60; second += 5) {
       dashboard.addMeasured(second, second >= 10 && second < 30 ? 400 : 20);
     }
-    dashboard.finish(new Dashboard.Scores(150, 5, 0.36, 0.05, 0, 210, 20, 0.02));
+    dashboard.finish(new Dashboard.Scores(150, 5, 0.36, 0.05, 0, 210, 20, 0.02, List.of()));
     checkSaved("paused");
   }
 
@@ -213,6 +213,16 @@ class DashboardTest {
     record(10);
 
     checkSaved("kinds");
+
+    fleet.backend("stock").millis = 5;
+    dashboard = Dashboard.report("calm at its end");
+    dashboard.add(1, fleet.run(30));
+    var kinds =
+        List.of(
+            new Dashboard.KindScores("product", 0, 60, 0, 0),
+            new Dashboard.KindScores("checkout", 0.73, 420, 0, 0));
+    dashboard.finish(new Dashboard.Scores(150, 0, 0, 0, 0, 60, 0, 0.02, kinds));
+    checkSaved("kindsReport");
   }
 
   @Test

@@ -101,6 +101,15 @@ class StrangersTest {
   }
 
   @Test
+  void aFloodOfPingsIsClosed() throws IOException {
+    try (Rig rig = rig(10, 1 << 20)) {
+      RawClient stranger = rig.connect();
+      stranger.send(unfinishedStreams(0) + "\0\0\10\6\0\0\0\0\0any text".repeat(500));
+      assertThat(rest(stranger)).contains("none came in 16 requests");
+    }
+  }
+
+  @Test
   void aStrangerIsNotInvitedToSendABody() throws IOException {
     try (Rig rig = rig(10, 1 << 20)) {
       RawClient stranger = rig.connect();

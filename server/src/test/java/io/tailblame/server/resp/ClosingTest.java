@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
+import io.tailblame.server.CapturedLog;
 import io.tailblame.server.Programs;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.sidecar.Limits;
@@ -135,6 +136,22 @@ class ClosingTest {
       // A loop runs its timers in order, however busy the machine is.
       assertThat(rig.afterTimersOf(Duration.ofMillis(200), rig.server.clients()::heldBytes))
           .isZero();
+    }
+  }
+
+  @Test
+  void closingATlsClientThatIsNotReadingLogsNoWarning() throws Exception {
+    try (CapturedLog log = new CapturedLog()) {
+      try (Rig rig = new Rig(tls(), Rig.LIMITS);
+          RawClient paused = connectOverTls(rig)) {
+        rig.slow.put("large", LARGE);
+        paused.send("GET slow:large\r\n");
+        await().until(() -> rig.server.clients().heldBytes() > LARGE.length());
+        rig.sidecar.drain();
+        rig.time.pause(Sidecar.DRAIN);
+        rig.server.close();
+      }
+      assertThat(log.text()).doesNotContain("SslHandler");
     }
   }
 

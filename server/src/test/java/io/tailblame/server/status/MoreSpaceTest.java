@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,15 @@ class MoreSpaceTest {
         .filteredOn(backend -> backend.fetchesPerSecond() == 0)
         .isNotEmpty()
         .allSatisfy(backend -> assertThat(backend.moreSpace()).isEqualTo("no"));
+  }
+
+  @Test
+  void aBackendWhoseFeedIsSilentIsNotSaidToNeedSpace() {
+    var fleet = new VirtualFleet(1 << 20, "reviews");
+    fleet.reopen("reviews", settings -> settings.withFeed(since -> new CompletableFuture<>()));
+    fleet.backend("reviews").keys = 3000;
+
+    assertThat(fleet.run(100).backends().get("reviews").moreSpace()).isEqualTo("unknown");
   }
 
   @Test
