@@ -75,7 +75,7 @@ record WatchedKey(KeyTemplate template, boolean exact) {
     }
     if (!exact && !EXACT_COLLATIONS.matcher(collation).matches()) {
       throw new Refusal(
-          ("%s has the collation %s, which finds a row for other spellings of its key, such as SKU17 for sku17, but a change names one spelling."
+          ("%s has the collation %s, which takes two spellings for one, as when it finds sku17 for SKU17, but a change names one spelling."
                   + " Give it a _bin collation or, if lookups spell keys just as rows do, write exact before its key in watch")
               .formatted(name, collation));
     }
