@@ -63,6 +63,15 @@ public interface Batch {
   }
 
   /**
+   * Returns how long before the fetch began the source may last have ruled out a failover. That is
+   * less for a page with a longer deadline, since its values must be fresh until then. A batch that
+   * wraps another must pass this call on.
+   */
+  default long checkAgeNanos() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Returns whether it follows a fetch, here or on a peer, that has failed or is overdue. There is
    * no time for a third, so a source that has a choice should read its primary.
    */

@@ -50,6 +50,11 @@ public abstract class ForwardingBatch implements Batch {
   }
 
   @Override
+  public long checkAgeNanos() {
+    return batch.checkAgeNanos();
+  }
+
+  @Override
   public boolean hasFreshRead() {
     return batch.hasFreshRead();
   }

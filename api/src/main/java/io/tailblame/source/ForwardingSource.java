@@ -21,6 +21,11 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public long checkedNanos() {
+    return inner.checkedNanos();
+  }
+
+  @Override
   public long uncheckedSinceNanos() {
     return inner.uncheckedSinceNanos();
   }

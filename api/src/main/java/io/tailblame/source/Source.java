@@ -84,6 +84,15 @@ public interface Source {
   }
 
   /**
+   * Returns an instant before which it has ruled out a failover. A value that no feed vouches for
+   * is no hit for a lookup that needs newer evidence than that. Lookups call this, so it must be
+   * quick.
+   */
+  default long checkedNanos() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Returns when it last ruled out a failover, if its next check is overdue, and otherwise the
    * greatest long. A {@linkplain #isPaired separate feed} vouches for nothing after that instant.
    * The engine asks four times a second, and then asks for {@link #settledNanos}.

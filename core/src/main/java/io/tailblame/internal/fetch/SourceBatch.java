@@ -11,6 +11,7 @@ import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.FeedState;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.UnwatchedFetches;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.Counter;
@@ -47,6 +48,7 @@ final class SourceBatch implements Batch {
   final long neededNanos;
 
   private final boolean hasFreshRead;
+  private final long checkAgeNanos;
   private final boolean isRetry;
   private final long lifetimeNanos;
   private final @Nullable Tracing tracing;
@@ -102,6 +104,7 @@ final class SourceBatch implements Batch {
                 .findFirst()
                 .orElse(null);
     this.hasFreshRead = neededNanos == beganNanos && anyWaiter(flights, Waiter::skipsCaches);
+    this.checkAgeNanos = checkAgeNanos(flights, beganNanos);
     this.isRetry = anyTrial(flights) || anyWaiter(flights, Waiter::isRetry);
   }
 
@@ -191,6 +194,21 @@ final class SourceBatch implements Batch {
   @Override
   public long maxAgeNanos() {
     return beganNanos - neededNanos;
+  }
+
+  @Override
+  public long checkAgeNanos() {
+    return checkAgeNanos;
+  }
+
+  private static long checkAgeNanos(List<Flight> flights, long beganNanos) {
+    long oldestNanos = Lease.NO_EVIDENCE;
+    for (Flight flight : flights) {
+      for (Waiter waiter : flight.waiters) {
+        oldestNanos = Math.max(oldestNanos, waiter.oldestNanos);
+      }
+    }
+    return beganNanos - oldestNanos;
   }
 
   @Override

@@ -72,11 +72,13 @@ final class EntryReader {
     boolean vouchedForGood =
         evidenceNanos > Lease.evidenceNanos(stamp)
             && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
+    long checkedNanos = Long.MAX_VALUE;
     if (!vouchedForGood && stamp != Partition.ABSENT) {
+      checkedNanos = Math.max(source.checkedNanos(), before.evidenceFor(stamp, Lease.NO_EVIDENCE));
       stamp = underDoubts(before, stamp);
       evidenceNanos = evidenceUnderLag(before, stamp);
     }
-    return new Reading(before, stamp, evidenceNanos);
+    return new Reading(before, stamp, evidenceNanos, checkedNanos);
   }
 
   private long underWildcards(Key key, FeedState before, long stamp) {

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stamp is {@link Partition#ABSENT} if there was no entry
  * @param evidenceNanos the best evidence for an entry that is present
+ * @param checkedNanos that evidence is from a primary only up to this instant
  */
-public record Reading(FeedState feed, long stamp, long evidenceNanos) {
+public record Reading(FeedState feed, long stamp, long evidenceNanos, long checkedNanos) {
   Reading(FeedState feed, long stamp) {
-    this(feed, stamp, feed.evidenceFor(stamp));
+    this(feed, stamp, feed.evidenceFor(stamp), Long.MAX_VALUE);
   }
 
   public boolean present() {
@@ -27,7 +28,8 @@ public record Reading(FeedState feed, long stamp, long evidenceNanos) {
    * @param untilNanos how long the value must stay fresh
    */
   public boolean satisfies(long oldestNanos, long untilNanos) {
-    return present() && evidenceNanos >= neededNanos(oldestNanos, untilNanos);
+    return present()
+        && Math.min(evidenceNanos, checkedNanos) >= neededNanos(oldestNanos, untilNanos);
   }
 
   /** Returns the evidence with which this entry {@link #satisfies} a reader. */

@@ -28,6 +28,11 @@ public final class ImmutableSource extends ForwardingSource {
   }
 
   @Override
+  public long checkedNanos() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public long uncheckedSinceNanos() {
     return Long.MAX_VALUE;
   }

@@ -81,6 +81,11 @@ final class Primary implements PrimaryWatch.Login<RunId>, FetchThreads.Moves {
   }
 
   @Override
+  public long checkedNanos() {
+    return watch.checkedNanos();
+  }
+
+  @Override
   public long uncheckedSinceNanos() {
     return watch.uncheckedSinceNanos();
   }

@@ -29,6 +29,11 @@ final class RedisSource implements OpenSource {
   }
 
   @Override
+  public long checkedNanos() {
+    return threads.checkedNanos();
+  }
+
+  @Override
   public long uncheckedSinceNanos() {
     return threads.uncheckedSinceNanos();
   }

@@ -46,6 +46,11 @@ public final class FetchThreads implements OpenSource {
       return "";
     }
 
+    /** See {@link OpenSource#checkedNanos}. */
+    default long checkedNanos() {
+      return Long.MAX_VALUE;
+    }
+
     /** See {@link OpenSource#uncheckedSinceNanos}. */
     default long uncheckedSinceNanos() {
       return Long.MAX_VALUE;
@@ -158,6 +163,11 @@ public final class FetchThreads implements OpenSource {
   @Override
   public @Nullable String serverRun() {
     return moves.serverRun();
+  }
+
+  @Override
+  public long checkedNanos() {
+    return moves.checkedNanos();
   }
 
   @Override

@@ -15,8 +15,11 @@ public final class Job {
   /** The reason given for a value that is too large. */
   public static final String TOO_LARGE = "the value is over " + (Value.MAX_BYTES >> 20) + " MB";
 
-  /** The {@link #freshNanos} of a job that has no fresh read. */
+  /** The {@link #freshNanos} of work for which any recent check will do. */
   public static final long NO_FRESH_READ = Long.MIN_VALUE;
+
+  /** What the longest deadline leaves of the promised 2 s. Only a fresh read needs less. */
+  static final long LEAST_CHECK_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(490);
 
   /** When a value that is read from a primary is good as of. */
   public static final long CURRENT = Long.MAX_VALUE;
@@ -99,7 +102,12 @@ public final class Job {
     }
     job.halfSpentNanos = nowNanos + batch.lifetimeNanos() / 2;
     job.endsNanos = nowNanos + batch.lifetimeNanos();
-    job.freshNanos = batch.hasFreshRead() ? nowNanos : NO_FRESH_READ;
+    job.freshNanos =
+        batch.hasFreshRead()
+            ? nowNanos
+            : nowNanos
+                - Math.max(
+                    LEAST_CHECK_AGE_NANOS, Math.min(batch.checkAgeNanos(), Lookout.LASTS_NANOS));
     job.oldestNanos = batch.isRetry() ? nowNanos : nowNanos - batch.maxAgeNanos();
     return job;
   }
@@ -117,7 +125,11 @@ public final class Job {
     return nowNanos > halfSpentNanos;
   }
 
-  /** Returns when the last of its {@linkplain Batch#hasFreshRead fresh reads} came. */
+  /**
+   * Returns an instant after which a check for a failover must have begun: when its last
+   * {@linkplain Batch#hasFreshRead fresh read} came, or what its {@linkplain Batch#checkAgeNanos
+   * lookups} allow.
+   */
   public long freshNanos() {
     return freshNanos;
   }

@@ -182,7 +182,7 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
       throws InterruptedException, Refusal {
     long sinceNanos = Math.max(freshNanos, Lookout.earliestWithin(Lookout.LASTS_NANOS));
     Lookout<T> lookout = asking(sightings.forFetches);
-    if (sinceNanos == freshNanos) {
+    if (freshNanos > Clock.SYSTEM.nanos() - Job.LEAST_CHECK_AGE_NANOS) {
       checkForFreshRead(own, sinceNanos, knock);
     } else {
       lookout.checkPatientlySince(sinceNanos);
@@ -209,6 +209,11 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
   public @Nullable String serverRun() {
     T run = asking(sightings.forFetches).latest();
     return run == null ? null : run.toString();
+  }
+
+  @Override
+  public long checkedNanos() {
+    return sightings.forFetches.checkedNanos();
   }
 
   /** It also starts a look if one is due, since the source may have no open connection. */
