@@ -35,4 +35,4 @@ The dump is unharmed, so no data is lost. With `psql --single-transaction`, the 
 
 **Cost.** The new layout has a schema for each watched table, and one more catalog lookup in each trigger.
 
-**Test.** `HarmlessSetupTest.aDumpFromBeforeTheUpgradeLoadsOverTheDatabase`. `aDumpLoadsOverALaterSetUpOfAChangeTableInItsOwnSchema` covers the new layout. `aDumpFromBeforeANewKeyWasWatchedLoadsOverTheDatabase` has a plain name, and is expected to fail.
+**Test.** `HarmlessSetupTest.aDumpFromBeforeTheUpgradeLoadsOverTheDatabase`. `aDumpLoadsOverALaterSetUpOfAChangeTableInItsOwnSchema` covers the new layout. `aDumpFromBeforeANewKeyWasWatchedLoadsOverTheDatabase` has a plain name, and passes [since a later fix](older-dump-fails-over-own-schema.md).

@@ -28,7 +28,7 @@ PostgreSQL's run includes the time at which its statistics were reset, since rec
 
 A record that names `{}*` may tell of writes that were undone in a way that the identity does not show, and partitions are not ordered. So the reader then forgets the values that other partitions hold, and takes a new count at its next look.
 Publishing those values first, as 0.8.0 did for a feed with no database, is not enough: a server that lags gets one batch of each partition at a time.
-A server that moves, just then, to a relay that has yet to read that record is not covered. The manual still asks for a record of each row that is put back.
+A server can move, just then, to a relay that has yet to read that record. That relay's answer waits for the record, so it now leaves out its values if such a record came meanwhile. The manual still asks for a record of each row that is put back.
 
 **Cost.** One query in each write's transaction, which can share a round trip with the write. With `pgbench` on PostgreSQL 15, it took 0.11 to 0.13 ms with its own round trip, beside 0.13 to 0.14 ms for the update of one row. A writer that sends no token gets no carried values, and the feed's log says so once.
 A feed with `restores_announced` and no database carries no values: a reader that starts after the announcement has nothing to compare a token with. In return, values are carried from a reader's first second, not after 3 minutes.

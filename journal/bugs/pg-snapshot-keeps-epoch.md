@@ -12,7 +12,7 @@ starts afresh, after every position that it gave out.
 
 That left a relay that starts after the snapshot's return, with a server that is paused until the log passes its position. So a position now shows which history it is from:
 
-- A round ends at an offset that depends on its marker's commit time. Every relay sees every relay's markers, and resets a reader that is at none of them. One position in 128 passes by chance, if a marker has the very same place in the log.
+- A round ends at an offset that depends on its marker's time. At first every relay saw every relay's markers, and reset a reader that was at none of them. [Markers are now silent](../silent-markers.md), and a relay checks that time against its own rounds.
 - A change table's readers put a random stamp in the head row each second, and an offset's low 16 bits are the stamp.
 
 **Not built.** A new epoch at each relay's start: relays would never agree, and each move between them would drop all entries.

@@ -33,6 +33,6 @@ Dropping all entries whenever no reader has looked for a while was also consider
 Starting each reader as one that had been refused did nothing, since its start clears that flag. Setting the flag after the start passed the test of a hiding table, by resetting every server at each new reader.
 It still missed the table when the same reader was only paused, and was not kept. Neither did that reader see a hiding table in another user's schema, even while the table existed: a separate feed cannot know as whom its source logs in.
 
-**Cost.** With a separate feed, a key that is read during an outage of the feed is fetched once more after it. With a source's own, each fetch takes the sum. One such change in 4,096 goes unseen, and the rest of the epoch's hash has 26 bits, not 38.
+**Cost.** With a separate feed, a key that is read during an outage of the feed is fetched once more after it. With a source's own, each fetch takes the sum. The rest of the epoch's hash has 26 bits, not 38. One such change in 4,096 matches the 12 bits, so a source now accepts only the first sum that matched in an epoch. That leaves one in 4,096 of the changes that are in force at a server's first fetch of an epoch.
 
 **Test.** `OverlaysTest`; `TableModeTest.whatWasReadUnderAChangeThatNoReaderSawIsNotRenewed`; `ChangeTableTest.aPolicyThatComesAndGoesWhileNoReaderRunsStartsAnEpoch`; `ChangeTableFaultTest.whatWasReadFromATableThatHidAWatchedOneWhileNoReaderLookedIsNotRenewed`; `UnwatchedFetchesTest`; expected to fail: `aPolicyThatComesAndGoesInABusySessionStartsAnEpoch` and `aTableThatHidesAWatchedOneWhileNoReaderRunsStartsAnEpoch`.

@@ -8,8 +8,10 @@
 
 **Also considered.** Writing no row while unread: a transaction that began then and commits after a reader's return would be lost. Looking for every row: the head row's old versions pile up under a long snapshot. Sampling by `random()`: that would disturb a writer's `setseed`.
 
-**Left.** Only a `READ COMMITTED` writer deletes, since a delete could fail a stricter transaction. Rows that apps insert themselves fire no trigger.
+**Second fix.** That left rows that apps insert themselves, and writers that are not `READ COMMITTED`. The change table now has a sampled trigger of its own. Under `REPEATABLE READ` a delete fails only at once, so the trigger catches that. The watched tables' triggers keep their own deleting, since 0.9.0 refuses any other body.
+
+**Left.** A `SERIALIZABLE` writer deletes nothing. Reading other writers' rows would make a conflict with them that can fail either transaction at its commit, where no trigger can catch it.
 
 **Cost.** Each row reads the clock and one more setting.
 
-**Test.** `ChangeTableTest.writersKeepAnUnreadTableSmallAndItsReaderThenDropsEverything`.
+**Test.** `ChangeTableTest.writersKeepAnUnreadTableSmallAndItsReaderThenDropsEverything` and `writersThatNameKeysThemselvesKeepAnUnreadTableSmallToo`.
