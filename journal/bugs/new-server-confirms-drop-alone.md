@@ -6,6 +6,6 @@
 
 **Fix.** A disk counts only while a peer has saved a roll that lists its server. See [the quarantine](../quarantine.md).
 
-**Cost.** A new server whose file lists peers answers `NOTDURABLE` until it meets one. So does a server that has lost most of its peers. Each waits 10 minutes at most.
+**Cost.** A new server whose file lists peers answers `NOTDURABLE` until it meets one, or until half of them are up if all are new. So does a server that has lost most of its peers. Each waits 10 minutes at most.
 
 **Test.** `QuarantineTest.aNewServerConfirmsNoDropUntilAPeerListsIt` and `aServerThatMostOfItsPeersMayHaveLetGoConfirmsNoDrop`.

@@ -44,6 +44,8 @@ public final class FleetMember implements AutoCloseable {
     settings.identify(network);
     if (pooling == null) {
       engine.stayAlone();
+    } else {
+      engine.expectServers(pooling.allSeeds().size());
     }
     engine.expectPeersWhile(() -> true);
     cell =

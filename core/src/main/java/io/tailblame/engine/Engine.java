@@ -420,6 +420,11 @@ public final class Engine implements AutoCloseable {
     disks.expectsPeers = condition;
   }
 
+  /** Says how many servers the fleet file lists. New servers start a fleet only if half are up. */
+  public void expectServers(int count) {
+    disks.serversInFile = count;
+  }
+
   /** Says that it will join no cell. What it kept while it had peers is then discarded. */
   public void stayAlone() {
     disks.stayAlone();

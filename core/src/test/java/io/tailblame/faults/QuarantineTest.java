@@ -50,6 +50,7 @@ class QuarantineTest {
 
   private void join(Server server) {
     if (cell.pools) {
+      server.engine.expectServers(fleet.size());
       server.pool.setMembers(fleet.stream().map(box -> box.name).toList());
     }
   }
@@ -329,6 +330,18 @@ class QuarantineTest {
     Stream.of(a, b, c).forEach(box -> box.drive.setFault(Fault.NONE));
     start(a, b, c);
     assertNoOldValueAt(a, b, c);
+  }
+
+  @Test
+  void twoNewServersConfirmNoDropWhileMostOfTheirFleetIsOff() {
+    fill(a, b, c);
+    cutPower(a, b, c);
+    fleet = List.of(a, b, c, d, e);
+    start(d, e);
+    assertThat(drop(d)).isFalse();
+
+    start(a, b, c);
+    assertThat(confirm(d)).isTrue();
   }
 
   @Test

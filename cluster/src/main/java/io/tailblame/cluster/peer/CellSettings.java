@@ -2,7 +2,7 @@ package io.tailblame.cluster.peer;
 
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Address;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,10 +60,15 @@ public record CellSettings(
 
   /** Returns whether its seeds name a server that cannot be this one. */
   public boolean listsOthers() {
-    List<Address> all = new ArrayList<>(seeds);
-    otherSeeds.values().forEach(all::addAll);
     int ownPort = (advertise == null ? listen : advertise).port();
-    return Set.copyOf(all).size() > 1 || all.stream().anyMatch(seed -> seed.port() != ownPort);
+    return allSeeds().size() > 1 || allSeeds().stream().anyMatch(seed -> seed.port() != ownPort);
+  }
+
+  /** Returns the seeds of every cell. */
+  public Set<Address> allSeeds() {
+    Set<Address> all = new HashSet<>(seeds);
+    otherSeeds.values().forEach(all::addAll);
+    return all;
   }
 
   public CellSettings withAdvertise(Address address) {

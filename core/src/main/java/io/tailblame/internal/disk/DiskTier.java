@@ -68,6 +68,9 @@ public final class DiskTier {
   /** Tells whether the fleet may have servers that this one has yet to meet. */
   public volatile BooleanSupplier expectsPeers = () -> false;
 
+  /** How many servers the fleet file gives the addresses of. */
+  public volatile int serversInFile;
+
   final WritePrice price;
 
   private final Store store;

@@ -326,6 +326,7 @@ public final class Pool implements Pooling {
     owned(
         (nowNanos, dispatch) -> {
           drops.lostLinkTo(name, nowNanos);
+          rollCall.lostLinkTo(name);
           Peer peer = members.get(name);
           if (peer != null && peer.health.isPrompt()) {
             members.fellSilent(peer, nowNanos);
@@ -336,7 +337,11 @@ public final class Pool implements Pooling {
 
   /** Says that a connection broke which carried only drops. */
   public void lostDropsLinkTo(String name) {
-    owned((nowNanos, dispatch) -> drops.lostLinkTo(name, nowNanos));
+    owned(
+        (nowNanos, dispatch) -> {
+          drops.lostLinkTo(name, nowNanos);
+          rollCall.lostLinkTo(name);
+        });
   }
 
   /** Returns whether this server is still meeting its peers, which takes at most 5 s. */

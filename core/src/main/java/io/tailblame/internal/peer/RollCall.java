@@ -132,6 +132,15 @@ final class RollCall {
     members.peers().forEach(peer -> askIfDue(peer, nowNanos));
   }
 
+  /** A question may have been lost with the link. */
+  void lostLinkTo(String name) {
+    Peer peer = members.get(name);
+    if (peer != null && peer.hearing.owesAnswer) {
+      peer.hearing.owesAnswer = false;
+      flushSoon();
+    }
+  }
+
   /** Ends each inquiry that the answers and the log now settle. */
   void review(long nowNanos) {
     Inquiry paused = afterPause;
@@ -171,7 +180,7 @@ final class RollCall {
         listed
             || nowNanos - doubtedNanos > Roll.DISK_PATIENCE_NANOS
             || startsAFleet()
-            || (!roll.isOutvoted(nowNanos) && members.peers().stream().anyMatch(this::listsUs));
+            || (!roll.isOutvoted(nowNanos) && isListedByAPeer());
     if (listed || !roll.isEmpty()) {
       roll.save(nowNanos);
     }
@@ -193,14 +202,21 @@ final class RollCall {
     }
   }
 
-  private boolean listsUs(Peer peer) {
-    Standing standing = peer.hearing.standing;
-    return peer.hearing.askedNanos >= doubtedNanos && standing.vouches() && standing.listsYou();
+  /** New servers may list each other, but not while most of those in their file are unmet. */
+  private boolean isListedByAPeer() {
+    List<Standing> listers =
+        members.peers().stream()
+            .filter(peer -> peer.hearing.askedNanos >= doubtedNanos)
+            .map(peer -> peer.hearing.standing)
+            .filter(standing -> standing.vouches() && standing.listsYou())
+            .toList();
+    boolean enough = !roll.inherited.isEmpty() || 2 * (listers.size() + 1) >= disks.serversInFile;
+    return listers.stream().anyMatch(standing -> enough || standing.isListed());
   }
 
   private Standing standingFor(String peer, long nowNanos) {
     boolean vouches = !quarantine.isClosed() && !unread.areLikely(nowNanos);
-    return new Standing(disks.lineage.name(), disks.hasDisk(), vouches, roll.lists(peer));
+    return new Standing(disks.lineage.name(), disks.hasDisk(), vouches, roll.lists(peer), listed);
   }
 
   void askIfDue(Peer peer, long nowNanos) {
@@ -316,7 +332,7 @@ final class RollCall {
     int lineage = in.getInt();
     boolean hasDisk = in.get() != 0;
     boolean waits = in.hasRemaining();
-    peer.hearing.standing = new Standing(lineage, hasDisk, !waits, !waits);
+    peer.hearing.standing = new Standing(lineage, hasDisk, !waits, !waits, !waits);
     if (!waits && toldLineage == disks.lineage.name()) {
       peer.hearing.askedNanos = sentNanos;
       peer.hearing.told = standingFor(peer.name, nowNanos);
