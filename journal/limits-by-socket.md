@@ -21,3 +21,5 @@ These were reasoned, and only two rejected options were built.
 ## What is not counted
 
 An HTTP/2 frame that has partly arrived from a client that has the secret, which is up to 36 KB with its headers, and the buffers of TLS. `max_connections` bounds both.
+
+Nothing limits how fast strangers connect. Under one such flood on four shared cores, an app's connection got 53 pages where it would have had 579. None failed. With 0.9.0 it got 68, and 17 more failed.

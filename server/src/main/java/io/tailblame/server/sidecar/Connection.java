@@ -89,7 +89,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.stream = parent == null ? null : streams.open(this);
     this.goodbye =
         parent == null && channel.pipeline().get(SslHandler.class) != null
-            ? new TlsGoodbye(this::isAnswering)
+            ? new TlsGoodbye(this::isAnswering, this::mayHaveGivenUp)
             : null;
     this.out = new ReplyBuffer(channel.alloc(), this::willHold);
     this.outbox = new Outbox(channel, sidecar, out);
@@ -295,8 +295,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** A client that gives up looks like one that only half closes, and is far more common. */
-  private void inputEnded() {
+  private void mayHaveGivenUp() {
     outbox.countWaitingAsFailed();
+  }
+
+  private void inputEnded() {
+    mayHaveGivenUp();
     guarded(isAdmitted() ? this::end : tenure::turnAway);
   }
 

@@ -3,6 +3,7 @@ package io.tailblame.server.sidecar;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -28,13 +29,18 @@ final class TlsGoodbye extends ByteToMessageDecoder {
   private static final int PADDED_ALERT_BYTES = HIDDEN_ALERT_BYTES + 16;
 
   private final BooleanSupplier answering;
+  private final Runnable inputEnded;
 
   /** How much of the current record has yet to be passed on. */
   private int owedBytes;
 
   private @Nullable ChannelHandlerContext holding;
 
-  TlsGoodbye(BooleanSupplier answering) {
+  private boolean holdsEnd;
+
+  /** Takes what to tell at once if the input ends behind a record that it holds. */
+  TlsGoodbye(BooleanSupplier answering, Runnable inputEnded) {
+    this.inputEnded = inputEnded;
     this.answering = answering;
   }
 
@@ -47,6 +53,22 @@ final class TlsGoodbye extends ByteToMessageDecoder {
     ChannelHandlerContext context = holding;
     if (context != null) {
       context.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+      if (holdsEnd && holding == null) {
+        holdsEnd = false;
+        context.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+      }
+    }
+  }
+
+  /** The end of the input must not pass a record that may be a request. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof ChannelInputShutdownEvent && holding != null) {
+      holdsEnd = true;
+      HalfClose.keepWritable(context.channel());
+      inputEnded.run();
+    } else {
+      super.userEventTriggered(context, event);
     }
   }
 

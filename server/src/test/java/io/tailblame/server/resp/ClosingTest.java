@@ -14,6 +14,8 @@ import io.tailblame.server.sidecar.Rig;
 import io.tailblame.server.sidecar.Sidecar;
 import io.tailblame.server.sidecar.SidecarPort;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -24,6 +26,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How connections end. */
 class ClosingTest {
@@ -106,14 +110,20 @@ class ClosingTest {
     }
   }
 
-  @Test
-  void aTlsRecordThatLooksLikeAGoodbyeIsReadAfterTheRepliesBeforeIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTlsRecordThatLooksLikeAGoodbyeIsReadAfterTheRepliesBeforeIt(boolean inputEnds)
+      throws Exception {
     try (Rig rig = new Rig(tls(), Rig.LIMITS);
-        RawClient client = connectOverTls(rig)) {
+        Socket plain = new Socket(InetAddress.getLoopbackAddress(), rig.port());
+        RawClient client = overTls(plain)) {
       rig.slow.hold();
       client.send("GET slow:1\r\nGET reviews:1");
       rig.awaitSlowFetches(1);
       client.send("\r\n");
+      if (inputEnds) {
+        plain.shutdownOutput();
+      }
       rig.afterTimersOf(Duration.ofMillis(100), () -> 0);
 
       rig.slow.release();
@@ -226,6 +236,10 @@ class ClosingTest {
   }
 
   private RawClient connectOverTls(Rig rig) throws Exception {
+    return overTls(new Socket(InetAddress.getLoopbackAddress(), rig.port()));
+  }
+
+  private RawClient overTls(Socket plain) throws Exception {
     KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null, null);
     try (var pem = Files.newInputStream(directory.resolve("cert.pem"))) {
@@ -236,6 +250,7 @@ class ClosingTest {
     trust.init(trusted);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);
-    return new RawClient(context.getSocketFactory().createSocket("127.0.0.1", rig.port()));
+    return new RawClient(
+        context.getSocketFactory().createSocket(plain, "127.0.0.1", plain.getPort(), true));
   }
 }
