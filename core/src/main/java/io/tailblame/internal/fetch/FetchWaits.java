@@ -20,7 +20,7 @@ final class FetchWaits {
   /** The most that the count of fetches in flight may weigh. It is new, but noisy. */
   private static final double COUNT_WEIGHT = 0.75;
 
-  /** When the batches left that nothing has overtaken, oldest first. A full ring takes no more. */
+  /** When the bursts left that nothing has overtaken, oldest first. A full ring takes no more. */
   private final long[] sentNanos = new long[32];
 
   private int head;

@@ -101,6 +101,7 @@ final class Overload {
     own = allowed ? own : null;
   }
 
+  /** Notes fetches that leave together, as a page's do, in however many batches. */
   void sent(int keys, long nowNanos) {
     waits.sent(nowNanos);
     signs.sent(keys, nowNanos);

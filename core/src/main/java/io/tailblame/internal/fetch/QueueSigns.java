@@ -15,6 +15,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *   <li>The server has sent enough <b>extra</b> fetches, above its usual rate, to explain the wait.
  * </ul>
  *
+ * <p>Fetches that leave together, as a page's do, are one <b>burst</b>. Their values come back in
+ * order of latency, queue or no queue. So each step of a climb needs a later burst than the last,
+ * and extra fetches are measured in bursts.
+ *
  * <p>It also keeps the <b>calm</b> latency, which it stops raising once the wait has begun to
  * climb.
  */
@@ -24,6 +28,9 @@ final class QueueSigns {
   private static final double LEAP = 4;
   private static final double LEAST_OF_CALM = 1.5;
   private static final int STEPS_OF_A_CLIMB = 3;
+
+  /** Fetches that leave within this time of each other are of one burst. */
+  private static final long TOGETHER_NANOS = MILLISECONDS.toNanos(1);
 
   /** A climb is over after this many values with no step, if they took two round trips. */
   private static final int VALUES_OF_A_PLATEAU = 32;
@@ -35,14 +42,14 @@ final class QueueSigns {
   /** Only fetches above this many times the usual rate are extra. */
   private static final double ALLOWANCE = 1.25;
 
-  /** So many extra batches can be chance. */
+  /** So many extra bursts can be chance. */
   private static final double CHANCE = 10;
 
   private static final double USUAL_OVER_NANOS = (double) SECONDS.toNanos(30);
 
   private static final double NEW_NANOS = (double) SECONDS.toNanos(3);
 
-  /** The mean batch is that of about this many keys. */
+  /** The mean burst is that of about this many keys. */
   private static final double BURST_OVER_KEYS = 64;
 
   /** Extra fetches are counted up to this much of the usual work. */
@@ -55,6 +62,10 @@ final class QueueSigns {
   private double topNanos;
   private long valuesAtTop;
   private long toppedNanos;
+
+  /** When the fetch left that made the last step. */
+  private long stepSentNanos;
+
   private int steps;
   private boolean hasTriedInVain;
 
@@ -64,7 +75,7 @@ final class QueueSigns {
   private long tickedNanos;
   private double extra;
 
-  /** The size of the batch that the mean key goes in. */
+  /** The size of the burst that the mean key goes in. */
   private double burst = 1;
 
   private long countedNanos;
@@ -126,7 +137,13 @@ final class QueueSigns {
     meanNanos += (tookNanos - meanNanos) / Math.min((double) values, CALM_VALUES);
     if (tookNanos > STEP * topNanos) {
       boolean climbs = tookNanos > LEAST_OF_CALM * calmNanos && tookNanos < LEAP * topNanos;
-      steps = climbs ? steps + 1 : 0;
+      long sentNanos = nowNanos - tookNanos;
+      if (!climbs) {
+        steps = 0;
+      } else if (steps == 0 || sentNanos - stepSentNanos > TOGETHER_NANOS) {
+        steps++;
+        stepSentNanos = sentNanos;
+      }
       topNanos = (double) tookNanos;
       valuesAtTop = values;
       toppedNanos = nowNanos;

@@ -59,9 +59,13 @@ final class SentFetches {
 
   /** Returns batches of these flights, which count as sent from now. */
   List<SourceBatch> formBatches(List<Flight> going) {
+    if (going.isEmpty()) {
+      return List.of();
+    }
+    overload.sent(going.size(), clock.nanos());
     int most = limit.keysPerBatch();
     if (going.size() <= most) {
-      return going.isEmpty() ? List.of() : List.of(formBatch(going));
+      return List.of(formBatch(going));
     }
     List<SourceBatch> formed = new ArrayList<>();
     for (int from = 0; from < going.size(); from += most) {
@@ -78,7 +82,6 @@ final class SentFetches {
       health.sent(going.get(i).key, deadlineNanos, batch.beganNanos);
     }
     limit.batchSent(going);
-    overload.sent(going.size(), batch.beganNanos);
     batches.add(batch);
     return batch;
   }

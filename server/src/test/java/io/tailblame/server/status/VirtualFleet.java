@@ -16,6 +16,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
@@ -26,6 +27,7 @@ import io.tailblame.policy.Reach;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
@@ -67,6 +69,15 @@ public final class VirtualFleet implements Scheduler {
 
     /** Whether its times are drawn from an exponential distribution, in place of that spread. */
     public boolean exponential;
+
+    /** If above 0, its times are log-normal with this sigma, in place of that spread. */
+    public double sigma;
+
+    /** The part of its fetches that take four times as long. */
+    public double secondPeakPart;
+
+    /** Whether each key needs a request of its own. It counts when a backend is opened. */
+    public boolean unbatched;
 
     /** A wait on the way, which takes up no worker. */
     public long delayMillis;
@@ -161,6 +172,8 @@ public final class VirtualFleet implements Scheduler {
     private long serve() {
       double factor =
           exponential ? random.nextExponential() : 1 - spread + 2 * spread * random.nextDouble();
+      factor = sigma > 0 ? Math.exp(sigma * random.nextGaussian()) : factor;
+      factor *= secondPeakPart > 0 && random.nextDouble() < secondPeakPart ? 4 : 1;
       long takesNanos = (long) (millis * MS * factor);
       if (workers > 0) {
         takesNanos +=
@@ -223,6 +236,9 @@ public final class VirtualFleet implements Scheduler {
   /** The lookups that have failed so far. */
   public long failedLookups;
 
+  /** Those of them that were refused as overloaded. */
+  public long refusedLookups;
+
   /** The misses so far whose page failed, or took over 150 ms. */
   public long slowLookups;
 
@@ -257,9 +273,19 @@ public final class VirtualFleet implements Scheduler {
     origins.forEach(
         (backend, origin) -> {
           Source source =
-              batch -> {
-                if (!name.equals(origin.cutOff)) {
-                  origin.fetch(batch);
+              new Source() {
+                @Override
+                public void fetch(Batch batch) {
+                  if (!name.equals(origin.cutOff)) {
+                    origin.fetch(batch);
+                  }
+                }
+
+                @Override
+                public Concurrency concurrency() {
+                  return origin.unbatched
+                      ? Concurrency.ofKeys(Integer.MAX_VALUE)
+                      : Concurrency.UNLIMITED;
                 }
               };
           engine.addBackend(BackendSettings.of(backend, source).withFeed(origin::changesSince));
@@ -344,18 +370,25 @@ public final class VirtualFleet implements Scheduler {
    * Adds pages of a kind, each of which reads one of this many equally likely keys of a backend.
    */
   public void addPages(PageKind kind, int perSecond, String backend, int keys) {
-    every(
-        1000 * MS / perSecond,
-        () -> {
-          Engine engine =
-              List.copyOf(servers.values()).get(random.nextInt(servers.size())).engine();
-          Page page = engine.openPage(kind, nanos);
-          Round round = page.round();
-          var unused =
-              round.lookup(
-                  engine.backend(backend), Key.of("other" + random.nextInt(keys)), new HeapSink());
-          round.send(page::close);
-        });
+    every(1000 * MS / perSecond, () -> sendPage(kind, backend, keys, /* fresh= */ false));
+  }
+
+  /** Does the same with fresh reads. */
+  public void addFreshPages(PageKind kind, int perSecond, String backend, int keys) {
+    every(1000 * MS / perSecond, () -> sendPage(kind, backend, keys, /* fresh= */ true));
+  }
+
+  /** Sends one such page. */
+  public void sendPage(PageKind kind, String backend, int keys, boolean fresh) {
+    Engine engine = List.copyOf(servers.values()).get(random.nextInt(servers.size())).engine();
+    Page page = engine.openPage(kind, nanos);
+    Round round = page.round();
+    Key key = Key.of("other" + random.nextInt(keys));
+    var unused =
+        fresh
+            ? round.lookupFresh(engine.backend(backend), key)
+            : round.lookup(engine.backend(backend), key, new HeapSink());
+    round.send(page::close);
   }
 
   public void restartController() {
@@ -461,6 +494,11 @@ public final class VirtualFleet implements Scheduler {
           long failed = misses.stream().filter(it -> it != null && it.value() == null).count();
           missedLookups += missed;
           failedLookups += failed;
+          refusedLookups +=
+              misses.stream()
+                  .map(it -> it == null ? null : it.failure())
+                  .filter(it -> it != null && it.kind() == LookupException.Kind.OVERLOADED)
+                  .count();
           slowLookups += failed > 0 || nanos - arrivedNanos > 150 * MS ? missed : 0;
           page.close();
         });
