@@ -41,6 +41,8 @@ final class OpenMiss extends Search implements Miss {
   /** Whether it is a fresh read, or follows a drop. */
   private final boolean direct;
 
+  boolean freshRead;
+
   /** Whether the key has an entry that newer evidence from the feed would make a hit. */
   boolean revivable;
 
@@ -87,6 +89,11 @@ final class OpenMiss extends Search implements Miss {
     if (awaitsBill) {
       round.bill().expect(this);
     }
+  }
+
+  @Override
+  public boolean isUse() {
+    return !freshRead;
   }
 
   @Override

@@ -140,10 +140,11 @@ public final class Round {
       lastSink = hit;
     }
     Tier tier = backend.pooled.tierOf(key);
-    Reading entry =
+    boolean overlooked =
         Standing.isOverlooked(standing)
-            ? backend.freshness.peek(key, hit)
-            : backend.freshness.read(key, hit);
+            || (tier == Tier.HOME && backend.pooled.overlooksOwnUse(key, standing));
+    Reading entry =
+        overlooked ? backend.freshness.peek(key, hit) : backend.freshness.read(key, hit);
     long wokeNanos = scheduler.wokeNanos(); // A suspend may have come since the round began.
     long oldestNanos = Math.max(endsNanos - backend.pooled.leaseNanos(beganNanos), wokeNanos);
     if (entry.satisfies(oldestNanos, endsNanos) && hit.deliver(backend.packer, key, tier)) {
@@ -167,11 +168,11 @@ public final class Round {
       oldestNanos = Math.min(wokeNanos, endsNanos - Lease.NANOS + scheduler.sleptNanos());
     }
     long droppedNanos = backend.freshness.droppedLately(key, beganNanos);
+    count(backend, key, tier, -1);
     OpenMiss miss =
         miss(
             backend,
             key,
-            tier,
             Math.max(
                 droppedNanos, backend.freshness.neededNanos(key, entry, oldestNanos, endsNanos)),
             droppedNanos != Long.MIN_VALUE);
@@ -184,11 +185,17 @@ public final class Round {
    * Looks up a key past every cache: the value reflects each write acknowledged before this call.
    */
   public Miss lookupFresh(Backend backend, Key key) {
-    return miss(backend, key, backend.pooled.tierOf(key), scheduler.nanos(), true);
+    if (Standing.isOverlooked(standing)) {
+      trace.unsampledLookup(backend.recorder, backend.pooled.tierOf(key), -1);
+    } else {
+      backend.recorder.freshLookup();
+    }
+    OpenMiss miss = miss(backend, key, scheduler.nanos(), true);
+    miss.freshRead = true;
+    return miss;
   }
 
-  private OpenMiss miss(Backend backend, Key key, Tier tier, long neededNanos, boolean direct) {
-    count(backend, key, tier, -1);
+  private OpenMiss miss(Backend backend, Key key, long neededNanos, boolean direct) {
     OpenMiss miss = new OpenMiss(this, backend, key, neededNanos, direct);
     misses.add(miss);
     return miss;

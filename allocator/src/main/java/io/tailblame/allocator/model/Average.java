@@ -22,6 +22,11 @@ public final class Average implements Inheritable {
     return weight == 0;
   }
 
+  /** Returns the weight of all that it still remembers. */
+  double weight() {
+    return weight;
+  }
+
   double get() {
     return weight > 0 ? sum / weight : 0;
   }

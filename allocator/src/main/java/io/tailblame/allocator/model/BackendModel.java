@@ -77,6 +77,10 @@ public final class BackendModel implements Inheritable {
   /** The part of {@link #fetchRatio} that refreshes entries while they still hit. */
   final Average refreshRatio = new Average();
 
+  /** The part of its lookups that are fresh reads. The curves leave them out. */
+  private final Average freshPart = new Average();
+
+  private final Average freshRatio = new Average();
   private final Average curveRatio = new Average();
 
   /** Takes an observation, and whether servers were holding its fetches to a budget. */
@@ -128,13 +132,13 @@ public final class BackendModel implements Inheritable {
       homes.fitIfInherited(backend);
       copies.fitIfInherited(backend);
     }
+    kinds.learn(name, backend.cachedLookupsPerSecond(), fleet, listed);
     learnBlame(
         backend,
         failuresCount,
         fleet,
         goalNanos,
         blameOfOtherKinds(name, failuresCount, fleet, listed));
-    kinds.learn(name, backend.perSecond(Counter.LOOKUPS), fleet, listed);
   }
 
   /**
@@ -147,6 +151,16 @@ public final class BackendModel implements Inheritable {
     double misses = homes.missesAt(sizeBytes);
     boolean mightGoNegative = misses < predicted && real < predicted;
     return mightGoNegative ? misses * real / predicted : misses + real - predicted;
+  }
+
+  /** Returns the part of {@link #fetchRatioAt} that is for fresh reads, at any size. */
+  public double freshRatio() {
+    return freshRatio.get();
+  }
+
+  /** Returns the part of its lookups that a cache may answer, which is never quite 0. */
+  double cachedPart() {
+    return Math.max(1e-6, 1 - freshPart.get());
   }
 
   /** Returns false if only minor pages need it, and the other kinds can do without it. */
@@ -261,7 +275,7 @@ public final class BackendModel implements Inheritable {
     double copyUses = backend.perSecond(Counter.COPY_LOOKUPS);
     double peerUses = backend.perSecond(Counter.HOME_LOOKUPS);
     double kept = Average.kept(seconds, memorySeconds);
-    homes.learn(backend, rate - copyUses + peerUses, seconds, kept);
+    homes.learn(backend, backend.cachedLookupsPerSecond() - copyUses + peerUses, seconds, kept);
     copies.learn(backend, copyUses, seconds, kept);
 
     // Refetches stop when the backend is busy, so they are no part of its load when that matters.
@@ -271,6 +285,13 @@ public final class BackendModel implements Inheritable {
     fetchRatio.add(Math.max(0, fetches) / rate, rate * seconds, recent);
     double refreshes = backend.perSecond(Counter.REFRESHES) - backend.perSecond(Counter.REFETCHES);
     refreshRatio.add(Math.max(0, refreshes) / rate, rate * seconds, recent);
+    double fresh = backend.perSecond(Counter.FRESH_LOOKUPS);
+    freshPart.add(fresh / rate, rate * seconds, recent);
+    // Fresh reads may share a fetch, and a lookup that follows a drop has that cause too.
+    freshRatio.add(
+        Math.min(fresh, backend.perSecond(Counter.FRESH_READ_FETCHES)) / rate,
+        rate * seconds,
+        recent);
     moreSpace.learnOfFetches(Math.max(0, fetches) / rate, rate * seconds);
     shared.learn(backend, Math.max(0, fetches), seconds, memorySeconds);
     curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);
@@ -294,15 +315,16 @@ public final class BackendModel implements Inheritable {
   }
 
   /** Returns how near it takes any other vital kind to a breach, where 1 is a breach. */
-  private static double blameOfOtherKinds(
+  private double blameOfOtherKinds(
       String name, boolean failuresCount, Observation fleet, PageKinds listed) {
     double most = 0;
     for (PageKind kind : listed.otherVital()) {
       KindObservation seen = fleet.kind(kind.name());
       double slow = seen.slowPerSecond(name) - (failuresCount ? 0 : seen.failedPerSecond(name));
-      most = slow > 0 ? Math.max(most, slow / (0.01 * seen.pages().perSecond())) : most;
+      double nearness = slow > 0 ? Math.min(1, slow / (0.01 * seen.pages().perSecond())) : 0;
+      most = Math.max(most, nearness * kinds.presenceOf(kind).ofGoal());
     }
-    return Math.min(1, most);
+    return most;
   }
 
   private void learnBlame(

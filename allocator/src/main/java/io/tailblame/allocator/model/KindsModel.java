@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Learns how many lookups each kind of page makes of one backend, and gives its claims. */
+/**
+ * Learns how many lookups each kind of page makes of one backend, and gives its claims. Fresh reads
+ * are left out, since no space can spare them.
+ */
 final class KindsModel {
   private static final double MEMORY_SECONDS = 30;
 
@@ -22,13 +25,14 @@ final class KindsModel {
   /** A kind that makes fewer lookups for each page is taken not to use the backend. */
   private static final double FEWEST_LOOKUPS = 1e-6;
 
+  /** By kind. The weight of each mean is its kind's recent pages. */
   private Map<String, Average> lookupsPerPage = Map.of();
+
   private List<Claim> claims = List.of();
 
   void learn(String backend, double lookupsPerSecond, Observation fleet, PageKinds kinds) {
     double seconds = fleet.seconds() * fleet.coverage();
     Map<String, Average> learned = new HashMap<>();
-    List<Claim> next = new ArrayList<>();
     for (PageKind kind : kinds.all()) {
       KindObservation seen = fleet.kind(kind.name());
       // The main kind has the pages of any server that has yet to hear of kinds.
@@ -39,15 +43,18 @@ final class KindsModel {
               ? lookupsPerSecond - lookupsOfOthers(backend, fleet, kind)
               : seen.lookupsPerSecond(backend);
       Average mean = lookupsPerPage.getOrDefault(kind.name(), new Average());
-      if (pages > 0) {
-        mean.add(lookups / pages, pages * seconds, Average.kept(seconds, MEMORY_SECONDS));
-      }
+      mean.add(
+          pages > 0 ? lookups / pages : 0, pages * seconds, Average.kept(seconds, MEMORY_SECONDS));
       learned.put(kind.name(), mean);
-      if (mean.get() > FEWEST_LOOKUPS) {
-        next.add(claim(kind, kinds.rankOf(kind), backend, mean.get()));
-      }
     }
     lookupsPerPage = learned;
+    List<Claim> next = new ArrayList<>();
+    for (PageKind kind : kinds.all()) {
+      double lookups = learned.getOrDefault(kind.name(), new Average()).get();
+      if (lookups > FEWEST_LOOKUPS) {
+        next.add(claim(kind, kinds.rankOf(kind), backend, lookups));
+      }
+    }
     claims = kinds.all().size() == 1 && kinds.main().optional().isEmpty() ? List.of() : next;
   }
 
@@ -59,6 +66,12 @@ final class KindsModel {
     return claims;
   }
 
+  Presence presenceOf(PageKind kind) {
+    return Presence.of(
+        lookupsPerPage.getOrDefault(kind.name(), new Average()).weight(),
+        lookupsPerPage.values().stream().mapToDouble(Average::weight).max().orElse(0));
+  }
+
   private static double lookupsOfOthers(String backend, Observation fleet, PageKind main) {
     return fleet.kinds().entrySet().stream()
         .filter(each -> !each.getKey().equals(main.name()))
@@ -67,7 +80,7 @@ final class KindsModel {
         .sum();
   }
 
-  private static Claim claim(PageKind kind, int rank, String backend, double lookupsPerPage) {
+  private Claim claim(PageKind kind, int rank, String backend, double lookups) {
     double weight = Math.scalb(rank < 0 ? MINOR : 1, Math.min(MOST_DOUBLINGS, rank));
     long waitNanos = kind.optional().getOrDefault(backend, Long.MAX_VALUE);
     long limitNanos = Math.min(kind.goalNanos(), kind.deadlineOr(Long.MAX_VALUE));
@@ -75,8 +88,9 @@ final class KindsModel {
     boolean optional = kind.optional().containsKey(backend) && waitNanos <= kind.goalNanos();
     return new Claim(
         weight,
+        presenceOf(kind),
         optional,
-        lookupsPerPage,
+        lookups,
         (double) Math.min(waitNanos, limitNanos),
         (double) kind.goalNanos());
   }

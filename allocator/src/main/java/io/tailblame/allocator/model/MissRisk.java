@@ -2,7 +2,6 @@ package io.tailblame.allocator.model;
 
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Observation;
-import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.PageKinds;
 
 /** Predicts what one miss does to its page, at a backend's present speed. */
@@ -22,7 +21,7 @@ public final class MissRisk {
    * thin page and a minor page count for part of a slow page, as they do when space is priced.
    */
   public double of(String name, BackendObservation backend, LatencyModel speed) {
-    double lookups = backend.perSecond(Counter.LOOKUPS);
+    double lookups = backend.cachedLookupsPerSecond();
     var model = new KindsModel();
     model.learn(name, lookups, fleet, kinds);
     if (model.claims().isEmpty()) {

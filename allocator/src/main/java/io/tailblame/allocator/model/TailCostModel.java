@@ -21,7 +21,7 @@ import java.util.function.ToDoubleFunction;
  * insurance}. That lapses while a spell is under way, so that the slow backend can borrow.
  *
  * <p>Each kind of page that uses the backend has a {@link Claim} on it. The harm is the sum over
- * those, each against its own limit and with its own weight.
+ * those, each against its own limit, and with as much of its weight as its {@link Presence} earns.
  *
  * <p>Two terms need no model, and cover what it gets wrong: the backend's present blame, and the
  * mean wait, which settles what nothing else does.
@@ -79,7 +79,8 @@ public final class TailCostModel {
         model.kinds.claims().isEmpty()
             ? List.of(
                 Claim.ofEveryPage(
-                    model.lookupsPerSecond.get() / outlook.pagesPerSecond(), outlook.goalNanos()))
+                    model.cachedPart() * model.lookupsPerSecond.get() / outlook.pagesPerSecond(),
+                    outlook.goalNanos()))
             : model.kinds.claims();
     double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
     harmPerRatio =
@@ -99,10 +100,10 @@ public final class TailCostModel {
     return ceiling;
   }
 
-  /** Returns the harm of this part of all pages being over the goal, where 1% is a breach. */
-  private static double ofSlowPages(double part) {
+  /** Returns the harm of this part of a kind's pages being over the goal, where 1% is a breach. */
+  private static double ofSlowPages(double part, Presence kind) {
     double odds = (part / BREACH) * (part / BREACH);
-    return odds / (1 + odds) + SLOW_PAGE_WEIGHT * part;
+    return kind.ofGoal() * odds / (1 + odds) + kind.ofPages() * SLOW_PAGE_WEIGHT * part;
   }
 
   /** Returns the harm of every lookup waiting this long, the tail aside. */
@@ -110,16 +111,18 @@ public final class TailCostModel {
     double harm = 0;
     for (Claim claim : claims) {
       double waitNanos = claim.optional() ? Math.min(nanos, claim.limitNanos()) : nanos;
-      harm += claim.weight() * WAIT_WEIGHT * claim.lookupsPerPage() * waitNanos / claim.goalNanos();
+      double weight = claim.weight() * claim.presence().ofPages();
+      harm += weight * WAIT_WEIGHT * claim.lookupsPerPage() * waitNanos / claim.goalNanos();
     }
     return harm;
   }
 
   public double at(double fetchRatio) {
-
+    // Fresh reads load the backend, but say nothing of how often the other lookups miss.
+    double missRatio = Math.max(0, fetchRatio - model.freshRatio()) / model.cachedPart();
     // No page waits for a refresh, until an overload holds refreshes back.
-    double awaitedRatio = Math.max(0, fetchRatio - model.refreshRatio.get());
-    double[] missingPages = byClaim(claim -> claim.pagesWaiting(fetchRatio));
+    double awaitedRatio = Math.max(0, missRatio - model.refreshRatio.get() / model.cachedPart());
+    double[] missingPages = byClaim(claim -> claim.pagesWaiting(missRatio));
     double[] waitingPages = byClaim(claim -> claim.pagesWaiting(awaitedRatio));
     double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
     double ordinaryRatio = Math.min(fetchRatio, ORDINARY * sharedRatio);
@@ -131,11 +134,12 @@ public final class TailCostModel {
       double excess = 1 - Math.sqrt(Math.sqrt(1 - overload));
       for (int i = 0; i < claims.size(); i++) {
         Claim claim = claims.get(i);
+        Presence kind = claim.presence();
         // An overload harms the backend itself, even if pages can do without it.
         double overloaded =
-            claim.weight() * overload
-                + claim.lateWeight() * SLOW_PAGE_WEIGHT * missingPages[i] * excess;
-        double otherwise = ofSlowPages(waitingPages[i] * state.partLateByClaim[i]);
+            claim.weight() * kind.ofGoal() * overload
+                + claim.lateWeight() * kind.ofPages() * SLOW_PAGE_WEIGHT * missingPages[i] * excess;
+        double otherwise = ofSlowPages(waitingPages[i] * state.partLateByClaim[i], kind);
         harm += state.chance * (overloaded + claim.lateWeight() * (1 - overload) * otherwise);
       }
     }
@@ -160,7 +164,8 @@ public final class TailCostModel {
     double harm = 0;
     for (Claim claim : claims) {
       double free = Math.max(sharedRatio, BREACH / claim.lookupsPerPage());
-      harm += fetchRatio > free ? claim.lateWeight() * spellChance * (1 - free / fetchRatio) : 0;
+      double weight = claim.lateWeight() * claim.presence().ofGoal();
+      harm += fetchRatio > free ? weight * spellChance * (1 - free / fetchRatio) : 0;
     }
     return harm;
   }

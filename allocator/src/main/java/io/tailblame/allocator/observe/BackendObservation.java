@@ -81,6 +81,11 @@ public final class BackendObservation {
     counters[counter.index()] = Math.max(0, perSecond(counter) - perSecond);
   }
 
+  /** Returns the lookups a second that a cache may answer, which are all but the fresh reads. */
+  public double cachedLookupsPerSecond() {
+    return Math.max(0, perSecond(Counter.LOOKUPS) - perSecond(Counter.FRESH_LOOKUPS));
+  }
+
   /** Returns the part of its lookups that the page's own server answered, or 0 with none. */
   public double hitRatio() {
     double lookups = perSecond(Counter.LOOKUPS);

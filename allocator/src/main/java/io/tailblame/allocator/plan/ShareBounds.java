@@ -139,11 +139,13 @@ final class ShareBounds {
 
   /** Returns the harm of one more fetch a second. */
   double missCost() {
-    double ratio = Math.max(LEAST_FETCH_RATIO, fetchRatio(held));
-    double now = harm.at(ratio);
+    double fresh = model.freshRatio();
+    double ratio = Math.max(LEAST_FETCH_RATIO, fetchRatio(held) - fresh);
+    double now = harm.at(fresh + ratio);
     double steepest = 0;
     for (double multiple : NEARBY) {
-      steepest = Math.max(steepest, (harm.at(multiple * ratio) - now) / (multiple * ratio - ratio));
+      double other = multiple * ratio;
+      steepest = Math.max(steepest, (harm.at(fresh + other) - now) / (other - ratio));
     }
     return steepest / Math.max(1e-3, model.lookupsPerSecond());
   }
@@ -211,7 +213,8 @@ final class ShareBounds {
       return rule.ceiling();
     }
     double fewest = fetchRatio(1);
-    double enough = fewest + NEGLIGIBLE_CUT * Math.max(LEAST_FETCH_RATIO, fewest);
+    double enough =
+        fewest + NEGLIGIBLE_CUT * Math.max(LEAST_FETCH_RATIO, fewest - model.freshRatio());
     // The curve is the mean server's, and a smaller or busier one needs a larger part of its cache.
     double useful = smallestWith(enough, 0, 1) * Math.max(1, model.skew() / SKEW_WITHIN_SLACK);
     int homes = pooled ? Redundancy.needed(1 / Math.max(1e-6, fewest)) : 1;

@@ -47,6 +47,9 @@ final class Flight {
   /** Why it is being fetched. See {@link Waiter#cause}. */
   @Nullable FetchCause cause;
 
+  /** Whether no waiter of its {@linkplain Waiter#isUse is a use}. It is read with no lock. */
+  volatile boolean isForFreshReadsAlone;
+
   /** The batch in which it is outstanding, if it is. */
   @Nullable SourceBatch batch;
 

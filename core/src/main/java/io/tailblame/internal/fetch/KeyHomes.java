@@ -11,6 +11,10 @@ public interface KeyHomes {
   /** Returns whether this server fetches the key for the whole fleet. It takes no lock. */
   boolean isFleetHome(Key key);
 
-  /** Notes that the backend's answer has been stored here. Called with no lock held. */
-  void fetched(Key key, int sizeBytes);
+  /**
+   * Notes that the backend's answer has been stored here. Called with no lock held.
+   *
+   * @param isUse false if it was fetched for a fresh read, which no entry could have answered
+   */
+  void fetched(Key key, int sizeBytes, boolean isUse);
 }

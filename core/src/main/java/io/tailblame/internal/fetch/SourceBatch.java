@@ -17,6 +17,7 @@ import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.internal.stats.Tracing;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Dating;
 import io.tailblame.source.Fault;
@@ -265,6 +266,8 @@ final class SourceBatch implements Batch {
     if (flight == null) {
       return;
     }
+    boolean isUse = !flight.isForFreshReadsAlone;
+    boolean isOffered = isUse || !fetcher.freshness.wouldDisplaceFor(flight.key);
     Evidenced answer;
     try {
       Packer packer = fetcher.freshness.packer();
@@ -274,9 +277,11 @@ final class SourceBatch implements Batch {
       Value kept = packer.fetched(flight.key, value);
       Evidenced dated = fetcher.freshness.date(flight.key, kept, dating, beganNanos, notBefore());
       Evidenced arrival = UnwatchedFetches.screen(dated, feed, beganNanos);
+      Tier tier = fetcher.homes.tierOf(flight.key);
       answer =
-          fetcher.freshness.admit(
-              flight.key, arrival, dating.validForNanos(), fetcher.homes.tierOf(flight.key));
+          isOffered
+              ? fetcher.freshness.admit(flight.key, arrival, dating.validForNanos(), tier)
+              : fetcher.freshness.replace(flight.key, arrival, dating.validForNanos(), tier);
     } catch (Throwable thrown) {
       end(flight, Fault.KEY, "the cache could not store the value", thrown);
       throw thrown;
@@ -284,7 +289,9 @@ final class SourceBatch implements Batch {
     Dispatch dispatch = dispatch();
     try {
       fetcher.sent.fetched(this, flight, answer, recordEnd(false), dispatch);
-      fetcher.homes.fetched(flight.key, answer.value().sizeBytes());
+      if (isOffered) {
+        fetcher.homes.fetched(flight.key, answer.value().sizeBytes(), isUse);
+      }
     } finally {
       finish(dispatch);
     }

@@ -76,6 +76,11 @@ public final class Standing {
 
   /** Returns whether a lookup is hidden from the store, so that a crawler's keys earn no space. */
   public static boolean isOverlooked(int standing) {
-    return isMinor(standing) && (standing >> TERMS_BITS) % MINOR_DISCOUNT != 0;
+    return isMinor(standing) && !isOneIn(MINOR_DISCOUNT, standing);
+  }
+
+  /** Returns true, by its lot, for one page in so many. That must be a power of two, up to 64. */
+  public static boolean isOneIn(int pages, int standing) {
+    return (standing >> TERMS_BITS) % pages == 0;
   }
 }

@@ -38,6 +38,8 @@ final class Turns {
   void join(Flight flight, Waiter waiter, Dispatch dispatch) {
     boolean keepsItsPlace = keepsItsPlace(flight, waiter);
     flight.waiters.add(waiter);
+    flight.isForFreshReadsAlone =
+        !waiter.isUse() && (flight.stage == Stage.NEW || flight.isForFreshReadsAlone);
     if (flight.stage == Stage.NEW) {
       flight.cause = waiter.cause();
     }

@@ -28,6 +28,11 @@ public abstract class Waiter {
     return false;
   }
 
+  /** Returns false for a fresh read, which no entry could answer, and so earns its key no space. */
+  public boolean isUse() {
+    return true;
+  }
+
   /** Returns whether another server's fetch for the same lookup has failed or is overdue. */
   public boolean isRetry() {
     return false;

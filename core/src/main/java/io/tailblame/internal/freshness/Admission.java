@@ -22,6 +22,15 @@ final class Admission {
   /** A full store is offered one new copy in this many. */
   private static final int COPIES_AN_OFFER = 8;
 
+  /** What space a value may take. */
+  enum Offer {
+    USUAL,
+    /** See {@link Partition#takeOver}. */
+    HANDOVER,
+    /** Only that of its key's entry, if there is one. */
+    REPLACEMENT
+  }
+
   private final Source source;
   private final Partition partition;
   private final Packer packer;
@@ -121,14 +130,14 @@ final class Admission {
     }
   }
 
-  Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
+  Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier, Offer offer) {
     synchronized (notices) {
-      return admitUnderLock(key, arrival, spanNanos, tier, handedOver);
+      return admitUnderLock(key, arrival, spanNanos, tier, offer);
     }
   }
 
   private Evidenced admitUnderLock(
-      Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
+      Key key, Evidenced arrival, long spanNanos, Tier tier, Offer offer) {
     long safeNanos =
         arrival.isFromCache()
             ? arrival.evidenceNanos() - notices.unheardNanos
@@ -169,9 +178,11 @@ final class Admission {
     // A pass over the entries may have gone by since its group changed.
     long stored = notices.settled(stamp, before, () -> key);
     disk.arrived(key, arrival, stored, tier);
+    boolean handedOver = offer == Offer.HANDOVER;
+    boolean offered = offer != Offer.REPLACEMENT || partition.stamp(key) != Partition.ABSENT;
     if (handedOver) {
       partition.takeOver(key, arrival.value(), stored);
-    } else {
+    } else if (offered) {
       partition.write(key, arrival.value(), stored, tier);
     }
     if (!hasStored) {
@@ -182,7 +193,9 @@ final class Admission {
     } else {
       listener.settled(key);
     }
-    recorder.filled(key.hash(), tier, arrival.value().sizeBytes(), handedOver);
+    if (offered) {
+      recorder.filled(key.hash(), tier, arrival.value().sizeBytes(), handedOver);
+    }
     return best;
   }
 

@@ -236,12 +236,17 @@ public final class Freshness {
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
   public Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
-    return admission.admit(key, arrival, spanNanos, tier, /* handedOver= */ false);
+    return admission.admit(key, arrival, spanNanos, tier, Admission.Offer.USUAL);
+  }
+
+  /** Does the same, but stores the value in memory only in place of an entry of its own key. */
+  public Evidenced replace(Key key, Evidenced arrival, long spanNanos, Tier tier) {
+    return admission.admit(key, arrival, spanNanos, tier, Admission.Offer.REPLACEMENT);
   }
 
   /** Does the same for a value that a peer hands over. See {@link Partition#takeOver}. */
   public Evidenced takeOver(Key key, Evidenced arrival) {
-    return admission.admit(key, arrival, Lease.FOREVER, Tier.HOME, /* handedOver= */ true);
+    return admission.admit(key, arrival, Lease.FOREVER, Tier.HOME, Admission.Offer.HANDOVER);
   }
 
   /** Returns whether the clock has stood still since this reading of it. */
@@ -260,8 +265,8 @@ public final class Freshness {
   }
 
   /** See {@link Partition#wants}. */
-  public boolean wants(Key key, int sizeBytes, int uses) {
-    return partition.wants(key, sizeBytes, uses);
+  public boolean wants(Key key, int sizeBytes, int uses, int discount) {
+    return partition.wants(key, sizeBytes, uses, discount);
   }
 
   /**

@@ -81,11 +81,21 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
     // A mere copy is pulled again, or it would be valued as one, and never handed on.
     boolean lacked = !backend.isWorthMoving(held, nowNanos) || backend.freshness.holdsCopy(key);
     // One that is held still learns of its uses, if it is about to be asked for in earnest.
-    boolean inMemory = (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses);
+    boolean inMemory =
+        (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses, discount(members));
     return lacked
         && (inMemory
             ? !backend.freshness.disk().mayHold(key)
             : isWantedOnDisk(uses > 1 ? Reason.PROVEN : Reason.SPARE));
+  }
+
+  /**
+   * A store would guess that a spare with next to no uses to show is worth as much as any new
+   * entry. Larger counts of uses have been discounted already.
+   */
+  private int discount(Members members) {
+    Peer first = members.homes().of(backend, key).receivers.first(key);
+    return uses <= 1 && first != members.self ? Spares.DISCOUNT : 1;
   }
 
   private boolean isWantedOnDisk(Reason reason) {

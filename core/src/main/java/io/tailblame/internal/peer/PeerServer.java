@@ -165,7 +165,9 @@ final class PeerServer {
     long nowNanos = request.arrivedNanos();
     boolean cellCopy = need.leg() == Leg.WITNESS || members.homes().isInOtherCell(backend, key);
     boolean overlooked =
-        Standing.isOverlooked(need.standing()) || (cellCopy && backend.overlooksUse());
+        request.kind() != MessageKind.ASK
+            || Standing.isOverlooked(need.standing())
+            || (cellCopy && backend.overlooksUse());
     Reading entry =
         overlooked ? backend.freshness.peek(key, out) : backend.freshness.read(key, out);
     boolean hit = request.kind() == MessageKind.ASK && entry.satisfies(oldestNanos, nowNanos);

@@ -545,9 +545,9 @@ public final class Pool implements Pooling {
   }
 
   @Override
-  public void fetched(PooledBackend backend, Key key, int sizeBytes) {
+  public void fetched(PooledBackend backend, Key key, int sizeBytes, boolean isUse) {
     synchronized (lock) {
-      spares.fetched(backend, key, sizeBytes);
+      spares.fetched(backend, key, sizeBytes, isUse);
     }
   }
 

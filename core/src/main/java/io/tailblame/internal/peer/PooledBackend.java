@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.fetch.KeyHomes;
+import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.KeptEntries;
@@ -161,10 +162,10 @@ public final class PooledBackend implements KeyHomes {
   }
 
   @Override
-  public void fetched(Key key, int sizeBytes) {
+  public void fetched(Key key, int sizeBytes, boolean isUse) {
     Pooling current = poolFor(key);
     if (current != null && hasFeed) {
-      current.fetched(this, key, sizeBytes);
+      current.fetched(this, key, sizeBytes, isUse);
     }
   }
 
@@ -175,6 +176,17 @@ public final class PooledBackend implements KeyHomes {
    */
   boolean overlooksUse() {
     return ++cellCopyUses % CELL_COPY_DISCOUNT != 0;
+  }
+
+  /**
+   * Does the same for a use by this server's own page, of a key whose home in the cell it is. In a
+   * small cell such uses are so many that copies and spares would push out the fleet's last copies.
+   */
+  public boolean overlooksOwnUse(Key key, int standing) {
+    Pooling current = poolFor(key);
+    return current != null
+        && !Standing.isOneIn(CELL_COPY_DISCOUNT, standing)
+        && current.isOwnedElsewhere(this, key);
   }
 
   /**

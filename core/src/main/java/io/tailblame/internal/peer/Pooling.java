@@ -31,7 +31,7 @@ public interface Pooling {
   void retryIfStuck(Search search);
 
   /** Notes that the backend's answer has been stored here. */
-  void fetched(PooledBackend backend, Key key, int sizeBytes);
+  void fetched(PooledBackend backend, Key key, int sizeBytes, boolean isUse);
 
   /** Tells the fleet that a key was dropped here. */
   void dropped(PooledBackend backend, Key key);

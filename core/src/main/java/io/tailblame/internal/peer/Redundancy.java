@@ -48,8 +48,8 @@ public final class Redundancy {
   /**
    * A miss for want of space counts as this many fetches. Spares cause such misses all the time,
    * and save fetches only while servers are lost, so a backend that is short of space gets none.
-   * That does not hold among cells: there a spare stands where its cell would keep a copy anyway,
-   * and mostly displaces other such copies. See journal/one-route.md.
+   * Among cells, a lost zone would then swamp just those backends. So there each spare is priced
+   * against the entry that it would displace. See journal/price-of-a-spare.md.
    */
   private static final int CAPACITY_MISS_WEIGHT = 100;
 

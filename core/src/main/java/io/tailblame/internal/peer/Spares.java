@@ -37,23 +37,23 @@ final class Spares {
     this.random = new SplittableRandom(members.self.run);
   }
 
-  /** Notes that this server has fetched a key. */
-  void fetched(PooledBackend backend, Key key, int sizeBytes) {
-    tell(backend, key, sizeBytes, /* spareUses= */ 0);
+  /** Notes that this server has fetched a key, and whether that counts as a use at its home. */
+  void fetched(PooledBackend backend, Key key, int sizeBytes, boolean isUse) {
+    tell(backend, key, sizeBytes, /* homeUses= */ isUse ? 1 : 0, /* spareUses= */ 0);
   }
 
   /** Notes that this server has answered a peer from memory. */
   void used(PooledBackend backend, Key key, int sizeBytes) {
     if (backend.redundancy.homes() > 1 && backend.hasFeed && random.nextInt(DISCOUNT) == 0) {
-      tell(backend, key, sizeBytes, /* spareUses= */ 1);
+      tell(backend, key, sizeBytes, /* homeUses= */ 1, /* spareUses= */ 1);
     }
   }
 
-  private void tell(PooledBackend backend, Key key, int sizeBytes, int spareUses) {
+  private void tell(PooledBackend backend, Key key, int sizeBytes, int homeUses, int spareUses) {
     Redundancy wanted = backend.redundancy;
     List<Peer> keepers = members.homes().of(backend, key).receivers.keepers(key, wanted.keepers());
     for (int rank = 0; rank < keepers.size(); rank++) {
-      int uses = rank == 0 ? 1 : rank < wanted.homes() ? spareUses : Hint.RESERVE;
+      int uses = rank == 0 ? homeUses : rank < wanted.homes() ? spareUses : Hint.RESERVE;
       add(keepers.get(rank), new Hint(backend, key, sizeBytes, uses));
     }
   }

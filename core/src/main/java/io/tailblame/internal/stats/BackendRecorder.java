@@ -98,6 +98,17 @@ public final class BackendRecorder {
     }
   }
 
+  /**
+   * Counts a page's fresh read. It misses in a cache of any size, the shadow included. So it is no
+   * use of its key, and no part of its kind's claim on space.
+   */
+  public void freshLookup() {
+    count(Counter.LOOKUPS);
+    count(Counter.FRESH_LOOKUPS);
+    count(Counter.SAMPLED_MISSES);
+    count(Counter.SHADOW_MISSES);
+  }
+
   /** Shows a page's lookup to the samples. The size is negative for a miss. */
   void use(long keyHash, Tier tier, int hitSizeBytes) {
     (tier == Tier.HOME ? homeKeys : copyKeys).use(keyHash, hitSizeBytes);

@@ -145,7 +145,10 @@ public enum Counter {
   DISK_HITS,
 
   /** Values that were written to its disk. */
-  DISK_WRITES;
+  DISK_WRITES,
+
+  /** The {@link #LOOKUPS} that were fresh reads, less those that are overlooked. */
+  FRESH_LOOKUPS;
 
   private final String label = name().toLowerCase(Locale.ROOT);
 
@@ -215,7 +218,8 @@ public enum Counter {
           SAVED_BY_CELL,
           OVERLOOKED_LOOKUPS,
           OVERLOOKED_HOME_LOOKUPS,
-          OVERLOOKED_FETCHES ->
+          OVERLOOKED_FETCHES,
+          FRESH_LOOKUPS ->
           false;
       default -> true;
     };

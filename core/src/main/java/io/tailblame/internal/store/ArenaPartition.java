@@ -82,7 +82,7 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
-  public boolean wants(Key key, int sizeBytes, int uses) {
+  public boolean wants(Key key, int sizeBytes, int uses, int discount) {
     if (sizeBytes > Slab.MAX_VALUE_BYTES) {
       return false;
     }
@@ -92,7 +92,7 @@ final class ArenaPartition implements Partition {
       return !closed()
           && (index.buckets() == 0
               || table.ranking.worth(0, sizeClass, table.remember(key, History.ofUses(uses)))
-                  >= price);
+                  >= discount * price);
     }
   }
 

@@ -33,8 +33,10 @@ public interface Partition {
   /**
    * Says how many uses a key has had elsewhere, which counts if it is more than it has had here,
    * and returns whether a home entry of that size would then be worth its space.
+   *
+   * @param discount how many times as much it must be worth as the entry that it would displace
    */
-  default boolean wants(Key key, int sizeBytes, int uses) {
+  default boolean wants(Key key, int sizeBytes, int uses, int discount) {
     return true;
   }
 

@@ -44,7 +44,7 @@ class TermsTest {
 
     for (int i = 0; i < 2000; i++) {
       Key key = Key.of("handed" + i);
-      b.wants(key, 2000, 100);
+      b.wants(key, 2000, 100, 1);
       b.takeOver(key, Value.standIn(new byte[8], 2000), 0);
       b.read(key, sink);
     }
