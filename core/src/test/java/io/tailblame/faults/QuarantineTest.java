@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a server kept is not served until it is proved to have every confirmed drop. */
 class QuarantineTest {
@@ -499,6 +500,42 @@ class QuarantineTest {
     start(b);
     time.pass(3 * SECOND);
     assertThat(a.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the old servers have never met the new one, which cannot tell that they exist",
+      withExceptions = AssertionError.class)
+  void aDropAtANewServerWithNoDiskHoldsWhenAFleetThatWasOffReturnsWithoutIt() {
+    withDisks = false;
+    fill(a, b, c);
+    kill(a, b, c);
+    fleet = List.of(d);
+    start(d);
+    drop(d);
+    kill(d);
+    fleet = List.of(a, b, c);
+    start(a, b, c);
+
+    assertNoOldValueAt(a, b, c);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after 10 minutes alone, a server takes its peers to have gone for good",
+      withExceptions = AssertionError.class)
+  void aDropAtAServerThatGaveItsPeersUpHoldsWhenTheyReturnWithoutIt() {
+    fill(a, b, c);
+    cutPower(c);
+    time.pass(60 * SECOND);
+    cutPower(a, b);
+    start(c);
+    time.pass(610 * SECOND);
+    drop(c);
+    cutPower(c);
+    start(a, b);
+
+    assertNoOldValueAt(a, b);
   }
 
   @Test

@@ -37,7 +37,7 @@ final class Roll {
   /** Leaves a server the rest of {@link #LEAST_NANOS} to notice that it has been cut off. */
   private static final long DOUBT_NANOS = SECONDS.toNanos(4);
 
-  private static final int ENTRY_BYTES = 2 * Long.BYTES;
+  static final int ENTRY_BYTES = 2 * Long.BYTES;
 
   /** A server in the note. */
   record Listing(int lineage, int minutes) {}

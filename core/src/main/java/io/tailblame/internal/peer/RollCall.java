@@ -298,6 +298,9 @@ final class RollCall {
       return;
     }
     ByteBuffer passedOn = ByteBuffer.wrap(Frame.readBytes(in, in.getInt(), Integer.MAX_VALUE));
+    if (passedOn.remaining() % Roll.ENTRY_BYTES != 0) {
+      throw new IllegalArgumentException("a peer's roll is damaged");
+    }
     Map<Long, Long> streams = new HashMap<>();
     for (int count = in.getInt(); count > 0; count--) {
       streams.put(in.getLong(), in.getLong());
