@@ -8,7 +8,7 @@
 
 **Fix.** Each reading of a heartbeat also checks that the replica's own GTIDs are as they were. If they have changed, the replica is left, unless the primary has them too. Marked events and ignored server ids count as filters.
 
-**Tried and failed.** Refusing any GTID that the primary lacks would refuse most replicas, which have a few from their set-up, as our own tests' replicas do. Counting those only where clients had written rows failed too: both servers count replicated rows in `Com_insert` and `Com_update`, so sound replicas were refused.
+**Tried and failed.** Refusing any GTID that the primary lacks would refuse most replicas, which have a few from their set-up, as our own tests' replicas do. Counting those only where clients had written rows failed too: both servers count replicated rows in `Com_insert` and `Com_update`, so sound replicas were refused. The first version also kept one set of GTIDs for each URL, and an independent test saw two sound replicas behind a balancer accuse each other. It is now kept for each server.
 
 **Open.** A write from before the cache server started is not seen, and nor is a filter that has been removed.
 

@@ -5,8 +5,8 @@ import io.tailblame.sources.support.sql.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds a replica that an administrator has written to, which {@code read_only} allows. Such a
@@ -32,7 +32,9 @@ final class StrayWrites {
           + " no row, restart this server";
 
   private final MysqlPrimary primary;
-  private final AtomicReference<@Nullable String> first = new AtomicReference<>();
+
+  /** By server, since a URL may be a balancer's. */
+  private final Map<String, String> first = new ConcurrentHashMap<>();
 
   StrayWrites(MysqlPrimary primary) {
     this.primary = primary;
@@ -41,8 +43,11 @@ final class StrayWrites {
   /** Takes a connection that has run {@link #NOTE}. */
   void requireNone(Connection replica) throws SQLException, Refusal {
     String own = Jdbc.ask(replica, "SELECT CONVERT(@tailblame_own USING ascii)");
-    first.compareAndSet(null, own);
-    if (!own.isEmpty() && !own.equals(first.get()) && !primaryHas(own)) {
+    String server =
+        Jdbc.ask(replica, "SELECT CONCAT(@@server_id /*!80000 , ' ', @@server_uuid */)");
+    if (!own.equals(first.computeIfAbsent(server, unused -> own))
+        && !own.isEmpty()
+        && !primaryHas(own)) {
       throw new Refusal(STRAY);
     }
   }

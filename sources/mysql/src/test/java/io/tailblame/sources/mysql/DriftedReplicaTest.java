@@ -3,6 +3,7 @@ package io.tailblame.sources.mysql;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.sources.support.OpenSource;
@@ -10,6 +11,7 @@ import io.tailblame.sources.testkit.ReplicaContract;
 import io.tailblame.sources.testkit.ScratchMysql;
 import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,21 @@ class DriftedReplicaTest extends EachFlavour {
     assertThat(fetchAllowingAge()).isEqualTo("old");
     letTheBoundPass();
     assertThat(fetchAllowingAge()).isEqualTo("old");
+  }
+
+  @Test
+  void twoReplicasBehindOneUrlAreEachJudgedByTheirOwnGtids() throws Exception {
+    var strays = new StrayWrites(new MysqlPrimary(new MysqlLogin(db.url(), "follower", null)));
+    try (ScratchMysql other = new ScratchMysql(flavour)) {
+      other.sql(
+          "CREATE USER follower; SET GLOBAL read_only = 1;" + MysqlHeartbeat.script("follower"));
+
+      for (ScratchMysql each : List.of(replica, other, replica)) {
+        var login = new MysqlLogin(each.url(), "follower", null);
+        assertThatCode(() -> MysqlHeartbeat.connectToReplica(login, strays).close())
+            .doesNotThrowAnyException();
+      }
+    }
   }
 
   @Test
