@@ -29,6 +29,6 @@ A relay that resumes its own slot must be replayed its last commit if the slot i
 
 ## What it cost
 
-- A relay knows nothing of the times before its first round. So a machine's snapshot goes unnoticed if slots last, and every relay is down from the snapshot's return until the log has passed the servers' positions. The markers used to show that. The manual already says to restart PostgreSQL after such a snapshot. Refusing those positions would empty the cache at each restart of a lone relay.
+- A relay knows nothing of the times before its first round. So a machine's snapshot goes unnoticed if slots last, and every relay is down from the snapshot's return until the log has passed the servers' positions. The markers used to show that. The manual already says to restart PostgreSQL after such a snapshot. Refusing those positions would empty the cache at each restart of a lone relay. `HistoryTest.aRelayThatStartsOnceTheLogHasPassedWhatWasUndoneVouchesForNoReaderOfIt` is expected to fail.
 - A round takes two transaction ids, not one. An idle relay writes 3.3 KB of log a second for each backend, where it wrote 1.9 KB.
 - A relay of 0.9.0 resets a server that comes to it from a newer relay, and the other way round.

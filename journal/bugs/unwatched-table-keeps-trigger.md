@@ -8,6 +8,6 @@
 
 **Cost.** Two backends that watch different tables cannot share a change table.
 
-**Test.** `HarmlessSetupTest.aTableThatLeavesWatchLosesItsTrigger`, `theOwnersStatementsEndTheSameWithAndWithoutOurTables`.
+**Test.** `HarmlessSetupTest.aTableThatLeavesWatchFiresNoTrigger`, `theOwnersStatementsEndTheSameWithAndWithoutOurTables`.
 
 **MySQL and MariaDB.** `install()`, and the SQL on MariaDB, drop such triggers. On MySQL the SQL stops first, and names them. See `SealSetupTest.aTableThatLeavesWatchLosesItsTriggers`.

@@ -8,7 +8,8 @@ import java.util.Set;
  * Debezium gives it, and so wraps around.
  *
  * @param history differs after anything that may change rows and log no event
- * @param loaded differs after the server has reloaded its configuration
+ * @param surroundings differs after what may change values but not what the connector captures,
+ *     such as a reload or a new function
  * @param probeXid the transaction that wrote the probe
  * @param nextXid no transaction from this one on had ended
  * @param running the earlier transactions that had not
@@ -17,7 +18,7 @@ import java.util.Set;
  */
 record DatabaseView(
     String history,
-    String loaded,
+    String surroundings,
     int probeXid,
     int nextXid,
     Set<Integer> running,

@@ -245,14 +245,16 @@ final class DebeziumReader implements TopicReader {
     publish(place);
     lastBackNanos = clock.nanos();
     firstBackNanos = Math.min(firstBackNanos, lastBackNanos);
-    long epoch = Key.of(identity + seen.first().history() + seen.latest().loaded()).hash();
+    long epoch = Key.of(identity + seen.first().history() + seen.latest().surroundings()).hash();
     Position head = log.head();
     if (head == null
         ? connector.capturesAll() && canStart(seen) && isPastBacklog(sentNanos)
         : head.epoch() != epoch) {
       log.restartAt(
           new Position(epoch, places.placeOf(place.offset())),
-          head == null ? reason : PostgresReloads.REASON);
+          head == null
+              ? reason
+              : PostgresReloads.REASON + ", or a function or partition has changed");
     }
     if (log.head() != null) {
       provenNanos = sentNanos;

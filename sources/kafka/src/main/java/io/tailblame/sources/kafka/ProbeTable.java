@@ -84,14 +84,15 @@ final class ProbeTable {
         ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_publication'::regclass
           AND classid <> 'pg_publication_rel'::regclass ORDER BY objid),
         %1$s)),
-        pg_current_wal_lsn() - '0/0', slot_name, active_pid, restart_lsn - '0/0', %2$s
+        pg_current_wal_lsn() - '0/0', slot_name, active_pid, restart_lsn - '0/0', %2$s, %4$s
       FROM txid_current_snapshot() seen LEFT JOIN pg_replication_slots
         ON database = current_database() AND NOT temporary AND slot_name !~ '^tailblame(_[0-9a-f]+){4}$'
       """
           .formatted(
-              PostgresCatalog.versionWithNoTrigger("ARRAY(TABLE asked)"),
+              PostgresCatalog.version("ARRAY(TABLE asked)"),
               PostgresReloads.LOADED,
-              PostgresCatalog.HISTORY);
+              PostgresCatalog.HISTORY,
+              PostgresCatalog.surroundings("ARRAY(TABLE asked)"));
 
   /**
    * Gives the reasons why a table's events may not name every key that changes. It reads only the
@@ -248,6 +249,7 @@ final class ProbeTable {
       row.next();
       String loaded = row.getString(8);
       reloads.require(connection, loaded);
+      String surroundings = loaded + " " + row.getString(9);
       Set<Integer> running =
           Stream.of((Long[]) row.getArray(2).getArray())
               .map(Long::intValue)
@@ -259,7 +261,7 @@ final class ProbeTable {
       for (boolean more = row.getString(5) != null; more; more = row.next()) {
         slots.put(row.getString(5), new DatabaseView.Slot(row.getLong(6), row.getLong(7)));
       }
-      return new DatabaseView(history, loaded, probeXid, nextXid, running, logEnd, slots);
+      return new DatabaseView(history, surroundings, probeXid, nextXid, running, logEnd, slots);
     }
   }
 

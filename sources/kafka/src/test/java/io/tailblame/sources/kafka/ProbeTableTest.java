@@ -53,11 +53,16 @@ class ProbeTableTest {
   }
 
   private static String history(DebeziumFeed feed) throws Exception {
+    DatabaseView view = view(feed);
+    return view.history() + view.surroundings();
+  }
+
+  private static DatabaseView view(DebeziumFeed feed) throws Exception {
     ProbeTable table = feed.pipeline().probeTable();
     try (Connection connection = table.connect()) {
       int xid = table.write(connection, "", 0);
       table.check(connection);
-      return table.view(connection, new PostgresReloads(), xid).history();
+      return table.view(connection, new PostgresReloads(), xid);
     }
   }
 
@@ -231,6 +236,17 @@ class ProbeTableTest {
     }
 
     assertThat(DATABASE.sql("SELECT beat FROM tailblame.debezium_probe")).isEqualTo("2");
+  }
+
+  /** A new reading would wait for a write to each watched table. */
+  @Test
+  void aNewFunctionStartsAnEpochButEndsNoReading() throws Exception {
+    DatabaseView before = view(watching("id"));
+    DATABASE.sql("CREATE FUNCTION report() RETURNS int RETURN 1");
+    DatabaseView after = view(watching("id"));
+
+    assertThat(after.history()).isEqualTo(before.history());
+    assertThat(after.surroundings()).isNotEqualTo(before.surroundings());
   }
 
   @Test

@@ -11,7 +11,8 @@ final class ChangeScript {
    * crash or a failover, which starts an epoch anyway.
    *
    * <p>The head has no unique key, since a dump of rows alone brings a second head row. Its
-   * constraint keeps the name of the key that it once was, which older dumps drop.
+   * constraint keeps the name of the key that it once was, which older dumps drop. The trigger on
+   * inserts has the name that 0.9.0's script replaces along with the function.
    */
   private static final String TABLES =
       """
@@ -104,10 +105,10 @@ final class ChangeScript {
         RETURN NULL;
       END $$;
       REVOKE ALL ON FUNCTION %1$s_lost FROM PUBLIC;
-      CREATE OR REPLACE TRIGGER unread AFTER INSERT ON %1$s FOR EACH ROW
+      CREATE OR REPLACE TRIGGER lost AFTER INSERT ON %1$s FOR EACH ROW
       WHEN (date_part('microseconds', clock_timestamp())::int %% 4093 = 0 AND NEW.key <> '{}*')
       EXECUTE FUNCTION %1$s_lost();
-      CREATE OR REPLACE TRIGGER lost AFTER DELETE OR UPDATE ON %1$s
+      CREATE OR REPLACE TRIGGER tampered AFTER DELETE OR UPDATE ON %1$s
       WHEN (current_setting('tailblame.pruning', true) IS DISTINCT FROM 'on')
       EXECUTE FUNCTION %1$s_lost();
 
@@ -118,6 +119,13 @@ final class ChangeScript {
 
   private static final String UNWATCHED =
       "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '%s' AND tgparentid = 0 AND tgrelid <> ALL(%s)";
+
+  /** A table cannot be attached to a watched one while it has a trigger of the same name. */
+  private static final String IF_ATTACHABLE =
+      """
+       AND EXISTS (SELECT FROM pg_class parent WHERE parent.oid = ANY(%s) AND relkind = 'p' AND NOT EXISTS (
+        SELECT attname FROM pg_attribute WHERE attrelid = parent.oid AND NOT attisdropped
+        EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = tgrelid))""";
 
   /**
    * The functions run as their owner. Whoever owns the tables or their schema could have them run
@@ -130,7 +138,7 @@ final class ChangeScript {
       """
 
       FOR item IN %3$s LOOP
-        EXECUTE format(CASE WHEN %8$s THEN 'DROP TRIGGER "%5$s" ON %%s'
+        EXECUTE format(CASE WHEN item.tgrelid IN (%9$s) THEN 'DROP TRIGGER "%5$s" ON %%s'
           ELSE 'ALTER TABLE %%s DISABLE TRIGGER "%5$s"' END, item.tgrelid);
       END LOOP;
 
@@ -183,6 +191,9 @@ final class ChangeScript {
   /** Returns a script that makes it all for this reader. Running it again does no harm. */
   static String of(ChangeSchema schema, String reader) {
     String unwatched = UNWATCHED.formatted(schema.trigger(), schema.watchedIds());
+    String losingTrigger =
+        unwatched
+            + (schema.watched().isEmpty() ? "" : IF_ATTACHABLE.formatted(schema.watchedIds()));
     StringBuilder steps =
         new StringBuilder(
             TABLES.formatted(
@@ -214,12 +225,13 @@ final class ChangeScript {
             schema.trigger(),
             schema.schemaName(),
             functions.replace(".", "[.]"),
-            schema.watched().isEmpty()));
+            schema.watched().isEmpty(),
+            losingTrigger));
     return PostgresSetup.script(
         schema.faults(),
         "SELECT unnest(%s)\nUNION ALL %s\nUNION ALL SELECT to_regclass('%s')"
             .formatted(schema.watchedIds(), unwatched, schema.table()),
-        schema.watched().isEmpty() ? unwatched : PostgresSetup.NO_TABLE,
+        losingTrigger,
         steps.toString(),
         List.of(schema.table(), schema.table() + "_head"));
   }

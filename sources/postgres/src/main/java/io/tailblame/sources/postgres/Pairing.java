@@ -25,10 +25,13 @@ record Pairing(char kind, Duration settling) {
 
   /** Returns two columns for the epoch: the catalog's version, and the time of the last reload. */
   String columns(Watch watch) {
+    String tables = SqlText.tableIds(watch.keyColumns().keySet());
     return isSeparate()
-        ? PostgresCatalog.versionWithNoTrigger(SqlText.tableIds(watch.keyColumns().keySet()))
-            + ", "
-            + PostgresReloads.LOADED
+        ? "%s || %s, %s"
+            .formatted(
+                PostgresCatalog.version(tables),
+                PostgresCatalog.surroundings(tables),
+                PostgresReloads.LOADED)
         : "'', ''";
   }
 }

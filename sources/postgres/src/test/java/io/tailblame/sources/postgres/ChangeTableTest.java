@@ -338,6 +338,18 @@ class ChangeTableTest extends EachVersion {
   @ParameterizedTest
   @ValueSource(strings = {"read committed", "repeatable read"})
   void writersThatNameKeysThemselvesKeepAnUnreadTableSmallToo(String isolation) throws Exception {
+    assertThatAnUnreadTableStaysSmall(isolation);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a delete could fail a serializable transaction as it commits",
+      withExceptions = AssertionError.class)
+  void serializableWritersKeepAnUnreadTableSmall() throws Exception {
+    assertThatAnUnreadTableStaysSmall("serializable");
+  }
+
+  private void assertThatAnUnreadTableStaysSmall(String isolation) throws Exception {
     try (SteppedReader reader = new SteppedReader(changes);
         Connection writer = db.connect()) {
       db.sql("UPDATE tailblame.changes_head SET stamped_at = now() - interval '20 minutes'");

@@ -262,6 +262,25 @@ class HarmlessSetupTest extends EachVersion {
   }
 
   @Test
+  void aWatchedTableMayBeRenamedAndAttachedToItsSuccessor() throws Exception {
+    db.sql(changes.sql());
+    db.sql(
+        "SET ROLE app; ALTER TABLE products RENAME TO former; CREATE TABLE products (LIKE former) PARTITION BY RANGE (id)");
+    db.sql(changes.sql());
+    db.sql("ALTER TABLE products ATTACH PARTITION former DEFAULT");
+
+    assertThatAWriteIsNamed();
+  }
+
+  @Test
+  void anEarlierReleasesScriptLeavesNoTriggerThatNamesEveryKeyAtInserts() throws Exception {
+    db.sql(changes.sql() + oldScript());
+    db.sql("INSERT INTO tailblame.changes SELECT generate_series(1, 100000)");
+
+    assertThat(db.sql("SELECT count(*) FROM tailblame.changes WHERE key = '{}*'")).isEqualTo("0");
+  }
+
+  @Test
   void aSuperuserWhoRunsTheScriptAfterTheOwnerLendsItNoRights() throws Exception {
     runAs("app", watchingProducts().sql());
     db.sql(changes.sql());

@@ -70,6 +70,18 @@ class HistoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a relay that takes over a slot knows of no round before its own first",
+      withExceptions = AssertionError.class)
+  void aRelayThatStartsOnceTheLogHasPassedWhatWasUndoneVouchesForNoReaderOfIt() throws Exception {
+    Position undone = readWhatASnapshotThenUndoes();
+    writeLog(2);
+    try (SteppedRelay fresh = new SteppedRelay(db.url()).connect()) {
+      assertThat(fresh.log.read(undone).from()).isNull();
+    }
+  }
+
+  @Test
   @ExpectedToFail("the reader's position is in both histories, and nothing is left of the other")
   void aReaderThatHeardNothingSinceTheSnapshotIsToldOfWhatWasUndone() throws Exception {
     var unused = readWhatASnapshotThenUndoes();

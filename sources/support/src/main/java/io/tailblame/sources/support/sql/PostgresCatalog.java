@@ -117,10 +117,12 @@ public final class PostgresCatalog {
     return "concat(%s, %s)".formatted(version(tables), FUNCTIONS);
   }
 
-  /** Does the same for a feed that has no event trigger to show it each new partition. */
-  public static String versionWithNoTrigger(String tables) {
-    return "concat(%s, '/', %s)"
-        .formatted(versionForAnyQuery(tables), ATTACHMENTS.formatted(tables));
+  /**
+   * Returns what a feed must watch beside the {@link #version}, if it has neither the query nor an
+   * event trigger to show it each new partition. None of it bears on which writes the feed gets.
+   */
+  public static String surroundings(String tables) {
+    return "concat(%s, '/', %s)".formatted(FUNCTIONS, ATTACHMENTS.formatted(tables));
   }
 
   /** Returns the {@link #HISTORY}. */

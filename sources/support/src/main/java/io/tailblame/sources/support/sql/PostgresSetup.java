@@ -14,9 +14,6 @@ public final class PostgresSetup {
   public static final String PUBLISHES_ALL =
       "EXISTS (SELECT FROM pg_publication WHERE puballtables)";
 
-  /** A query for the OIDs of no tables. */
-  public static final String NO_TABLE = "SELECT NULL::oid";
-
   private static final String SCRIPT =
       """
       DO $setup$
@@ -188,7 +185,7 @@ public final class PostgresSetup {
     return script(
         UNREADY_SUBSCRIBERS.formatted(table, create, PUBLISHES_ALL),
         "SELECT to_regclass('%s')::oid".formatted(table),
-        NO_TABLE,
+        "SELECT NULL::oid",
         create + "\n" + SKIP_RESTORED_ROWS.formatted(table, functionSchema, restored) + steps,
         List.of(table));
   }
