@@ -6,6 +6,6 @@
 
 **Fix.** The head has no unique key. A reader that finds two rows starts the head afresh. The other two tables need their keys, so a trigger skips a restored row that they have already. See [the matrix of dumps](../postgres-dumps.md).
 
-**Cost.** The SQL must be run again. The feed starts afresh after such a restore, as it would anyway.
+**Cost.** The SQL must be run again, which `install()` does by itself if its user owns the table. The feed starts afresh after such a restore, as it would anyway.
 
 **Test.** `RestoreTest`, and `ProbeTableTest.aDumpOfRowsAloneLoadsThoughItHasTheProbesRow`.

@@ -15,6 +15,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A feed for any source or loader whose data is in PostgreSQL, version 14 or later. Each writer, or
@@ -34,10 +36,19 @@ import org.jspecify.annotations.Nullable;
  * <p>It needs no right to replicate, and any number of processes may read it.
  */
 public final class PostgresChangeTable implements ChangeTable {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresChangeTable.class);
+
   private static final String TAKE_TURN =
       """
       BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '45s';
       SELECT pg_advisory_xact_lock(hashtext('tailblame'))
+      """;
+
+  /** Finds a head that still has its key, and so fails restores, if this user may alter it. */
+  private static final String OWN_KEYED_HEAD =
+      """
+      SELECT FROM pg_class WHERE relname = (? || '_head_pkey')::name AND relnamespace = to_regnamespace(?)
+        AND pg_has_role(relowner, 'USAGE')
       """;
 
   /** Outlasts the server's own waits, so that its reason is heard. */
@@ -110,7 +121,7 @@ public final class PostgresChangeTable implements ChangeTable {
 
   @Override
   public void install() throws SQLException {
-    String script = sql();
+    String script = "SET LOCAL role TO DEFAULT;" + sql() + "COMMIT";
     try (Connection connection = new Database(url, user, password).connect()) {
       Settings settings = session.naming(connection);
       connection.setNetworkTimeout(Runnable::run, INSTALL_MILLIS);
@@ -118,10 +129,17 @@ public final class PostgresChangeTable implements ChangeTable {
       try {
         var unused = schema().check(connection, session, settings);
       } catch (Refusal lacking) {
-        Jdbc.execute(connection, "SET LOCAL role TO DEFAULT;" + script + "COMMIT");
+        Jdbc.execute(connection, script);
         return;
       }
-      Jdbc.execute(connection, "COMMIT");
+      boolean outdated =
+          !Jdbc.rows(connection, OWN_KEYED_HEAD, schema().bareName(), schema().schemaName())
+              .isEmpty();
+      try {
+        Jdbc.execute(connection, outdated ? script : "COMMIT");
+      } catch (SQLException e) { // The feed works all the same.
+        LOG.warn("Cannot bring {} up to date: {}", schema().table(), Database.reasonFor(e));
+      }
     }
   }
 

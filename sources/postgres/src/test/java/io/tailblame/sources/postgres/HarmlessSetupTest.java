@@ -281,6 +281,16 @@ class HarmlessSetupTest extends EachVersion {
   }
 
   @Test
+  void anAppThatInstallsItsChangeTableTakesTheKeyOffAnEarlierReleasesHead() throws Exception {
+    changes.user("app").install();
+    db.sql(
+        "ALTER TABLE tailblame.changes_head DROP CONSTRAINT changes_head_pkey, ADD PRIMARY KEY (sole)");
+    changes.install();
+
+    assertThat(db.sql("SELECT to_regclass('tailblame.changes_head_pkey')")).isNull();
+  }
+
+  @Test
   void aSuperuserWhoRunsTheScriptAfterTheOwnerLendsItNoRights() throws Exception {
     runAs("app", watchingProducts().sql());
     db.sql(changes.sql());
