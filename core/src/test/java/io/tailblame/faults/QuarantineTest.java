@@ -78,6 +78,26 @@ class QuarantineTest {
     Stream.of(boxes).forEach(this::breakLinksTo);
   }
 
+  /** The handover ends before any peer's next tick. */
+  private void stop(Box box) {
+    time.pass(60 * MS);
+    var unused = box.server.pool.handOver();
+    time.pass(5 * MS);
+    box.end(true);
+    breakLinksTo(box);
+    List<String> rest = fleet.stream().filter(it -> it.server != null).map(it -> it.name).toList();
+    rest.forEach(name -> cell.servers.get(name).pool.setMembers(rest));
+  }
+
+  private void cut(Box one, Box other) {
+    for (List<Box> ends : List.of(List.of(one, other), List.of(other, one))) {
+      cell.peerWire(ends.get(0).name, ends.get(1).name).lose(1);
+      if (ends.get(0).server != null) {
+        ends.get(0).server.pool.unreachable(ends.get(1).name);
+      }
+    }
+  }
+
   private void breakLinksTo(Box gone) {
     for (Box box : fleet) {
       if (box.server != null && cell.pools) {
@@ -361,15 +381,53 @@ class QuarantineTest {
     assertThat(confirm(c)).isTrue();
   }
 
+  /** The last server of the fleet is cut off, and counts half of the servers that it knows. */
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"deploy", "join", "return"})
+  void aServerIsNotLetGoByAMajorityThatItCannotCount(String event) {
+    Box[] far = event.equals("deploy") ? new Box[] {c, d} : new Box[] {d};
+    fleet = event.equals("deploy") ? List.of(a, b, c, d) : List.of(a, b, d);
+    fill(event.equals("join") ? new Box[] {a, d} : fleet.toArray(Box[]::new));
+    if (event.equals("return")) {
+      stop(b);
+      join(a.server);
+    }
+    for (Box near : List.of(a, b)) {
+      Stream.of(far).forEach(box -> cut(near, box));
+    }
+    for (Box box : event.equals("deploy") ? List.of(a, b) : List.of(b)) {
+      box.end(true);
+      start(box);
+    }
+    time.pass(15 * SECOND);
+    Stream.of(a, b).forEach(box -> box.server.send(origin, KEYS));
+    time.pass(7 * SECOND);
+    cutPower(a, b);
+    assertThat(drop(d)).isTrue();
+    cutPower(far);
+    start(a, b);
+
+    assertNoOldValueAt(a, b);
+  }
+
+  @Test
+  void aServerThatRestartsInAMinorityConfirmsNoDrop() {
+    fleet = List.of(a, b, c, d, e);
+    fill(a, b, c, d, e);
+    for (Box near : List.of(a, b, c)) {
+      Stream.of(d, e).forEach(box -> cut(near, box));
+    }
+    time.pass(15 * SECOND);
+    kill(e);
+    start(e);
+
+    assertThat(drop(e)).isFalse();
+  }
+
   @Test
   void aServerWhosePeersHaveStoppedCleanlyConfirmsDrops() {
     fill(a, b, c);
-    for (Box box : List.of(b, c)) {
-      var unused = box.server.pool.handOver();
-      time.pass(SECOND);
-      box.shutDown();
-      breakLinksTo(box);
-    }
+    Stream.of(b, c).forEach(this::stop);
     time.pass(30 * SECOND);
 
     assertThat(drop(a)).isTrue();

@@ -303,7 +303,7 @@ public final class Pool implements Pooling {
         advance(nowNanos, dispatch);
       }
       if (peer != null) {
-        rollCall.askIfDue(peer, nowNanos);
+        rollCall.met(peer, nowNanos);
       }
     } else if (peer != null) {
       if (kind == MessageKind.TRANSFER) {

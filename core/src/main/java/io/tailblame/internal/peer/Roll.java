@@ -12,22 +12,25 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The peers that may confirm a drop after this process has ended, and so must be heard by the next.
  * Guarded by the pool's lock. The note lists this server too, with
  *
  * <pre>
- * hash of the name 8 | lineage 4 | minutes for which it must stay 4
+ * hash of the name 8 | lineage 4 | whether it has a disk 2 | minutes for which it stays 2
  * </pre>
  *
- * <p>A peer with a disk confirms nothing unless a peer lists it, so a majority may soon let it go.
- * A peer with no disk may confirm a drop as soon as it is back, so it stays for as long as its
- * shared memory could.
+ * <p>A peer with no disk may confirm a drop as soon as it is back, so it stays for as long as its
+ * shared memory could. A peer with a disk confirms nothing once it has lost most of the servers
+ * that it knew. So those servers may soon let it go.
  */
 final class Roll {
   /** Machines take longer to come back than processes do, and a disk has far more to lose. */
-  static final long DISK_PATIENCE_NANOS = SECONDS.toNanos(600);
+  private static final int DISK_MINUTES = 10;
+
+  static final long DISK_PATIENCE_NANOS = MINUTES.toNanos(DISK_MINUTES);
 
   /** One crash may take a moment to spread, so even a majority keeps a silent peer this long. */
   private static final long LEAST_NANOS = SECONDS.toNanos(10);
@@ -37,10 +40,13 @@ final class Roll {
   /** Leaves a server the rest of {@link #LEAST_NANOS} to notice that it has been cut off. */
   private static final long DOUBT_NANOS = SECONDS.toNanos(4);
 
+  /** A peer may have been silent for some of this time before that was noticed. */
+  private static final long KNOWN_WITHIN_NANOS = SECONDS.toNanos(5);
+
   static final int ENTRY_BYTES = 2 * Long.BYTES;
 
   /** A server in the note. */
-  record Listing(int lineage, int minutes) {}
+  record Listing(int lineage, boolean hasDisk, int minutes) {}
 
   private static final class Entry {
     /** The first version of the note that has it. */
@@ -56,11 +62,16 @@ final class Roll {
     /** Only such a peer counts toward a majority. */
     boolean hasDisk;
 
-    /** How long after it was seen a peer with no disk stays. */
+    /** How long after it was seen it stays. */
     int minutes;
 
     boolean hasStopped;
     long seenNanos;
+
+    /** Its latest process, and when that was first seen. */
+    long process;
+
+    long firstSeenNanos;
 
     Entry(long version) {
       this.version = version;
@@ -83,9 +94,11 @@ final class Roll {
   private final AtomicLong durableVersion = new AtomicLong();
   private ByteBuffer written = ByteBuffer.allocate(0);
   private long version;
+  private final long startedNanos;
 
   /** Takes a task that any thread may run. */
-  Roll(DiskTier disks, Members members, DropLog log, Runnable becameDurable) {
+  Roll(DiskTier disks, Members members, DropLog log, Runnable becameDurable, long nowNanos) {
+    this.startedNanos = nowNanos;
     this.disks = disks;
     this.members = members;
     this.log = log;
@@ -94,14 +107,16 @@ final class Roll {
     this.inherited = read(disks.lineage.roll());
   }
 
-  /** Release 0.9.0 wrote a random number in the place of the minutes. */
+  /** Release 0.9.0 wrote a random number in the place of the last two fields. */
   static Map<Long, Listing> read(ByteBuffer note) {
     Map<Long, Listing> roll = new LinkedHashMap<>();
     while (note.hasRemaining()) {
       long name = note.getLong();
       int lineage = note.getInt();
-      int minutes = note.getInt();
-      roll.put(name, new Listing(lineage, minutes < 0 || minutes > MEMORY_MINUTES ? 0 : minutes));
+      int disk = note.getChar();
+      int minutes = note.getChar();
+      boolean sound = disk <= 1 && minutes <= MEMORY_MINUTES;
+      roll.put(name, new Listing(lineage, sound && disk == 1, sound ? minutes : 0));
     }
     return roll;
   }
@@ -130,25 +145,23 @@ final class Roll {
 
   /** Returns whether the silent peers could be a majority that has let this server go. */
   boolean isOutvoted(long nowNanos) {
-    return isMajority(count(it -> !it.hasStopped && nowNanos - it.seenNanos > DOUBT_NANOS));
-  }
-
-  private boolean isMajority(long servers) {
-    return 2 * servers > count(it -> true) + 1;
+    long silent = count(it -> !it.hasStopped && nowNanos - it.seenNanos >= DOUBT_NANOS);
+    return 2 * silent > count(it -> !it.hasStopped) + 1;
   }
 
   private long count(Predicate<Entry> test) {
     return entries.values().stream().filter(it -> it.hasDisk && test.test(it)).count();
   }
 
-  /** Goes on from the last process's roll. */
+  /** Goes on from the last process's roll. Its peers are in doubt until they are seen. */
   void inherit(long nowNanos) {
     inherited.forEach(
         (name, listing) -> {
           Entry entry = new Entry(0);
           entries.put(name, entry);
-          entry.seenNanos = nowNanos;
+          entry.seenNanos = nowNanos - DOUBT_NANOS;
           entry.lineage = listing.lineage;
+          entry.hasDisk = listing.hasDisk;
           entry.minutes = listing.minutes;
         });
     entries.remove(self);
@@ -158,6 +171,10 @@ final class Roll {
   void list(Peer peer, long nowNanos) {
     Entry entry = entries.computeIfAbsent(hashOf(peer.name), unused -> new Entry(version + 1));
     entry.seenNanos = nowNanos;
+    if (entry.process != peer.hearing.process) {
+      entry.process = peer.hearing.process;
+      entry.firstSeenNanos = nowNanos;
+    }
     Standing standing = peer.hearing.standing;
     if (standing.lineage() != Lineage.UNKNOWN) {
       if (entry.claimedLineage != standing.lineage()) {
@@ -169,8 +186,16 @@ final class Roll {
       }
       entry.hasDisk = standing.hasDisk();
     }
-    entry.minutes = entry.hasDisk ? 0 : MEMORY_MINUTES;
-    entry.hasStopped = peer.phase == Phase.LEAVING;
+    entry.minutes = entry.hasDisk ? DISK_MINUTES : MEMORY_MINUTES;
+    takeStatus(peer);
+  }
+
+  /** A peer may stop, and be gone, between two ticks. */
+  void takeStatus(Peer peer) {
+    Entry entry = entries.get(hashOf(peer.name));
+    if (entry != null) {
+      entry.hasStopped = peer.phase == Phase.LEAVING;
+    }
   }
 
   /** Lists the peers that answer, and lets go of those that have been silent for long enough. */
@@ -178,13 +203,30 @@ final class Roll {
     members.peers().stream()
         .filter(it -> isRunning(it, nowNanos))
         .forEach(it -> list(it, nowNanos));
-    boolean majority = isMajority(count(it -> it.seenNanos == nowNanos) + 1);
-    entries.values().removeIf(it -> nowNanos - it.seenNanos > staysNanos(it, majority));
+    long knownNanos = majorityKnownSince(nowNanos);
+    entries.values().removeIf(it -> nowNanos - it.seenNanos > staysNanos(it, knownNanos));
   }
 
-  private static long staysNanos(Entry entry, boolean majority) {
-    return entry.hasDisk && !majority
-        ? DISK_PATIENCE_NANOS
+  /**
+   * Returns an instant by which a peer knew most servers with disks as the processes that are
+   * running now. A peer counts no newcomer as lost, nor a server that it last saw stopping.
+   */
+  private long majorityKnownSince(long nowNanos) {
+    LongStream running =
+        entries.values().stream()
+            .filter(it -> it.hasDisk && it.seenNanos == nowNanos && !it.hasStopped)
+            .mapToLong(it -> it.firstSeenNanos);
+    return LongStream.concat(running, LongStream.of(startedNanos))
+        .sorted()
+        .skip((count(it -> true) + 1) / 2)
+        .map(nanos -> nanos + KNOWN_WITHIN_NANOS)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private long staysNanos(Entry entry, long majorityKnownNanos) {
+    return disks.hasDisk() && entry.hasDisk && entry.seenNanos >= majorityKnownNanos
+        ? LEAST_NANOS
         : Math.max(LEAST_NANOS, MINUTES.toNanos(entry.minutes));
   }
 
@@ -193,7 +235,11 @@ final class Roll {
     ByteBuffer next = ByteBuffer.allocate((entries.size() + 1) * ENTRY_BYTES);
     next.putLong(self).putInt(disks.lineage.name()).putInt(0);
     entries.forEach(
-        (name, it) -> next.putLong(name).putInt(it.lineage).putInt(it.minutesLeft(nowNanos)));
+        (name, it) ->
+            next.putLong(name)
+                .putInt(it.lineage)
+                .putChar((char) (it.hasDisk ? 1 : 0))
+                .putChar((char) it.minutesLeft(nowNanos)));
     if (!next.flip().equals(written) && disks.lineage.replaceRoll(next)) {
       written = next;
       version++;

@@ -92,7 +92,7 @@ final class RollCall {
     this.disks = disks;
     this.quarantine = disks.quarantine;
     this.flushIn = flushIn;
-    this.roll = new Roll(disks, members, log, this::flushSoon);
+    this.roll = new Roll(disks, members, log, this::flushSoon, nowNanos);
     this.doubtedNanos = nowNanos;
     this.askSinceNanos = nowNanos;
     if (quarantine.isClosed()) {
@@ -169,6 +169,7 @@ final class RollCall {
       quarantine.giveUp();
     }
     inquiry.heard().forEach(peer -> roll.list(peer, nowNanos));
+    roll.update(nowNanos);
     flushSoon();
   }
 
@@ -219,7 +220,13 @@ final class RollCall {
     return new Standing(disks.lineage.name(), disks.hasDisk(), vouches, roll.lists(peer), listed);
   }
 
-  void askIfDue(Peer peer, long nowNanos) {
+  /** Takes note of a peer's ping or pong. */
+  void met(Peer peer, long nowNanos) {
+    roll.takeStatus(peer);
+    askIfDue(peer, nowNanos);
+  }
+
+  private void askIfDue(Peer peer, long nowNanos) {
     Hearing hearing = peer.hearing;
     Standing own = standingFor(peer.name, nowNanos);
     if (Roll.isRunning(peer, nowNanos)
