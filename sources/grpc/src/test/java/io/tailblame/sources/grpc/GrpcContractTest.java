@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.Status;
 import io.tailblame.source.Source;
+import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.SourceContract;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,11 @@ class GrpcContractTest implements SourceContract {
     return GrpcBackend.at("grpc://127.0.0.1:" + server.port())
         .method("shop.Prices/Get")
         .request("{\"sku\": \"{key}\"}");
+  }
+
+  @Override
+  public String absence() {
+    return Outcomes.DOUBTED_ABSENCE;
   }
 
   @Override

@@ -4,9 +4,11 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.ScratchMysql;
@@ -15,13 +17,16 @@ import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,6 +109,33 @@ class BinlogResumeTest extends OnBinlog {
     cutTheFeedsConnections();
 
     assertThat(named(reader, "DELETE FROM p WHERE id = 2")).containsExactly("2");
+  }
+
+  @Test
+  void anEncryptedLogIsResumedLikeAnyOther(@TempDir Path folder) throws IOException {
+    assumeOn(Flavour.MARIADB.name());
+    Path plugins = Child.TOOLS.resolve("mariadb-server/usr/lib/mysql/plugin");
+    assumeTrue(Files.isDirectory(plugins), "scripts/install-test-tools has not got these plugins");
+    Path keys = Files.writeString(folder.resolve("keys"), "1;" + "ab".repeat(32) + "\n");
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+    try (ScratchMysql own =
+        new ScratchMysql(
+            flavour,
+            "--binlog-format=ROW",
+            "--encrypt-binlog",
+            "--plugin-dir=" + plugins,
+            "--plugin-load-add=file_key_management",
+            "--file-key-management-filename=" + keys)) {
+      own.sql("CREATE TABLE p (id INT PRIMARY KEY); INSERT INTO p VALUES (1)");
+      MysqlBinlog binlog = MysqlBinlog.at(own.url()).user(ScratchMysql.USER).watch("p", "id");
+      Position before;
+      try (OpenFeed feed = binlog.openFeed(Duration.ZERO)) {
+        before = FeedReader.caughtUp(feed).position();
+      }
+      own.sql("DELETE FROM p");
+
+      assertThat(new FeedReader(closing(binlog.openFeed()), before).catchUp()).containsExactly("1");
+    }
   }
 
   @Test

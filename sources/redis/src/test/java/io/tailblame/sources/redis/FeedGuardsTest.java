@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
@@ -258,6 +259,38 @@ class FeedGuardsTest {
 
       assertThatThrownBy(tracking::start).hasMessageContaining("under 96 MB to spare");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reader is counted from when it subscribes, and every reader then gives way",
+      withExceptions = AssertionError.class)
+  void aReaderThatHasNoRoomStopsNoneThatWasReading() throws Exception {
+    redis.configSet("maxmemory", "80mb");
+    tracking.start();
+    try (OpenFeed second = RedisBackend.at(server.url()).prefix("other:").openFeed();
+        Tracking third =
+            new Tracking(
+                RedisBackend.at(server.url()).primary(),
+                new byte[0],
+                ChangeLog.mirror(Clock.SYSTEM, 1 << 20),
+                new Allowance(budget),
+                Clock.SYSTEM)) {
+      FeedReader.caughtUp(second);
+      var unusedRefusal = catchThrowable(third::start);
+
+      assertThatCode(tracking::catchUp).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any change to a user is taken for a change to what the source may read",
+      withExceptions = AssertionError.class)
+  void aNewPasswordCostsNoEntry() throws Exception {
+    tracking.start();
+
+    assertThat(round(() -> redis.aclSetUser("cache", ">new")).reason()).isEmpty();
   }
 
   @Test

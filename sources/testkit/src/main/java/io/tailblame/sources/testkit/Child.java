@@ -25,7 +25,7 @@ public class Child implements AutoCloseable {
   static final boolean ROOT = System.getProperty("user.name").equals("root");
 
   /** Where install-test-tools puts what Debian lacks. */
-  static final Path TOOLS =
+  public static final Path TOOLS =
       Path.of(ROOT ? "/opt" : System.getProperty("user.home") + "/.cache", "tailblame");
 
   private final Path directory;

@@ -31,8 +31,7 @@ public interface SourceContract extends WritableBackend {
       write("3", "drei, три");
 
       assertThat(Outcomes.of("3", "2", "1").from(source))
-          .map(SourceContract::withoutDoubtOfAbsence)
-          .containsExactly("drei, три", Outcomes.NOT_FOUND, "one");
+          .containsExactly("drei, три", absence(), "one");
     }
   }
 
@@ -57,14 +56,13 @@ public interface SourceContract extends WritableBackend {
         assertThat(Outcomes.of("1").from(source)).containsExactly("v" + version);
       }
       delete("1");
-      assertThat(Outcomes.of("1").from(source))
-          .map(SourceContract::withoutDoubtOfAbsence)
-          .containsExactly(Outcomes.NOT_FOUND);
+      assertThat(Outcomes.of("1").from(source)).containsExactly(absence());
     }
   }
 
-  private static String withoutDoubtOfAbsence(String outcome) {
-    return outcome.equals(Outcomes.DOUBTED_ABSENCE) ? Outcomes.NOT_FOUND : outcome;
+  /** Returns the outcome of a key that does not exist. A source for services doubts it. */
+  default String absence() {
+    return Outcomes.NOT_FOUND;
   }
 
   @Test
