@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  */
 final class Padding {
   /** A separator has no space after it, as a dash between words has. */
-  private static final Pattern SPACES = Pattern.compile(" ++(?=\\z|[:}|/,;#@=_.-](?! ))");
+  private static final Pattern SPACES = Pattern.compile(" ++(?=\\z|[:}|/,;_.-](?! ))");
 
   private Padding() {}
 

@@ -79,7 +79,7 @@ class PairedFeedTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"tea pot", "Tom & Jerry", "oak - large", "mug (blue)"})
+  @CsvSource({"tea pot", "Tom & Jerry", "oak - large", "mug (blue)", "Poster #7"})
   void spacesBetweenWordsAreNoPadding(String key) {
     assertThat(Padding.isIn(Key.of(key))).isFalse();
   }

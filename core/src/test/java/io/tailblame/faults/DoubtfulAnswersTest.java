@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.stats.Condition;
+import io.tailblame.source.ChangeFeed;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,24 @@ class DoubtfulAnswersTest {
     time.pass(2 * SECOND);
 
     assertThat(home.read(origin, "HALF ").content).isNotEqualTo(old);
+  }
+
+  @Test
+  void suchAKeyIsRenewedIfItsValueNeverChanges() {
+    Server server = cell.start("c", settings -> settings.withFeed(ChangeFeed.immutable()));
+    origin.writeUnannounced("HALF ");
+    time.pass(SECOND);
+    server.read(origin, "HALF ");
+    time.pass(MINUTE);
+
+    assertThat(server.read(origin, "HALF ").hit).isTrue();
+  }
+
+  @Test
+  void anAbsentKeyThatIsReadAllTheTimeIsFetchedLessThanOnceASecond() {
+    readFor(10 * MINUTE, 200 * MS, home);
+
+    assertThat(home.fetches).isLessThan(400);
   }
 
   @Test

@@ -33,6 +33,8 @@ final class MariaDbMark implements CommitMark {
       WHERE ID <> CONNECTION_ID() AND COMMAND NOT IN ('Sleep', 'Daemon', 'Binlog Dump', 'Slave_IO')
         AND COALESCE(STATE, '') NOT REGEXP CONCAT('^(Sending data|Creating sort index|copy to tmp table|altering table',
           '|Update|Updating|Searching rows for update|Reading file|Sorting result|Copying to tmp table.*',
+          '|Statistics|Optimizing|Preparing|Executing|Init for update|System lock|Table lock|Sorting for .*|Creating tmp table',
+          '|Removing duplicates|Checking table|(Updating|Deleting from) (main table|reference tables)|Waiting for (backup|stored .*) lock',
           '|Reading from net|Writing to net|User (sleep|lock)|Waiting for table .* lock',
           '|Slave has read all relay log.*|Waiting for work from SQL thread)$')
       """;

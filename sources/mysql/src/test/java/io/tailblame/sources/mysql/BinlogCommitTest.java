@@ -137,6 +137,21 @@ class BinlogCommitTest extends OnBinlog {
   }
 
   @Test
+  void aQueryThatWaitsForARowHoldsUpNoStart() throws Exception {
+    assumeOn(Flavour.MARIADB.name());
+    String lock = "SELECT * FROM p WHERE id = 3 FOR UPDATE";
+    Connection holder = closing(db.connect());
+    Jdbc.execute(holder, "BEGIN; " + lock);
+    var waiter =
+        CompletableFuture.supplyAsync(() -> db.sql(lock), task -> new Thread(task).start());
+    eventually().until(() -> db.sql("SHOW PROCESSLIST").contains(lock));
+
+    assertThat(named(readerOf(binlog()), "DELETE FROM p WHERE id = 1")).containsExactly("1");
+    Jdbc.execute(holder, "ROLLBACK");
+    waiter.join();
+  }
+
+  @Test
   void aUserWhoCannotSeeMariaDbsCommittingSessionsIsRefused() {
     assumeOn(Flavour.MARIADB.name());
     db.sql("REVOKE PROCESS ON *.* FROM follower");
