@@ -26,6 +26,21 @@ A put must evict on other instances, and its own instance hears that row too.
 
 Passing over its own rows also took away the 2 s after a change in which an instance renews no load. That was noticed only on rereading, and `AsideCache.spanAfterUnnamed` puts it back.
 
+## What an independent test then found
+
+A model-run test of the first version found these faults, most of them new with it.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A put was stored over a later eviction, from a hook after its commit: 49 of 49 reads were old. | Only other threads' evictions barred a put. | Whatever a call runs can bar its put, and so can the suspension of its transaction. |
+| A commit that timed out, and took effect later, was never seen by its own instance. | The instance passed over its signed row. | A row has its time. Once a commit has thrown, all earlier rows are heeded. |
+| A warm-up job's put made a replaced price last. | A put was dated from its own call. | It is dated from its request, and a job's from an hour ago. |
+| In a cache with no source, a second refresh, another instance's start, and puts on A, B and A each lost values. An eviction at a reset of the feed was missed. | Other instances' rows ended such values, by an order that the feed does not keep. | That mechanism is deleted. Those values are left to the manager, as with Caffeine. |
+| A transaction-aware manager's put outlived a rollback. | Its decorator was taken off. | A cache with no source keeps it. |
+| An app behind a `socketFactory` lost its feed. | The list of known options lacked it. | With that option, all are passed on. |
+| A cache that is filled by `get` and `put` evicted itself: 70 loads of 10 keys in 12 s. | That put's row was unsigned. | It is signed. |
+| Codes were still lost if the cached method used a logger field, a `@Value` or a builder. | The search took those for a source. | It knows them. Any other call still counts as a source. |
+
 ## Cost
 
 Time of one call in µs, with both releases as processes on four cores of a busy machine, the first compiler only, and PostgreSQL. Each figure is the best of six rounds, and the releases took turns. Hits and misses are within the noise. Writes may be a fifth slower, and the first run was worse.

@@ -8,6 +8,6 @@
 
 **Fix.** Each such put is announced, whatever this instance renews.
 
-**Cost.** A cache that is filled by `get` and `put` keeps each value for under 2 s, even with `max-staleness`, if there is a change table. `get(key, loader)` keeps the longer bound.
+**Cost.** Instances that fill a cache by `get` and `put` evict each other's values, so a key that several read lasts about 2 s, even with `max-staleness`. `get(key, loader)` keeps the longer bound.
 
 **Test.** `PutsTest.aPutThatFollowsAMissEvictsElsewhereThoughNothingIsRenewed`.

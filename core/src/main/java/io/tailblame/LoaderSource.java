@@ -101,13 +101,14 @@ final class LoaderSource<V> implements Source {
       if (cancelled) {
         return;
       }
+      boolean ofHalf = !started.isEmpty();
       Set<String> texts = new LinkedHashSet<>();
       items.forEach(item -> texts.add(item.text()));
       AppCalls.Started call =
           calls.<Map<String, ? extends V>>start(
               batch.inTrace(() -> load.start(Collections.unmodifiableSet(texts))),
               values -> {
-                splits.noteSuccess();
+                splits.noteSuccess(ofHalf);
                 items.forEach(item -> answer(batch, item, values));
               },
               cause -> splitOrFail(items, cause));

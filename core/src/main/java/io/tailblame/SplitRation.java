@@ -10,7 +10,7 @@ import io.tailblame.time.Clock;
  */
 final class SplitRation {
   private static final double MOST = 64;
-  private static final double FOR_A_SUCCESS = 2;
+  private static final double FOR_A_WHOLE = 0.05;
 
   /** Time pays too, or calls that all hold a bad key could never be split again. */
   private static final double FOR_A_SECOND = 2;
@@ -30,8 +30,9 @@ final class SplitRation {
     return true;
   }
 
-  synchronized void noteSuccess() {
-    credit(FOR_A_SUCCESS);
+  /** A good half gives its split back, so the search for one bad key is free, and no other is. */
+  synchronized void noteSuccess(boolean ofHalf) {
+    credit(ofHalf ? 1 : FOR_A_WHOLE);
   }
 
   private void credit(double splits) {

@@ -157,4 +157,24 @@ class LoaderLoadTest {
 
     assertThat(started).hasSizeLessThan(500);
   }
+
+  @Test
+  void aBulkLoaderThatFailsForAQuarterOfItsKeysGetsNoFlood() {
+    BackendCache<String> products =
+        backend.buildBulk(
+            keys -> {
+              started.add(Set.copyOf(keys));
+              if (keys.stream().anyMatch(key -> Integer.parseInt(key) % 4 == 0)) {
+                throw new IOException("one shard is down");
+              }
+              return Map.of();
+            });
+
+    for (int first = 0; first < 5000; first += 50) {
+      List<String> keys = IntStream.range(first, first + 50).mapToObj(String::valueOf).toList();
+      assertThatThrownBy(() -> products.getAll(keys)).hasRootCauseMessage("one shard is down");
+    }
+
+    assertThat(started).hasSizeLessThan(3000);
+  }
 }

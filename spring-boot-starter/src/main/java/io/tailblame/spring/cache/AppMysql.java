@@ -90,7 +90,9 @@ final class AppMysql implements AppDatabase {
     } else {
       poolsOptions.forEach(options::putIfAbsent);
     }
-    options.keySet().removeIf(name -> !OF_LOGIN.matcher(name).matches());
+    if (!options.containsKey("socketFactory")) { // That may take options of any name.
+      options.keySet().removeIf(name -> !OF_LOGIN.matcher(name).matches());
+    }
     options.forEach(
         (name, value) -> {
           if (value.contains("&")) {

@@ -40,10 +40,7 @@ record CacheFeed(
         String change = row.substring(prefix.length());
         if (Holds.isOwn(change)) {
           holds.note(change);
-        } else if (signed != null && signed.signer().equals(puts.signer)) {
-          puts.hearOwn(change);
-        } else {
-          puts.hear(change);
+        } else if (signed == null || !puts.hasActedOn(signed)) {
           changes.add(Key.of(spelling.mayDiffer() ? CacheKey.EVERY_KEY : change));
         }
       } else if (row.equals(CacheKey.EVERY_KEY)) {

@@ -6,8 +6,10 @@ import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +25,7 @@ final class CallEvictions {
 
   private final Map<TailblameCache, Eviction> holds = new HashMap<>();
   private final List<Eviction> heard = new ArrayList<>();
+  private final Set<Eviction> inner = new HashSet<>();
   private Supplier<List<Eviction>> evictions = List::of;
   private List<Eviction> doubts = List.of();
   private List<Eviction> announced = List.of();
@@ -39,8 +42,14 @@ final class CallEvictions {
     mayHaveRolledBack = true;
   }
 
-  boolean mayHaveRolledBack() {
-    return mayHaveRolledBack;
+  /** Notes an eviction by something that this call has run, such as a hook after its commit. */
+  void noteInner(Eviction eviction) {
+    inner.add(eviction.cache().puts.areMade() ? eviction : eviction.ofWholeCache());
+  }
+
+  /** Returns whether the call's result may no longer be the value of the key that it puts. */
+  boolean mayHaveOutdated(Eviction ofKey) {
+    return mayHaveRolledBack || inner.contains(ofKey) || inner.contains(ofKey.ofWholeCache());
   }
 
   /** Says that Spring's interceptor is at work in this call. It is not while the app starts. */
@@ -86,6 +95,8 @@ final class CallEvictions {
     if (!TransactionEvictions.isOpen() && !threw) {
       mayHaveWritten = true;
     }
+    (threw ? found : certain)
+        .forEach(it -> TransactionEvictions.overtakePuts(it.forCertain(), this));
     evictions = () -> found;
     doubts = found.stream().filter(Eviction::isInDoubt).toList();
     announced = certain;

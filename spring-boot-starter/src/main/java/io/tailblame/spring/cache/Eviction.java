@@ -7,21 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/**
- * A change to one cache: a {@link CacheKey#change}, every key, or one of {@link Holds}.
- *
- * @param isHeardHere whether this instance too learns of it only from its row
- */
-record Eviction(TailblameCache cache, String change, boolean isHeardHere) {
+/** A change to one cache: a {@link CacheKey#change}, every key, or one of {@link Holds}. */
+record Eviction(TailblameCache cache, String change) {
   /** Begins a change that may prove too wide, or needless. Such a change is never sent. */
   private static final String DOUBT = "~";
 
   /** Stands for a key that cannot be worked out yet. */
   static final String UNKNOWN = DOUBT + CacheKey.EVERY_KEY;
-
-  Eviction(TailblameCache cache, String change) {
-    this(cache, change, /* isHeardHere= */ false);
-  }
 
   /** Returns how a cache's rows in the change table begin. */
   static String prefixOf(String cacheName) {
@@ -60,7 +52,7 @@ record Eviction(TailblameCache cache, String change, boolean isHeardHere) {
 
   /** This instance will pass over such a row, so it must drop the key itself after the write. */
   String signedRow() {
-    return !isHeardHere && cache.puts.areMade() ? SignedRow.of(cache.puts.signer, this) : row();
+    return cache.puts.areMade() ? SignedRow.of(cache.puts.signer, this) : row();
   }
 
   Eviction ofWholeCache() {

@@ -59,8 +59,7 @@ final class HeldStores {
     if (held == null
         || held instanceof ServedStore
         || held instanceof CaffeineStore
-        || held instanceof MapStore
-        || held instanceof Puts) {
+        || held instanceof MapStore) {
       return;
     }
     if (field != null && (held instanceof Cache || held instanceof ConcurrentHashMap)) {

@@ -47,6 +47,10 @@ final class KnownCopies {
     return !started || !holdsCopies.getOrDefault(name, true);
   }
 
+  boolean hasStarted() {
+    return started;
+  }
+
   Set<String> names() {
     return holdsCopies.keySet();
   }

@@ -104,7 +104,11 @@ final class ManagerFront implements MethodInterceptor {
       known = served.computeIfAbsent(name, it -> new Served(apps, inPlaceOf(name, apps)));
     }
     CallScope.noteServed();
-    return known.ours();
+    // The app's own data must wait for a commit if its manager has it do so.
+    boolean isOwnData =
+        caches.hasStarted() && caches.copies.mayHoldOwnData(name) && !isNothing(apps);
+    Cache given = isOwnData ? manager.getCache(name) : null;
+    return given != null && !given.equals(apps) ? given : known.ours();
   }
 
   private Cache inPlaceOf(String name, Cache apps) {

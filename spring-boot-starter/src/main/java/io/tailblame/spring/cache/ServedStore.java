@@ -96,17 +96,23 @@ final class ServedStore extends AbstractMap<Object, Object>
     return null;
   }
 
-  /** Changes a value that exists nowhere else, and evicts its key on other instances. */
+  /**
+   * Changes a value that exists nowhere else, and evicts what other instances have loaded for its
+   * key.
+   */
   private <T extends @Nullable Object> T changeOwn(Object key, Supplier<T> change) {
     TailblameCache cache = backend.get();
     if (cache == null) {
       return change.get();
     }
-    CacheKey spelt = CacheKey.of(key);
-    cache.puts.expect();
-    cache.puts.noteKept(own, spelt);
+    if (copies.hasStarted()) {
+      cache.explain(
+          "leaves its puts to its manager, with no bound",
+          "no cached method could load them again. If they are only copies, set %s=true"
+              .formatted(CacheableProperties.switchOf(name)));
+    }
     T result = change.get();
-    cache.announce(spelt.change());
+    cache.announce(CacheKey.of(key).change());
     return result;
   }
 

@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.HashSet;
@@ -10,6 +11,8 @@ import org.springframework.asm.MethodVisitor;
 import org.springframework.asm.Opcodes;
 import org.springframework.asm.SpringAsmInfo;
 import org.springframework.asm.Type;
+import org.springframework.beans.factory.annotation.Value;
+import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.core.BridgeMethodResolver;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
@@ -29,13 +32,14 @@ final class SourceSearch extends MethodVisitor {
               + "|(math|time)/\\w+|security/SecureRandom|io/PrintStream"
               + "|util/(Optional|Objects|Collections|UUID|Random"
               + "|concurrent/(ThreadLocalRandom|atomic/Atomic(Integer|Long))))"
-              + "|org/slf4j/Logger|org/apache/commons/logging/Log|kotlin/jvm/internal/Intrinsics");
+              + "|(org/slf4j|org/apache/logging/log4j|java/util/logging)/Logger|org/apache/commons/logging/Log|kotlin/jvm/internal/Intrinsics");
 
   /** These may be made, but one that is kept in a field may be filled from anywhere. */
   private static final Pattern COLLECTIONS = Pattern.compile("java/util/\\w*(List|Set|Map|Deque)");
 
   private final Class<?> bean;
   private final Set<String> seen = new HashSet<>();
+  private final Set<Class<?>> made = new HashSet<>();
   private boolean mayHaveOne;
 
   private SourceSearch(Class<?> bean) {
@@ -73,11 +77,23 @@ final class SourceSearch extends MethodVisitor {
     if (called != null && name.equals("<init>") && Throwable.class.isAssignableFrom(called)) {
       return;
     }
-    if (called != null && (isBound || called == bean)) {
+    if (called != null && (isBound || called == bean || isSettled(called))) {
       follow(called, name, type);
     } else {
       mayHaveOne = true;
     }
+  }
+
+  @Override
+  public void visitTypeInsn(int opcode, String type) {
+    if (opcode == Opcodes.NEW) {
+      Bytecode.load(type, bean).forEach(made::add);
+    }
+  }
+
+  /** Returns whether its objects hold only what the method gave them, or the app's settings. */
+  private boolean isSettled(Class<?> type) {
+    return made.contains(type) || type.isAnnotationPresent(ConfigurationProperties.class);
   }
 
   /** A field may hold what another thread has read from a backend. */
@@ -86,9 +102,16 @@ final class SourceSearch extends MethodVisitor {
     boolean isRead = opcode == Opcodes.GETFIELD || opcode == Opcodes.GETSTATIC;
     mayHaveOne |=
         isRead
+            && !type.matches(".*/Log(ger)?;")
             && Bytecode.load(owner, bean)
                 .map(it -> ReflectionUtils.findField(it, name))
-                .noneMatch(field -> field != null && Modifier.isFinal(field.getModifiers()));
+                .noneMatch(field -> field != null && isSteady(field));
+  }
+
+  private boolean isSteady(Field field) {
+    return Modifier.isFinal(field.getModifiers())
+        || field.isAnnotationPresent(Value.class)
+        || (!Modifier.isStatic(field.getModifiers()) && isSettled(field.getDeclaringClass()));
   }
 
   /** The JDK's code may call a lambda. */

@@ -1,5 +1,6 @@
 package io.tailblame.spring.cache;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getResourceMap;
@@ -55,6 +56,9 @@ final class TailblameCache {
    * spare.
    */
   private static final long QUICK_WRITE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Outside a request, nothing shows how long ago a put's value was read. */
+  private static final long LONGEST_JOB_NANOS = HOURS.toNanos(1);
 
   /** What a lookup comes to: a value, or else the load that the caller must now make. */
   private record Found(@Nullable Object value, @Nullable OpenLoad load) {}
@@ -291,10 +295,13 @@ final class TailblameCache {
     puts.expect();
     announce(key.change());
     AsideLookup lookup = entries.open(key.text());
-    long beganNanos = writeBeganNanos(lookup, scope);
+    Long pageNanos = lookup.pageBeganNanos();
+    long beganNanos = writeBeganNanos(pageNanos, scope);
+    long readNanos = pageNanos != null ? beganNanos : Math.max(1, beganNanos - LONGEST_JOB_NANOS);
     boolean mayBeThin = lookup.mayLackAPart();
     lookup.discard();
-    if (mayBeThin || (scope != null && scope.evictions.mayHaveRolledBack())) {
+    Eviction ofKey = new Eviction(this, key.change());
+    if (mayBeThin || (scope != null && scope.evictions.mayHaveOutdated(ofKey))) {
       return;
     }
     boolean lasts = scope != null && !scope.hasReadCached() && spanNanos > 0 && watchedIds == null;
@@ -305,24 +312,26 @@ final class TailblameCache {
               .formatted(CacheableProperties.switchOf(name)));
     }
     TransactionEvictions.putOnceCommitted(
-        new Eviction(this, key.change()), () -> keep(key, value, beganNanos, lasts));
+        ofKey, () -> keep(key, value, beganNanos, readNanos, lasts));
   }
 
-  /** Returns when the thread began to read what a put's value may be made from. */
-  private static long writeBeganNanos(AsideLookup lookup, @Nullable CallScope scope) {
+  /** Returns when the call, or its transaction or request, began. */
+  private static long writeBeganNanos(@Nullable Long pageNanos, @Nullable CallScope scope) {
     long nanos = scope == null ? Clock.SYSTEM.nanos() : scope.beganNanos;
-    Long pageNanos = getResourceMap().isEmpty() ? null : lookup.pageBeganNanos();
-    return Math.min(
-        SpringTransactions.beganNanos().orElse(nanos),
-        pageNanos == null ? nanos : Math.min(nanos, pageNanos));
+    nanos = Math.min(nanos, SpringTransactions.beganNanos().orElse(nanos));
+    return pageNanos == null ? nanos : Math.min(nanos, pageNanos);
   }
 
-  /** Stores a put, unless another write may have overtaken it. */
-  private void keep(CacheKey key, Object value, long beganNanos, boolean lasts) {
+  /**
+   * Stores a put, unless another write may have overtaken it.
+   *
+   * @param readNanos the earliest that its value is taken to have been read
+   */
+  private void keep(CacheKey key, Object value, long beganNanos, long readNanos, boolean lasts) {
     long nowNanos = Clock.SYSTEM.nanos(); // The store bars it for any change from now on.
     if ((lasts || nowNanos - beganNanos < QUICK_WRITE_NANOS)
-        && !puts.othersDroppedSince(key, beganNanos)
-        && !entries.wasNamedSince(key.text(), beganNanos)) {
+        && !puts.othersDroppedSince(key, readNanos)
+        && !entries.wasNamedSince(key.text(), readNanos)) {
       long span = Math.max(LEAST_SPAN_NANOS, lasts ? spanNanos : 0);
       entries.store(key.text(), codec.encode(key, value), nowNanos, span);
     }
@@ -330,7 +339,7 @@ final class TailblameCache {
 
   /**
    * The app's own put may be a write, though it follows a miss. So its value is never renewed, and
-   * all instances are told of it. If another value has got in first, it must evict.
+   * other instances are told of it. If another value has got in first, it must evict.
    */
   private void putAfterMiss(OpenLoad load, Object value) {
     store(load, value, LEAST_SPAN_NANOS);
@@ -338,8 +347,9 @@ final class TailblameCache {
     if (kept == null || !Arrays.equals(kept.value().bytes(), load.result())) {
       announce(load.key.change());
     } else if (changeTables != null) {
-      changeTables.insertLater(
-          List.of(new Eviction(this, load.key.change(), /* isHeardHere= */ true)));
+      puts.expect();
+      entries.noteUnnamed(load.key.change());
+      changeTables.insertLater(List.of(new Eviction(this, load.key.change())));
     }
   }
 
@@ -410,8 +420,8 @@ final class TailblameCache {
 
   void announce(String change) {
     Eviction eviction = new Eviction(this, change);
-    TransactionEvictions.forgetPuts(eviction);
     CallScope scope = CallScope.ofAnnotation();
+    TransactionEvictions.overtakePuts(eviction, scope == null ? null : scope.evictions);
     if (scope != null && !scope.evictions.hear(eviction)) {
       eviction.dropHere();
     } else {

@@ -100,8 +100,11 @@ final class TransactionEvictions implements TransactionSynchronization {
     }
   }
 
-  /** Forgets those of the transaction's puts that an eviction covers. */
-  static void forgetPuts(Eviction eviction) {
+  /** Bars those of the thread's puts that an eviction covers, and that are not its own call's. */
+  static void overtakePuts(Eviction eviction, @Nullable CallEvictions by) {
+    CallScope.openCalls().stream()
+        .filter(call -> !call.equals(by))
+        .forEach(call -> call.noteInner(eviction));
     TransactionEvictions transaction = current();
     if (transaction != null && eviction.change().equals(CacheKey.EVERY_KEY)) {
       transaction.puts.keySet().removeIf(put -> put.cache().equals(eviction.cache()));
@@ -231,6 +234,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   /** A statement may now commit by itself, and Spring tells nobody. */
   @Override
   public void suspend() {
+    puts.clear(); // This transaction will not hear of what the next one evicts.
     List<Eviction> open = ofOpenCalls();
     CallScope.openCalls().forEach(CallEvictions::noteSuspension);
     all.addAll(open);
@@ -282,6 +286,9 @@ final class TransactionEvictions implements TransactionSynchronization {
     queue(last);
     if (status != STATUS_COMMITTED) {
       doubtPuts();
+      if (phase != Phase.OPEN) { // A commit that has thrown may take effect later.
+        caches.forEach(cache -> cache.puts.doubtOwnRows());
+      }
     }
     puts.values().forEach(Runnable::run);
   }

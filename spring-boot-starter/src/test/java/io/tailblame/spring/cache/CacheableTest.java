@@ -448,15 +448,15 @@ class CacheableTest {
   }
 
   @Test
-  void theAppsOwnPutIsReadBackWhetherOrNotItFollowsAMiss() {
+  void theAppsOwnPutOutsideARequestIsStoredOnlyAfterItsMiss() {
     Cache cache = readersApp.getBean(CacheManager.class).getCache("by-hand");
 
     assertThat(cache.get("a")).isNull();
     cache.put("a", "loaded");
-    cache.put("b", "written");
+    cache.put("b", "of unknown age");
 
     assertThat(cache.get("a", String.class)).isEqualTo("loaded");
-    assertThat(cache.get("b", String.class)).isEqualTo("written");
+    assertThat(cache.get("b")).isNull();
   }
 
   @Test

@@ -3,18 +3,26 @@ package io.tailblame.spring.cache;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.Page;
+import io.tailblame.Tailblame;
 import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.spring.cache.BesideCaffeineTest.Hook;
+import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -33,6 +41,8 @@ class PutsTest {
   private static ScratchPostgres postgres;
   private static Shop one;
   private static Shop other;
+  private Page page;
+  private Page.Binding binding;
 
   static class Codes {
     @CachePut(cacheNames = "codes", key = "#p0")
@@ -87,6 +97,60 @@ class PutsTest {
     postgres.close();
   }
 
+  /** Each test is one request. */
+  @BeforeEach
+  void beginRequest() {
+    page = one.context().getBean(Tailblame.class).openPage();
+    binding = page.bind();
+  }
+
+  @AfterEach
+  void endRequest() {
+    binding.close();
+    page.close();
+  }
+
+  private void nextRequest() {
+    endRequest();
+    beginRequest();
+  }
+
+  @Test
+  void aPutIsNotKeptIfItsKeyChangedEarlierInItsRequestOrJob() {
+    CompletableFuture.runAsync(
+            () -> LongStream.of(16, 17).forEach(id -> one.sales().write(id, () -> {})))
+        .join();
+
+    drafts(one).save(16, "read long ago", () -> {});
+    endRequest();
+    drafts(one).save(17, "read long ago", () -> {});
+    beginRequest();
+
+    assertThat(List.of(read(one, 16), read(one, 17))).containsOnly("loaded");
+  }
+
+  @Test
+  void aManagerThatWaitsForCommitsUndoesItsOwnDataAtARollback() {
+    try (Shop shop =
+        Shop.start(
+            postgres.url(),
+            ScratchPostgres.USER,
+            Codes.class,
+            PlainManagersTest.PrimaryWrappers.class)) {
+      String code = codes(shop).issue("bob");
+
+      shop.transactions()
+          .executeWithoutResult(
+              status -> {
+                codes(shop).issue("ann");
+                codes(shop).logOut("bob");
+                status.setRollbackOnly();
+              });
+
+      assertThat(Stream.of("ann", "bob").map(codes(shop)::find)).containsExactly(null, code);
+    }
+  }
+
   private static Codes codes(Shop shop) {
     return shop.context().getBean(Codes.class);
   }
@@ -104,11 +168,12 @@ class PutsTest {
   }
 
   @Test
-  void aValueThatExistsNowhereElseStaysUntilAnyInstanceEvictsIt() {
+  void aValueThatExistsNowhereElseStaysUntilItsOwnInstanceEvictsIt() {
     codes(one).logOut("ann");
     codes(one).issue("ann");
     String code = codes(one).issue("ann");
     cache(one, "codes").put("bob", "1234");
+    codes(other).issue("bob");
     String longName = "x".repeat(500);
     String token = codes(one).issue(longName);
 
@@ -116,8 +181,8 @@ class PutsTest {
 
     assertThat(Stream.of("ann", "bob", longName).map(codes(one)::find))
         .containsExactly(code, "1234", token);
-    codes(other).logOut("ann");
-    eventually().until(() -> codes(one).find("ann") == null);
+    codes(one).logOut("ann");
+    assertThat(codes(one).find("ann")).isNull();
     assertThat(codes(one).find("bob")).isEqualTo("1234");
   }
 
@@ -147,6 +212,7 @@ class PutsTest {
     eventually()
         .until(
             () -> {
+              nextRequest();
               drafts(one).save(id.incrementAndGet(), "first", () -> {});
               one.in(Propagation.REQUIRED, () -> drafts(one).save(id.get(), "second", () -> {}));
               letTheBoundPass();
@@ -160,10 +226,57 @@ class PutsTest {
   }
 
   @Test
+  void aPutIsNotKeptOverAnEvictionThatFollowsItsCommit() {
+    LongConsumer evict =
+        id -> one.in(Propagation.REQUIRES_NEW, () -> one.sales().write(id, () -> {}));
+
+    one.in(
+        Propagation.REQUIRED,
+        () -> {
+          drafts(one).save(12, "old", () -> {});
+          Hook.AFTER_COMMIT.add(() -> evict.accept(12));
+        });
+    drafts(one).save(13, "old", () -> Hook.AFTER_COMMIT.add(() -> evict.accept(13)));
+    drafts(one).save(14, "old", () -> Hook.AFTER_COMPLETION.add(() -> one.cache().evict(14L)));
+
+    assertThat(LongStream.of(12, 13, 14).mapToObj(id -> read(one, id))).containsOnly("loaded");
+  }
+
+  @Test
+  void anInstanceHeedsItsOwnRowOnceACommitHasThrown() {
+    Puts puts = one.context().getBean(Backends.class).of("sales").puts;
+    postgres.sql("CREATE TABLE once (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)");
+    SignedRow sent = new SignedRow(puts.signer, Clock.SYSTEM.nanos(), "sales::{15}");
+    assertThat(puts.hasActedOn(sent)).isTrue();
+
+    assertThatThrownBy(
+            () ->
+                drafts(one)
+                    .save(15, "new", () -> one.jdbc().execute("INSERT INTO once VALUES (1), (1)")))
+        .hasMessageContaining("commit");
+
+    assertThat(puts.hasActedOn(sent)).isFalse();
+  }
+
+  @Test
+  void aPutThatFollowsAMissKeepsItsLongerBound() {
+    Cache settings = cache(one, "settings");
+    eventually()
+        .until(
+            () -> {
+              String name = UUID.randomUUID().toString();
+              settings.put(name, settings.get(name) + "loaded");
+              letTheBoundPass();
+              return settings.get(name) != null;
+            });
+  }
+
+  @Test
   void aPutByHandIsReadBack() {
     eventually()
         .until(
             () -> {
+              nextRequest();
               one.cache().put(2L, "put");
               return read(one, 2).equals("put");
             });
@@ -265,8 +378,7 @@ class PutsTest {
       String row = SignedRow.of(sales.puts.signer, eviction);
 
       if (!row.equals(eviction.row())) {
-        assertThat(SignedRow.parse(row))
-            .isEqualTo(new SignedRow(sales.puts.signer, eviction.row()));
+        assertThat(SignedRow.parse(row).row()).isEqualTo(eviction.row());
         assertThat(eviction.change())
             .startsWith(CacheKey.groupOf(row.substring(1)).replace("*", ""));
       }

@@ -12,12 +12,35 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.beans.factory.annotation.Value;
 import org.springframework.jdbc.core.JdbcTemplate;
 
 class SourceSearchTest {
   record Cart(String user, List<String> items) {}
 
+  static class CartBuilder {
+    String user;
+
+    Cart build() {
+      return new Cart(user, List.of());
+    }
+  }
+
   static class Lookups {
+    Logger log = LOG;
+
+    @Value("${none}")
+    String none;
+
+    Object setting(String user) {
+      log.debug("No code for {}", user);
+      return none;
+    }
+
+    Object built(String user) {
+      return new CartBuilder().build();
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Lookups.class);
     final Map<String, String> rows = Map.of();
     final JdbcTemplate jdbc = new JdbcTemplate();
@@ -67,6 +90,8 @@ class SourceSearchTest {
     "emptyCart, false",
     "refusal, false",
     "ownHelper, false",
+    "setting, false",
+    "built, false",
     "query, true",
     "helpersQuery, true",
     "lambdasQuery, true",
