@@ -11,3 +11,5 @@
 **Cost.** Its idle connections stay until the restart.
 
 **Test.** `PostgresReplicaTest.aReplicaThatIsTakenOutOfUseIsSentNothing`.
+
+An independent, model-run test then added `?sslmode=prefer` to every URL, and all 200 misses went to the primary, with nothing in the log. Options no longer count, an edit that changes the dataset unlists nothing, and the log says when a replica goes out of use. A replica that only gets a new host name still goes unread until the restart. `OpenBackendsTest.aReplicaStaysListedWhenOnlyItsOptionsChange` has the rule for options.

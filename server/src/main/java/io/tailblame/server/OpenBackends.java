@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,13 +139,29 @@ final class OpenBackends implements AutoCloseable {
 
   /**
    * A replica may have been taken off the list for its wrong rows, which a drop would bring back.
+   * An edit that reads other data lists the replicas of that data, and waits whole for a restart.
    */
   private static void unlistReplicas(Open was, Plan now) {
-    for (ReplicaSource source : was.resources().ofType(ReplicaSource.class)) {
-      List<String> opened = was.plan().config().replicas();
-      List<String> listed = now.config().replicas();
-      source.useOnly(place -> listed.contains(opened.get(place)));
+    if (!now.readsLike(was.plan())) {
+      return;
     }
+    List<String> opened = was.plan().config().replicas();
+    List<String> listed = now.config().replicas();
+    IntPredicate stays = place -> isListed(opened.get(place), listed);
+    was.resources().ofType(ReplicaSource.class).forEach(source -> source.useOnly(stays));
+    long unlisted = IntStream.range(0, opened.size()).filter(stays.negate()).count();
+    if (unlisted > 0) {
+      LOG.warn(
+          "{} of the replicas of {} are no longer listed, and are not read",
+          unlisted,
+          now.config().name());
+    }
+  }
+
+  /** A URL's options do not change which replica it leads to. */
+  static boolean isListed(String url, List<String> listed) {
+    String place = url.split("\\?", 2)[0];
+    return listed.stream().anyMatch(each -> each.split("\\?", 2)[0].equals(place));
   }
 
   /** Half of a file can lack a secret. But one that an edit has added can always be taken back. */

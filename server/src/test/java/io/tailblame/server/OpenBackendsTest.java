@@ -52,6 +52,14 @@ class OpenBackendsTest {
   }
 
   @Test
+  void aReplicaStaysListedWhenOnlyItsOptionsChange() {
+    List<String> listed = List.of("jdbc:postgresql://one/shop?sslmode=require");
+
+    assertThat(OpenBackends.isListed("jdbc:postgresql://one/shop", listed)).isTrue();
+    assertThat(OpenBackends.isListed("jdbc:postgresql://two/shop", listed)).isFalse();
+  }
+
+  @Test
   void aLaterRenameIsNot() {
     edit(Duration.ZERO, Fleets.writtenInPlace(FIRST));
     edit(Duration.ofMinutes(2), Fleets.renamed(LONGER));
