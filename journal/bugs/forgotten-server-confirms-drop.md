@@ -6,7 +6,7 @@
 
 The same test found `clean-scale-in-refuses-drops`: a peer that stopped between two ticks was taken for lost, so the last server refused drops.
 
-**Fix.** The roll notes which peers have disks. Only processes that were running 5 s before a peer fell silent vote on it. A restarted server counts its old peers as silent until it sees them. A stop is noted as its status arrives.
+**Fix.** The roll notes which peers have disks. Only processes that were running 2 s before a peer's last answer vote on it, and a peer is asked again when the majority changes. Our first fix counted 5 s back from when the silence was noticed. The script still failed, since an idle link takes longer than that to close. For the same reason, a majority now waits 30 s, and not 10 s. A restarted server counts its old peers as silent until it sees them. A stop is noted as its status arrives.
 
 **Cost.** A server that is lost during a deploy stays on the rolls for 10 minutes. A power cut in that time discards the disks, unless that server returns.
 

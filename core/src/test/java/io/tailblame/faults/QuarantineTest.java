@@ -371,7 +371,7 @@ class QuarantineTest {
     setWires(c, 1);
     breakLinksTo(c);
     Stream.of(a, b).forEach(box -> c.server.pool.unreachable(box.name));
-    time.pass(15 * SECOND);
+    time.pass(35 * SECOND);
     c.server.drop(origin, "any");
     assertThat(confirm(c)).isFalse();
     assertThat(confirm(a)).isTrue();
@@ -399,12 +399,34 @@ class QuarantineTest {
       box.end(true);
       start(box);
     }
-    time.pass(15 * SECOND);
+    time.pass(35 * SECOND);
     Stream.of(a, b).forEach(box -> box.server.send(origin, KEYS));
     time.pass(7 * SECOND);
     cutPower(a, b);
     assertThat(drop(d)).isTrue();
     cutPower(far);
+    start(a, b);
+
+    assertNoOldValueAt(a, b);
+  }
+
+  @Test
+  void aNewcomerHasNoVoteOnAPeerWhoseSilenceIsNoticedLate() {
+    fleet = List.of(a, b, d);
+    fill(a, d);
+    d.server.host.pause();
+    setWires(d, 1);
+    start(b);
+    time.pass(7 * SECOND);
+    breakLinksTo(d);
+    time.pass(35 * SECOND);
+    Stream.of(a, b).forEach(box -> box.server.send(origin, KEYS));
+    time.pass(7 * SECOND);
+    cutPower(a, b);
+    d.server.host.resume(cell.random);
+    time.pass(3 * SECOND);
+    assertThat(drop(d)).isTrue();
+    cutPower(d);
     start(a, b);
 
     assertNoOldValueAt(a, b);
@@ -417,7 +439,7 @@ class QuarantineTest {
     for (Box near : List.of(a, b, c)) {
       Stream.of(d, e).forEach(box -> cut(near, box));
     }
-    time.pass(15 * SECOND);
+    time.pass(35 * SECOND);
     kill(e);
     start(e);
 

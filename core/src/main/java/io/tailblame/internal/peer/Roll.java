@@ -32,16 +32,16 @@ final class Roll {
 
   static final long DISK_PATIENCE_NANOS = MINUTES.toNanos(DISK_MINUTES);
 
-  /** One crash may take a moment to spread, so even a majority keeps a silent peer this long. */
-  private static final long LEAST_NANOS = SECONDS.toNanos(10);
+  /** A peer with idle links takes up to 20 s to notice that it has been cut off. */
+  private static final long LEAST_NANOS = SECONDS.toNanos(30);
 
   private static final int MEMORY_MINUTES = 60;
 
-  /** Leaves a server the rest of {@link #LEAST_NANOS} to notice that it has been cut off. */
+  /** A shorter silence leaves the peers no time to let this server go. */
   private static final long DOUBT_NANOS = SECONDS.toNanos(4);
 
-  /** A peer may have been silent for some of this time before that was noticed. */
-  private static final long KNOWN_WITHIN_NANOS = SECONDS.toNanos(5);
+  /** A peer that answers this long after a process was first seen has met that process too. */
+  private static final long KNOWN_WITHIN_NANOS = SECONDS.toNanos(2);
 
   static final int ENTRY_BYTES = 2 * Long.BYTES;
 
@@ -67,6 +67,9 @@ final class Roll {
 
     boolean hasStopped;
     long seenNanos;
+
+    /** When the last question that it answered was asked. Silence can take long to notice. */
+    long askedNanos = Long.MIN_VALUE;
 
     /** Its latest process, and when that was first seen. */
     long process;
@@ -95,6 +98,7 @@ final class Roll {
   private ByteBuffer written = ByteBuffer.allocate(0);
   private long version;
   private final long startedNanos;
+  private long majorityKnownNanos = Long.MAX_VALUE;
 
   /** Takes a task that any thread may run. */
   Roll(DiskTier disks, Members members, DropLog log, Runnable becameDurable, long nowNanos) {
@@ -175,6 +179,7 @@ final class Roll {
       entry.process = peer.hearing.process;
       entry.firstSeenNanos = nowNanos;
     }
+    entry.askedNanos = Math.max(entry.askedNanos, peer.hearing.askedNanos);
     Standing standing = peer.hearing.standing;
     if (standing.lineage() != Lineage.UNKNOWN) {
       if (entry.claimedLineage != standing.lineage()) {
@@ -203,8 +208,8 @@ final class Roll {
     members.peers().stream()
         .filter(it -> isRunning(it, nowNanos))
         .forEach(it -> list(it, nowNanos));
-    long knownNanos = majorityKnownSince(nowNanos);
-    entries.values().removeIf(it -> nowNanos - it.seenNanos > staysNanos(it, knownNanos));
+    majorityKnownNanos = majorityKnownSince(nowNanos);
+    entries.values().removeIf(it -> nowNanos - it.seenNanos > staysNanos(it));
   }
 
   /**
@@ -224,8 +229,15 @@ final class Roll {
         .orElse(Long.MAX_VALUE);
   }
 
-  private long staysNanos(Entry entry, long majorityKnownNanos) {
-    return disks.hasDisk() && entry.hasDisk && entry.seenNanos >= majorityKnownNanos
+  /** Returns whether one more answer from a peer would show that it knows that majority. */
+  boolean needsAnswer(Peer peer, long nowNanos) {
+    return disks.hasDisk()
+        && peer.hearing.askedNanos < majorityKnownNanos
+        && majorityKnownNanos <= nowNanos;
+  }
+
+  private long staysNanos(Entry entry) {
+    return disks.hasDisk() && entry.hasDisk && entry.askedNanos >= majorityKnownNanos
         ? LEAST_NANOS
         : Math.max(LEAST_NANOS, MINUTES.toNanos(entry.minutes));
   }

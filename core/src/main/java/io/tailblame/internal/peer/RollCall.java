@@ -231,7 +231,9 @@ final class RollCall {
     Standing own = standingFor(peer.name, nowNanos);
     if (Roll.isRunning(peer, nowNanos)
         && !hearing.owesAnswer
-        && (hearing.askedNanos < askSinceNanos || !hearing.told.equals(own))) {
+        && (hearing.askedNanos < askSinceNanos
+            || !hearing.told.equals(own)
+            || roll.needsAnswer(peer, nowNanos))) {
       hearing.owesAnswer = true;
       begin(MessageKind.DROP, VERSION, nowNanos);
       own.writeTo(frame);
