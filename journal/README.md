@@ -55,6 +55,8 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
 | | [contract](contract.md) | What must a source and a feed be able to say? |
 | | [drop log](drop-log.md) | How does a drop reach every server, and stay done? |
+| | [drop travel](drop-travel.md) | When is a drop confirmed, and how does it pass large values? |
+| | [quarantine](quarantine.md) | When may a server serve what it kept? |
 | | [groups](groups.md) | How does one change reach many keys? |
 | | [carried values](carried-values.md) | When may a change replace an entry with no fetch? |
 | | [private logs](private-logs.md) | What should an app's own change log do in a fleet? |
@@ -67,9 +69,13 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [Redis Cluster](redis-cluster.md) | How does a reader of a Redis Cluster know that its primary is still the primary? |
 | | [failover logins](failover-logins.md) | What shows that a primary has not moved, when logins fail? |
 | | [PostgreSQL proof](postgres-proof.md) | How is it shown what a query depends on? |
+| | [PostgreSQL shared proof](postgres-shared-proof.md) | How do all four feeds notice a change that writes no row? |
+| | [PostgreSQL dumps](postgres-dumps.md) | How does a dump restore over our objects? |
+| | [silent markers](silent-markers.md) | How can a feed mark the log without other readers seeing it? |
 | | [wrong answers](wrong-answers.md) | Does each test of a wrong answer fail on the code that gave it, and what can still be wrong? |
 | | [spot checks](spot-checks.md) | How is a feed that omits changes caught? |
 | | [probation](probation.md) | When may an answer that a fault could have given be renewed? |
+| | [doubtful answers](doubtful-answers.md) | Why is such an answer now never renewed? |
 | | [bulk loss](bulk-loss.md) | How are entries kept through storms, and refilled after a reset? |
 | | [HTTP services](http-services.md) | How are unmodified services batched, and what does a miss cost? |
 | | [declared replies](declared-replies.md) | How are failures and absences inside a service's reply judged? |
@@ -89,6 +95,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | Embedding | [app code](app-code.md) | How is an app's own code kept from hurting other lookups? |
 | | [Spring's annotations](spring-annotations.md) | Can Spring's cache annotations keep the 2 s promise, with no change to the app? |
 | | [plain caches](plain-caches.md) | Which of Spring's caches can be served safely? |
+| | [Spring's puts](spring-puts.md) | How is a put kept, and still ended by a later write? |
 | | [tracing](tracing.md) | How does a fetch find the trace that caused it? |
 | | [evictions beside writes](evictions-beside-writes.md) | How can an eviction commit with a write, and never fail it? |
 | | [writes that outlast warnings](writes-that-outlast-warnings.md) | How does a reader learn that a silent writer's write has ended? |
@@ -106,6 +113,8 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [sidecar path](sidecar-path.md) | How much is there to gain between the client's socket and the engine? |
 | | [core hold](core-hold.md) | Should an event loop stay on one core? |
 | | [clients](sidecar-clients.md) | What can a client do to it? |
+| | [one loop for life](one-loop-for-life.md) | Why does a socket no longer move between threads? |
+| | [limits by socket](limits-by-socket.md) | What may one socket hold, before and after it gives the secret? |
 | | [MGET errors](mget-errors.md) | How does an MGET tell of a failed key? |
 | | [kinds in the sidecar](kinds-in-the-sidecar.md) | How does a Redis client name a kind of page, and hear what was left out? |
 | | [pages over HTTP](pages-over-http.md) | How does a page go over HTTP? |

@@ -4,11 +4,13 @@
 
 | file | bug |
 | --- | --- |
+| [abandoned-handshakes-flood-log](abandoned-handshakes-flood-log.md) | Abandoned TLS handshakes each logged a warning |
 | [abandoned-page-counts-as-served](abandoned-page-counts-as-served.md) | A page whose client had closed its socket counted as served |
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
 | [active-primary-of-pair-is-refused](active-primary-of-pair-is-refused.md) | A MySQL primary with an idle applier failed every lookup |
 | [actuator-cannot-clear-cache](actuator-cannot-clear-cache.md) | The actuator could not clear a cache by name |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
+| [added-field-turns-standard-off](added-field-turns-standard-off.md) | Declaring a condition turned the standard's own off |
 | [added-header-cannot-be-undone](added-header-cannot-be-undone.md) | A header that an edit had added could not be taken back |
 | [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
 | [advised-identity-fails-updates](advised-identity-fails-updates.md) | On PostgreSQL 18, the advised replica identity failed updates once a generated column was added |
@@ -29,17 +31,20 @@
 | [audit-commit-clears-cache](audit-commit-clears-cache.md) | An audit row's commit cleared a whole cache |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
 | [audit-takes-stand-in-for-relay](audit-takes-stand-in-for-relay.md) | The audit took a stranger's own feed for a relay's |
+| [autosave-option-fails-every-write](autosave-option-fails-every-write.md) | The driver's savepoints failed every evicting write |
 | [backup-from-before-upgrade-fails-to-restore](backup-from-before-upgrade-fails-to-restore.md) | A dump from before the upgrade failed to restore, after it had dropped the app's tables |
 | [backup-role-in-two-groups-fails](backup-role-in-two-groups-fails.md) | A backup role that read the tables through two groups lost its dumps |
 | [bad-certificate-gets-host-blocked](bad-certificate-gets-host-blocked.md) | A bad certificate got the app's machine blocked by MySQL |
 | [bad-gateway-fails-good-keys](bad-gateway-fails-good-keys.md) | One shard's 502s made the healthy shards' lookups time out |
 | [bad-key-disables-retry](bad-key-disables-retry.md) | One refused server failed good keys on the others |
+| [bad-key-fails-other-pages-loads](bad-key-fails-other-pages-loads.md) | One bad key failed other pages' loads |
 | [bad-key-shuts-retries](bad-key-shuts-retries.md) | A few bad keys made healthy servers pass on one peer's errors |
 | [bad-key-starves-slow-backend](bad-key-starves-slow-backend.md) | One key with an error got a healthy, slow backend throttled |
 | [bad-row-fails-its-batch](bad-row-fails-its-batch.md) | One bad row failed its whole batch |
 | [bad-row-plans-every-key](bad-row-plans-every-key.md) | One bad row timed out a query that is slow to plan |
 | [bad-row-search-times-out-slow-query](bad-row-search-times-out-slow-query.md) | The search for bad rows timed out a slow query |
 | [bad-rows-time-out-good-keys](bad-rows-time-out-good-keys.md) | A few bad rows timed out most good keys |
+| [bad-time-key-hides-its-batch](bad-time-key-hides-its-batch.md) | One key that is no time made its whole batch "not found" |
 | [bad-token-file-replaces-good](bad-token-file-replaces-good.md) | A token file with an unprintable character replaced a good token |
 | [batch-skips-spelling-check](batch-skips-spelling-check.md) | A feed renewed a batch's value under a spelling that it never names |
 | [bean-inner-hides-outer-transaction](bean-inner-hides-outer-transaction.md) | Two ways for a Spring transaction to miss its repeat |
@@ -72,21 +77,27 @@
 | [bulk-carried-values-stop-feed](bulk-carried-values-stop-feed.md) | After an import, a relay asked for the same huge reply for ever |
 | [bulk-drop-bypasses-pool](bulk-drop-bypasses-pool.md) | A bulk of drops turned the pool off |
 | [bulk-drop-empties-healthy-peers](bulk-drop-empties-healthy-peers.md) | A bulk of drops emptied the backend on healthy peers |
+| [bulk-drop-is-late-and-empties-peers](bulk-drop-is-late-and-empties-peers.md) | A bulk of drops was late, and emptied healthy peers |
 | [bulk-feed-holds-deadline-timer](bulk-feed-holds-deadline-timer.md) | A bulk write at one backend makes other backends' callbacks late |
 | [bulk-feeds-silence-quiet-feed](bulk-feeds-silence-quiet-feed.md) | Bulk loads in hundreds of backends silenced a quiet backend's feed |
 | [bulk-of-carried-values-wedges-feed](bulk-of-carried-values-wedges-feed.md) | Repeats of one huge poll kept each other from finishing |
 | [bulk-update-ends-relay](bulk-update-ends-relay.md) | One bulk update ended a relay that followed several backends |
 | [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
 | [busy-backend-hides-repeated-dates](busy-backend-hides-repeated-dates.md) | The check of dates never fired on a busy backend |
+| [busy-groups-lose-cache-in-crash](busy-groups-lose-cache-in-crash.md) | Steady changes to groups lost a whole cache in a crash |
 | [busy-pool-holds-evictions](busy-pool-holds-evictions.md) | A queued eviction waited behind the app's busy pool |
 | [busy-timer-makes-callbacks-late](busy-timer-makes-callbacks-late.md) | An app's callbacks were late whenever the cache's timer was busy |
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
 | [cache-bean-evictions-are-lost](cache-bean-evictions-are-lost.md) | Evictions through a Cache bean reached nothing |
+| [cache-kept-in-field-evicts-nothing](cache-kept-in-field-evicts-nothing.md) | An eviction through a field went unheard |
 | [cache-loader-deadlocks-pool](cache-loader-deadlocks-pool.md) | An app with a CacheLoader froze |
 | [cached-method-keeps-left-out-part](cached-method-keeps-left-out-part.md) | A cached method kept a part that was left out |
 | [cacheput-lets-loader-keep-old-row](cacheput-lets-loader-keep-old-row.md) | A loader kept the row that it read before a put's commit |
 | [caffeine-beans-expiry-is-ignored](caffeine-beans-expiry-is-ignored.md) | An expiry that the app set in Java became 10 minutes |
+| [callable-fails-after-its-timeout](callable-fails-after-its-timeout.md) | A Callable failed after its request's timeout |
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
+| [cascade-names-parents-spelling](cascade-names-parents-spelling.md) | A cascade named its keys as the parent spells them |
+| [case-blind-collation-is-accepted](case-blind-collation-is-accepted.md) | A collation that ignores case was accepted for a key |
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
 | [caught-duplicate-fails-commit](caught-duplicate-fails-commit.md) | The eviction's insert failed a method that had succeeded |
 | [caught-feed-keeps-long-bound](caught-feed-keeps-long-bound.md) | A feed that was caught kept its longer bound |
@@ -98,6 +109,7 @@
 | [changing-keys-hoard-space](changing-keys-hoard-space.md) | A slow backend whose keys change more often than they are read takes space that cannot help it |
 | [chart-refuses-usual-pod-labels](chart-refuses-usual-pod-labels.md) | The chart could not be installed with an app's usual labels |
 | [chart-status-finds-no-controller](chart-status-finds-no-controller.md) | `status` found no controller in the chart's fleet |
+| [checkout-gets-cached-thin-value](checkout-gets-cached-thin-value.md) | A checkout got a thin value that a worker had cached |
 | [clean-restart-after-drops-empties-cell](clean-restart-after-drops-empties-cell.md) | A clean restart after many drops refetched the cell's entries |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
 | [clean-stop-skips-roll-call](clean-stop-skips-roll-call.md) | A server that had stopped cleanly served dropped keys |
@@ -105,6 +117,7 @@
 | [client-certificates-share-values](client-certificates-share-values.md) | A source with another client certificate kept the old tenant's values |
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
 | [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
+| [close-loses-last-invalidations](close-loses-last-invalidations.md) | A job that closed its cache lost its last invalidations |
 | [closed-handshakes-held-in-queue](closed-handshakes-held-in-queue.md) | Closed connections held their TLS state in the handshake queue |
 | [closed-link-fails-next-miss](closed-link-fails-next-miss.md) | The first miss after Redis closes a busy connection fails |
 | [cluster-forgets-old-password](cluster-forgets-old-password.md) | Once one Redis node took a new password, no other was offered the old one |
@@ -115,19 +128,25 @@
 | [compaction-leaves-older-carried-value](compaction-leaves-older-carried-value.md) | Compaction left a server with an older carried value |
 | [compilation-count-follows-the-clock](compilation-count-follows-the-clock.md) | A test of the warm-up counted what a feed's timers got compiled |
 | [completion-stage-is-not-refused](completion-stage-is-not-refused.md) | A cached method that returned CompletionStage was not refused |
+| [compressed-error-is-cached](compressed-error-is-cached.md) | A compressed error was cached as the value |
 | [configurer-keeps-caffeine](configurer-keeps-caffeine.md) | A CachingConfigurer silently kept Caffeine |
+| [continue-skips-the-queue](continue-skips-the-queue.md) | `100 Continue` was sent out of turn, or not at all |
 | [controller-wants-feed-password](controller-wants-feed-password.md) | A controller left out a new backend whose feed named a password variable |
 | [corrected-source-keeps-wrong-entries](corrected-source-keeps-wrong-entries.md) | Correcting `max_keys` or `cache_buster` kept the wrong entries |
 | [crash-loses-acknowledged-drops](crash-loses-acknowledged-drops.md) | A crash lost drops that had been acknowledged |
 | [crashed-replica-times-lookups-out](crashed-replica-times-lookups-out.md) | A replica that crashed behind a proxy timed lookups out |
+| [create-database-option-resets-feeds-for-ever](create-database-option-resets-feeds-for-ever.md) | An option of the URL reset the feeds for ever |
+| [cursor-fetch-hangs-the-start](cursor-fetch-hangs-the-start.md) | A cursor hung the app's start |
 | [customizer-loses-boots-caches](customizer-loses-boots-caches.md) | Customizers ran without Spring Boot's cache names |
 | [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
 | [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
 | [cut-home-multiplies-fetches](cut-home-multiplies-fetches.md) | When one server lost its route to a backend, every other fetched its keys |
 | [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
 | [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
+| [damaged-disk-stops-start](damaged-disk-stops-start.md) | A damaged inode stopped every start |
 | [dashboard-outlasts-its-figures](dashboard-outlasts-its-figures.md) | The dashboard said things that its own tables contradicted |
 | [dashboard-says-false-things](dashboard-says-false-things.md) | The dashboard, `status` and reports said false things |
+| [data-only-restore-fails](data-only-restore-fails.md) | A dump of rows alone failed over our tables |
 | [database-field-faults](database-field-faults.md) | Five faults of the database sources in ordinary set-ups |
 | [datestyle-default-ignored](datestyle-default-ignored.md) | The database's order of dates was ignored |
 | [dead-address-returns-each-minute](dead-address-returns-each-minute.md) | A dead machine behind an HTTP name failed lookups once a minute |
@@ -141,10 +160,13 @@
 | [debezium-follows-cached-name](debezium-follows-cached-name.md) | An embedded Debezium feed could probe an old primary for 30 s |
 | [debezium-misses-altered-view](debezium-misses-altered-view.md) | A Debezium feed missed ALTER VIEW |
 | [debezium-misses-kafka-restore](debezium-misses-kafka-restore.md) | With Debezium, a kept cache skipped writes after Kafka was restored |
+| [debezium-misses-new-primary-key](debezium-misses-new-primary-key.md) | Debezium's feed missed a primary key that moved |
 | [debezium-misses-new-slot-while-cut-off](debezium-misses-new-slot-while-cut-off.md) | A slot that was made again while no probe was written went unseen |
 | [debezium-misses-schema-leaving-publication](debezium-misses-schema-leaving-publication.md) | A Debezium feed missed a schema leaving its publication |
 | [debezium-on-standby-hides-dropped-table](debezium-on-standby-hides-dropped-table.md) | A connector that read a standby restarted unseen |
 | [debezium-on-standby-never-starts-feed](debezium-on-standby-never-starts-feed.md) | With a connector on a standby, the log gave a cure that could not help |
+| [debezium-probes-fail-behind-pooler](debezium-probes-fail-behind-pooler.md) | Debezium's probes failed behind a pooler |
+| [debezium-probes-fill-log-while-down](debezium-probes-fill-log-while-down.md) | Debezium's probes filled PostgreSQL's log while the connector was down |
 | [debezium-probes-grow-with-square-of-backends](debezium-probes-grow-with-square-of-backends.md) | Each Debezium backend writes its own probes, and reads everyone's |
 | [debezium-settings-hide-writes](debezium-settings-hide-writes.md) | Debezium's column settings hide writes from the feed |
 | [debezium-trusts-another-publication](debezium-trusts-another-publication.md) | A Debezium feed was satisfied by a publication that the connector does not use |
@@ -152,9 +174,11 @@
 | [decimal-ids-give-not-found](decimal-ids-give-not-found.md) | Neighbouring DECIMAL ids were "not found" |
 | [decoder-failure-unwrapped](decoder-failure-unwrapped.md) | A decoder's exception got past catch (LookupException) |
 | [deep-overload-gets-no-budget](deep-overload-gets-no-budget.md) | A queue longer than a fetch's lifetime got no budget |
+| [default-ids-clash](default-ids-clash.md) | Servers with one default id lost each other's drops |
 | [default-tables-scan-other-schemas](default-tables-scan-other-schemas.md) | A Kafka feed on one MySQL table surveyed every schema of the server |
 | [delayed-drop-outlives-bound](delayed-drop-outlives-bound.md) | A drop's time on the wire was added to its 2 s |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
+| [departed-peers-delay-every-redial](departed-peers-delay-every-redial.md) | Dead peers delayed the redial of a live one |
 | [deploy-empties-long-bound-backend](deploy-empties-long-bound-backend.md) | A deploy empties a backend that has a longer bound and no feed |
 | [deploy-verdict-gives-no-reason](deploy-verdict-gives-no-reason.md) | A relay's restart during a deploy was reported as an omitted change |
 | [deputies-hide-lost-drops](deputies-hide-lost-drops.md) | A returning server kept dropped values when only deputies could tell it |
@@ -163,6 +187,7 @@
 | [discarded-requests-keep-app-shedding](discarded-requests-keep-app-shedding.md) | After an overload, an idle app went on refusing every miss |
 | [disk-in-state-directory](disk-in-state-directory.md) | No server of `up` or `bench` could start with a disk |
 | [disk-outlives-a-drop](disk-outlives-a-drop.md) | A disk outlived the record of a drop |
+| [disk-threads-end-silently](disk-threads-end-silently.md) | One unexpected error ended a disk's reads or writes for good |
 | [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
 | [distant-redis-loses-hits-again](distant-redis-loses-hits-again.md) | A distant Redis's feed again keeps fewer entries under a long deadline |
 | [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
@@ -170,9 +195,14 @@
 | [dns-outage-fails-http](dns-outage-fails-http.md) | Trouble in DNS failed an HTTP backend's lookups |
 | [dns-outage-fails-verified-mysql](dns-outage-fails-verified-mysql.md) | With verify-full, a DNS outage failed every MySQL lookup |
 | [downtime-makes-kept-drops-later](downtime-makes-kept-drops-later.md) | A stop made a server's kept drops look later |
+| [drifted-replica-is-read](drifted-replica-is-read.md) | A replica that an administrator had written to was read |
+| [drop-confirmed-before-it-left](drop-confirmed-before-it-left.md) | A confirmed drop was lost with its machine |
+| [drop-during-rename-is-lost](drop-during-rename-is-lost.md) | `drop` reached half of a fleet that was changing its name |
 | [drop-fails-peers-reads](drop-fails-peers-reads.md) | A drop on one server made plain reads time out on the others |
+| [drop-goes-to-another-fleet](drop-goes-to-another-fleet.md) | `drop` emptied another fleet |
 | [drop-misses-other-servers](drop-misses-other-servers.md) | A drop left the old value on the other servers |
 | [drop-misses-spring-key](drop-misses-spring-key.md) | A drop of a Spring cache's key reported success and dropped nothing |
+| [drop-skips-kept-backend](drop-skips-kept-backend.md) | `drop` counted a server that had kept the backend, but not opened it |
 | [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
 | [drop-undone-by-restarted-home](drop-undone-by-restarted-home.md) | A home that restarted with its memory undid the drops made while it was away |
 | [drop-undone-by-slow-fetch](drop-undone-by-slow-fetch.md) | A fetch from before a drop was stored after it |
@@ -187,9 +217,11 @@
 | [dropper-takes-old-value-back](dropper-takes-old-value-back.md) | The server that dropped a key took its old value back from a peer |
 | [drops-echo-between-cells](drops-echo-between-cells.md) | Drops echoed between cells until whole backends were flushed |
 | [drops-exhaust-heap](drops-exhaust-heap.md) | Remembered drops filled the heap |
+| [drops-queue-behind-large-values](drops-queue-behind-large-values.md) | Drops waited behind large values |
 | [drops-skip-servers-in-rollout](drops-skip-servers-in-rollout.md) | Drops skipped the servers on the other side of a rollout |
 | [drops-skip-zone-without-controller](drops-skip-zone-without-controller.md) | Drops skipped a zone that had lost its controller |
 | [drops-stay-in-a-named-cell](drops-stay-in-a-named-cell.md) | With no controller, a drop stayed in its cell |
+| [drops-stop-at-32-cells](drops-stop-at-32-cells.md) | A fleet's 33rd cell heard no drops |
 | [early-certificate-is-never-taken](early-certificate-is-never-taken.md) | A certificate that arrived seconds early was never taken |
 | [early-key-lookup-loses-inner-commit](early-key-lookup-loses-inner-commit.md) | A key that was worked out early lost a confirmed inner write |
 | [early-key-lookup-rolls-write-back](early-key-lookup-rolls-write-back.md) | A key that was worked out at a suspension rolled the write back |
@@ -203,12 +235,14 @@
 | [empty-batch-fails-without-witness](empty-batch-fails-without-witness.md) | Every lookup failed in a region that had no items |
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
+| [encrypted-log-cannot-be-resumed](encrypted-log-cannot-be-resumed.md) | An encrypted binary log could not be resumed |
 | [ended-verdict-revives-values](ended-verdict-revives-values.md) | A server that never reached its feed served old values again after a verdict |
 | [ending-threads-stall-new-ones](ending-threads-stall-new-ones.md) | After a burst of blocked callbacks, no thread could start for over a second |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [entity-keys-share-one-entry](entity-keys-share-one-entry.md) | Keys with one hash code shared one entry |
 | [entry-outlives-time-to-live](entry-outlives-time-to-live.md) | Annotated entries outlived their time to live |
 | [errmsg-ok-fails-absent-keys](errmsg-ok-fails-absent-keys.md) | A service that says `"errmsg": "ok"` failed every absent key |
+| [error-after-first-line-is-cached](error-after-first-line-is-cached.md) | An error on a later line of one key's reply was cached |
 | [error-in-a-list-gives-not-found](error-in-a-list-gives-not-found.md) | An error inside a list, or late in a message, gave "not found" |
 | [error-inside-reply-draws-calls](error-inside-reply-draws-calls.md) | An instance that failed inside successful replies drew the most calls |
 | [error-is-kept-as-value](error-is-kept-as-value.md) | An error in a reply with status 200 was renewed as a value |
@@ -221,14 +255,18 @@
 | [explain-says-silent-feed-renews](explain-says-silent-feed-renews.md) | `explain` said that a silent feed renews an entry |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failed-disk-stops-start](failed-disk-stops-start.md) | A full or read-only disk stopped the server from starting |
+| [failed-get-shifts-lua-pipeline](failed-get-shifts-lua-pipeline.md) | A failed `GET` shifts the replies of redis-lua's pipeline |
 | [failed-handshake-skips-other-addresses](failed-handshake-skips-other-addresses.md) | A failed TLS handshake failed lookups that other addresses could serve |
 | [failed-lookup-shifts-replies](failed-lookup-shifts-replies.md) | After one failed lookup in an MGET, some clients read other keys' values |
+| [failed-move-slows-every-drop](failed-move-slows-every-drop.md) | After a failed move, every drop took 2 s |
 | [failed-node-reads-as-not-found](failed-node-reads-as-not-found.md) | A failed node's keys were "not found", in a list of absent keys |
 | [failed-second-start-hides-drops](failed-second-start-hides-drops.md) | A second start by mistake cut the running server off from drops |
+| [failed-shard-gives-not-found](failed-shard-gives-not-found.md) | A failed shard's keys were "not found", though every reply said that it was down |
 | [failed-shard-read-as-absence](failed-shard-read-as-absence.md) | "No such host" was read as "no such key" |
 | [failing-backend-gets-unlimited-retries](failing-backend-gets-unlimited-retries.md) | A backend that began to fail got every miss twice |
 | [failing-grpc-address-draws-calls](failing-grpc-address-draws-calls.md) | An instance that failed at once drew most of the calls |
 | [failing-loads-look-healthy](failing-loads-look-healthy.md) | An annotated cache whose loads all failed showed as healthy |
+| [failover-during-restart-keeps-lost-values](failover-during-restart-keeps-lost-values.md) | A kept cache outlived its database's failover |
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
 | [fan-out-overflows-stack](fan-out-overflows-stack.md) | A fan-out of blocking lookups overflowed the stack |
 | [fatal-edit-shown-in-force](fatal-edit-shown-in-force.md) | Edits that no server could start from were shown as in force |
@@ -241,10 +279,13 @@
 | [feedless-peer-keeps-missed-drops](feedless-peer-keeps-missed-drops.md) | With no feed, a server that had missed too many drops kept its entries |
 | [fetch-waits-for-no-look](fetch-waits-for-no-look.md) | A fetch waited for a failover check that nobody had started |
 | [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
+| [first-http2-page-is-garbled](first-http2-page-is-garbled.md) | Pages in a new HTTP/2 connection's first bytes were garbled |
 | [first-password-waits-for-restart](first-password-waits-for-restart.md) | A password that is added to a running backend waits for a restart |
 | [first-reader-prunes-tests-evidence](first-reader-prunes-tests-evidence.md) | Tests missed an eviction that had committed with its write |
 | [flush-under-long-bound-ends-pooling](flush-under-long-bound-ends-pooling.md) | One flush under a longer bound ended pooling |
+| [flushes-make-disk-unrecoverable](flushes-make-disk-unrecoverable.md) | Clearing a backend stalled the others, and every later start |
 | [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
+| [forgotten-server-confirms-drop](forgotten-server-confirms-drop.md) | A server was let go by a majority that it could not count |
 | [free-space-decides-capacity](free-space-decides-capacity.md) | A full tmpfs cost a server its kept cache |
 | [fresh-read-from-peer-cache](fresh-read-from-peer-cache.md) | A fresh read was answered from a peer's cache |
 | [fresh-read-misses-write-behind-immutable](fresh-read-misses-write-behind-immutable.md) | A kept plan held the result of an IMMUTABLE function |
@@ -257,6 +298,7 @@
 | [full-database-freezes-app](full-database-freezes-app.md) | With no free connection, a few rollbacks froze the app |
 | [full-disk-doubles-memory](full-disk-doubles-memory.md) | A restart on a full disk held the capacity twice |
 | [full-executor-fails-plain-joins](full-executor-fails-plain-joins.md) | A full executor failed lookups that had no callback |
+| [full-notes-confirm-unrecorded-drop](full-notes-confirm-unrecorded-drop.md) | A drop was confirmed though no note had room for it |
 | [full-pool-stalls-for-minutes](full-pool-stalls-for-minutes.md) | Stages that waited for a full pool stalled it for minutes |
 | [full-redis-loses-open-connections](full-redis-loses-open-connections.md) | A user without INFO lost its connections when Redis was full |
 | [full-restart-resets-split](full-restart-resets-split.md) | After a restart of the whole fleet, one new server reset the split |
@@ -271,6 +313,7 @@
 | [generated-key-stops-debezium-feed](generated-key-stops-debezium-feed.md) | A generated key column passed the checks of Debezium's feed |
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
 | [get-then-put-never-hits](get-then-put-never-hits.md) | The app's own get and put never hit in a lasting cache |
+| [goaway-fails-http2-pages](goaway-fails-http2-pages.md) | Asking HTTP/2 clients to move failed their pages |
 | [grant-within-one-fetch](grant-within-one-fetch.md) | A grant that came and went within one fetch left its value cached |
 | [grid-get-with-loader-overwrites-rows](grid-get-with-loader-overwrites-rows.md) | A get with a loader ignored the grid, so the next put overwrote its row |
 | [group-changes-exhaust-heap](group-changes-exhaust-heap.md) | One group change in each of many backends filled the heap |
@@ -279,6 +322,7 @@
 | [groups-slow-clean-stop](groups-slow-clean-stop.md) | One group change made a large cache's clean stop slow |
 | [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages failed after a grouped view's table had grown |
 | [grpc-batches-exceed-max-calls](grpc-batches-exceed-max-calls.md) | A gRPC batch of many locales went past `max_calls` |
+| [grpc-condition-misreads-fields](grpc-condition-misreads-fields.md) | A gRPC condition misread some kinds of field |
 | [grpc-drops-working-connection](grpc-drops-working-connection.md) | A working gRPC connection was given up before its successor had opened |
 | [grpc-error-shows-variable](grpc-error-shows-variable.md) | A gRPC request of the wrong type showed its secret to clients |
 | [grpc-error-status-gives-not-found](grpc-error-status-gives-not-found.md) | An error inside a gRPC reply gave "not found" |
@@ -292,10 +336,13 @@
 | [half-detached-partition-stays-cached](half-detached-partition-stays-cached.md) | Rows of a half-detached partition stayed cached |
 | [half-indexed-view-per-key](half-indexed-view-per-key.md) | A view that an index narrowed only in part was worked out for each key |
 | [half-quick-keys-defeat-budget](half-quick-keys-defeat-budget.md) | If half of an overloaded backend's keys are answered at once, nearly all its other lookups fail |
+| [half-written-file-is-served](half-written-file-is-served.md) | Half of a fleet file was put in force while its writer stalled |
 | [half-written-source](half-written-source.md) | A half-written fleet file left a backend on the wrong source |
 | [handlers-use-up-spare-threads](handlers-use-up-spare-threads.md) | Handlers that waited for each other still deadlocked |
 | [handover-evicts-pinned-backend](handover-evicts-pinned-backend.md) | A handover evicted another backend far below its pin |
 | [handover-skips-keys-in-use](handover-skips-keys-in-use.md) | A handover left behind the keys that were being read |
+| [harmless-statements-empty-cache](harmless-statements-empty-cache.md) | Harmless statements emptied the cache |
+| [hashed-key-is-evicted-on-one-instance](hashed-key-is-evicted-on-one-instance.md) | A hashed key was evicted on one instance |
 | [hasty-restart-revives-dropped-values](hasty-restart-revives-dropped-values.md) | A restart that overlapped the old process revived dropped values |
 | [hazelcast-beside-jcache-stops-app](hazelcast-beside-jcache-stops-app.md) | A JCache app that had a HazelcastInstance did not start |
 | [healed-split-minority-leader-wins](healed-split-minority-leader-wins.md) | After a split healed, the leader of one server unseated the leader of four |
@@ -305,6 +352,7 @@
 | [heartbeat-stops-subscriber](heartbeat-stops-subscriber.md) | The replicas' heartbeat stopped subscribers to a publication of all tables |
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
 | [hidden-activity-fails-direct-fetches](hidden-activity-fails-direct-fetches.md) | A database that hides its activity failed every lookup |
+| [hit-copies-a-constant](hit-copies-a-constant.md) | A hit copied a constant |
 | [hit-differs-from-miss](hit-differs-from-miss.md) | A hit behaved differently from its miss |
 | [hit-in-another-zone-is-blamed-on-backend](hit-in-another-zone-is-blamed-on-backend.md) | A hit in another zone was blamed on the backend |
 | [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
@@ -323,9 +371,12 @@
 | [http-reload-fails-lookups](http-reload-fails-lookups.md) | A proxy's graceful reload failed lookups |
 | [http-reset-locks-out](http-reset-locks-out.md) | After a feed went back within its epoch, every fetch was refused |
 | [http-restore-behind-relay](http-restore-behind-relay.md) | The example service kept its epoch through a restore |
+| [http2-burst-closes-other-clients](http2-burst-closes-other-clients.md) | A burst on one HTTP/2 connection closed other clients |
 | [http2-refusals-break-clients](http2-refusals-break-clients.md) | Two refusals over HTTP/2 were wrong |
 | [https-stuck-handshakes](https-stuck-handshakes.md) | Stuck TLS handshakes outlasted their cause |
 | [hung-backend-asked-by-three](hung-backend-asked-by-three.md) | When a backend hangs, three servers fetch one server's key |
+| [hung-disk-blocks-callers](hung-disk-blocks-callers.md) | A hung disk could hold up a page's thread, and held up a start for 84 s |
+| [hung-disk-exhausts-heap](hung-disk-exhausts-heap.md) | A hung disk exhausted the heap |
 | [hung-keys-throttle-quiet-backend](hung-keys-throttle-quiet-backend.md) | A few hung keys throttled a backend that nearly always hits |
 | [hung-secret-blocks-rotations](hung-secret-blocks-rotations.md) | One file that hung held up every secret's rotation |
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
@@ -356,7 +407,10 @@
 | [kafka-misses-mysql-table-restore](kafka-misses-mysql-table-restore.md) | A Kafka feed missed the restore of one MySQL table |
 | [kafka-records-named-no-real-key](kafka-records-named-no-real-key.md) | Some Kafka records named no real key, in silence |
 | [kafka-restore-reuses-positions](kafka-restore-reuses-positions.md) | A restored Kafka used a server's position again |
+| [kafka-stand-in-resets-compacted-topic](kafka-stand-in-resets-compacted-topic.md) | A new reader took a transaction's marker for compaction |
+| [kafka-tests-fail-on-busy-machine](kafka-tests-fail-on-busy-machine.md) | Two Kafka tests failed on a busy machine |
 | [kept-cache-handle-is-never-evicted](kept-cache-handle-is-never-evicted.md) | A cache that was taken in a constructor got no evictions |
+| [kept-entries-reach-disk-before-drops](kept-entries-reach-disk-before-drops.md) | Kept entries were used before the server had joined its pool |
 | [key-excuses-real-error](key-excuses-real-error.md) | A key that resembles an error's message excused that error |
 | [key-lookup-before-flush-rolls-write-back](key-lookup-before-flush-rolls-write-back.md) | A key that was worked out before JPA's flush rolled the write back |
 | [key-reshapes-header](key-reshapes-header.md) | A key could override the fixed text of a header |
@@ -408,6 +462,7 @@
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
 | [large-values-with-groups-exhaust-heap](large-values-with-groups-exhaust-heap.md) | Values of just over 4 MB took twice the heap that they were charged |
 | [last-insert-id-becomes-zero](last-insert-id-becomes-zero.md) | On a watched table, LAST_INSERT_ID(expr) gives the driver 0 |
+| [last-server-standing-revives-drops](last-server-standing-revives-drops.md) | Servers with no disks forgot the peers that later took a drop |
 | [last-unsent-write-is-missed](last-unsent-write-is-missed.md) | A writer that could not insert its evictions left stale values when it crashed |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
 | [late-group-drop-is-handed-back](late-group-drop-is-handed-back.md) | A peer that heard a group's drop late handed its values back |
@@ -423,6 +478,7 @@
 | [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |
 | [lazy-bean-refuses-puts](lazy-bean-refuses-puts.md) | A put was refused if the cache's only @Cacheable was on a lazy bean |
 | [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
+| [lazy-proxy-replica-stays-stale](lazy-proxy-replica-stays-stale.md) | A value from a lazy proxy's replica stayed stale |
 | [left-out-twice-drops-fetch](left-out-twice-drops-fetch.md) | A lookup that was left out twice lost its fetch |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
@@ -470,16 +526,22 @@
 | [mariadb-import-blocks-all-writers](mariadb-import-blocks-all-writers.md) | A MariaDB import blocked every other writer |
 | [mariadb-import-loses-rows](mariadb-import-loses-rows.md) | A MariaDB import reported rows that it did not store |
 | [mariadb-locked-writes-fail](mariadb-locked-writes-fail.md) | On MariaDB, writes under LOCK TABLES failed |
+| [mariadb-log-turns-off-and-feed-vouches](mariadb-log-turns-off-and-feed-vouches.md) | MariaDB stopped logging, and the feed went on vouching |
+| [mariadb-names-key-before-its-commit](mariadb-names-key-before-its-commit.md) | MariaDB's feed named a key before its commit showed |
 | [mariadb-owner-backup-and-restore-fail](mariadb-owner-backup-and-restore-fail.md) | After the set-up, a database's owner cannot load its own dump |
+| [markers-stop-users-debezium](markers-stop-users-debezium.md) | A relay's markers stopped the user's own Debezium connector |
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
 | [miss-fetches-what-has-just-arrived](miss-fetches-what-has-just-arrived.md) | A miss that had waited for a silent peer fetched a value that had just arrived |
 | [missed-drops-void-the-fill](missed-drops-void-the-fill.md) | A server that had missed too many drops lost what it then pulled from its peers |
+| [mistyped-failure-mark-is-ignored](mistyped-failure-mark-is-ignored.md) | A pasted condition was accepted, and never held |
 | [mixed-fleet-repeats-old-drops](mixed-fleet-repeats-old-drops.md) | A restart repeats old drops on servers of 0.7.0 |
 | [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
+| [more-space-at-no-fetches](more-space-at-no-fetches.md) | "More space helps" said yes where it could not |
 | [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
 | [move-parts-a-drop-from-its-read](move-parts-a-drop-from-its-read.md) | A move came between a drop and its read-back |
+| [move-to-own-schema-deadlocks](move-to-own-schema-deadlocks.md) | Removing a change table deadlocked the app |
 | [moved-name-goes-back](moved-name-goes-back.md) | A moved DNS name went back to its old address |
 | [moved-node-dialled-at-old-address](moved-node-dialled-at-old-address.md) | A Redis Cluster node that moved was dialled at its old address |
 | [moved-node-redis-never-reconnects](moved-node-redis-never-reconnects.md) | A node-redis client that had been moved never reconnected |
@@ -487,7 +549,9 @@
 | [mysql-change-table-grows-unread](mysql-change-table-grows-unread.md) | A MySQL change table grows while no reader runs |
 | [mysql-client-strips-mariadb-guards](mysql-client-strips-mariadb-guards.md) | MySQL's client broke the set-up of MariaDB |
 | [mysql-hides-replicas](mysql-hides-replicas.md) | MySQL hides a replica, and its filters, from an ordinary user |
+| [mysql-rows-only-restore-fails](mysql-rows-only-restore-fails.md) | A dump of rows alone stops at a MySQL change table |
 | [mysql-setup-aborts-transactions](mysql-setup-aborts-transactions.md) | MySQL's set-up aborts transactions that read a watched table and then write it |
+| [mysql-tenant-database-stays-stale](mysql-tenant-database-stays-stale.md) | A tenant's MySQL database stayed stale |
 | [named-manager-takes-evictions](named-manager-takes-evictions.md) | An eviction that named the app's old manager was lost |
 | [named-value-returns-from-peer](named-value-returns-from-peer.md) | Peers handed out values that the feed had replaced long before |
 | [namesake-search-loads-database](namesake-search-loads-database.md) | The search for namesakes took a core of the database |
@@ -497,15 +561,19 @@
 | [narrow-window-bars-retries](narrow-window-bars-retries.md) | A narrow fetch window barred retries for minutes |
 | [native-cache-cast-rolls-write-back](native-cache-cast-rolls-write-back.md) | An eviction by prefix through Caffeine's map rolled a write back |
 | [native-cache-goes-stale](native-cache-goes-stale.md) | Values that were loaded through a native cache stayed stale |
+| [native-map-cast-rolls-write-back](native-map-cast-rolls-write-back.md) | A cast of the native map rolled writes back |
+| [ndjson-last-line-is-ignored](ndjson-last-line-is-ignored.md) | A batch's last line could not say that its lists were cut short |
 | [negative-key-hides-unsigned-ids](negative-key-hides-unsigned-ids.md) | One negative key hid large unsigned ids |
 | [nested-empty-scope-floods-feed](nested-empty-scope-floods-feed.md) | An empty scope inside a chunk of an empty scope had its writes repeated without end |
 | [new-backend-never-cached](new-backend-never-cached.md) | A backend that is newer than a hard policy is not cached |
+| [new-controller-confirms-drop-early](new-controller-confirms-drop-early.md) | A controller that had just started confirmed a drop for part of the fleet |
 | [new-controller-ignores-unheard-servers](new-controller-ignores-unheard-servers.md) | A restarted controller takes the servers that it hears for the whole fleet |
 | [new-controller-takes-slowdown-as-usual](new-controller-takes-slowdown-as-usual.md) | A new controller took a slowdown as usual within two minutes |
 | [new-descriptors-keep-old-json](new-descriptors-keep-old-json.md) | A new descriptor set kept the JSON that the old one had printed |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
 | [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |
+| [new-server-confirms-drop-alone](new-server-confirms-drop-alone.md) | A server that no peer would wait for confirmed a drop |
 | [new-server-never-tells-returning-zone](new-server-never-tells-returning-zone.md) | A returning zone never heard a newer server's drops |
 | [new-server-reports-false-feed-reset](new-server-reports-false-feed-reset.md) | A new server reported a reset for drops from before it started |
 | [new-tenants-schema-stays-stale](new-tenants-schema-stays-stale.md) | A schema that is made while the app runs was not noticed |
@@ -521,8 +589,10 @@
 | [no-break-space-gets-wrong-advice](no-break-space-gets-wrong-advice.md) | A no-break space in the fleet file was refused with the wrong advice |
 | [no-budget-after-restart](no-budget-after-restart.md) | An overload that was older than the controller got no fetch budget |
 | [no-feed-server-reads-renewed](no-feed-server-reads-renewed.md) | A server with no feed served what a peer's feed had renewed |
+| [not-found-outlasts-long-fault](not-found-outlasts-long-fault.md) | "Not found" outlasted a fault of over two minutes |
 | [not-supported-job-floods-feed](not-supported-job-floods-feed.md) | A job with no transaction had its writes repeated until the feed reset |
 | [not-supported-job-keeps-every-write](not-supported-job-keeps-every-write.md) | A job with no transaction replayed every write at its end |
+| [null-list-fails-whole-batch](null-list-fails-whole-batch.md) | One bad key failed its whole batch if the list was null |
 | [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
 | [old-drops-void-newcomers-fill](old-drops-void-newcomers-fill.md) | Old drops void the fill of a new server that is read before it is ready |
 | [old-flush-repeats-across-fleet](old-flush-repeats-across-fleet.md) | An old flush is repeated for the whole fleet when a server joins |
@@ -531,6 +601,7 @@
 | [old-primary-returns-first-in-url](old-primary-returns-first-in-url.md) | An old primary that started again was read in place of its successor |
 | [old-servers-flush-empties-other-backend](old-servers-flush-empties-other-backend.md) | An older server's flush emptied an unpooled backend |
 | [old-survivor-revives-policy](old-survivor-revives-policy.md) | A server that outlived a restart of the rest brought its old policy back |
+| [older-dump-fails-over-own-schema](older-dump-fails-over-own-schema.md) | An older dump failed over a later set-up of the change table |
 | [older-kept-cache-undoes-drops](older-kept-cache-undoes-drops.md) | A server that returned to an older kept cache undid the drops that it had heard elsewhere |
 | [one-401-discards-good-token](one-401-discards-good-token.md) | One 401 failed every lookup while the token server was down |
 | [one-instance-pauses-backend](one-instance-pauses-backend.md) | One instance's Retry-After paused the whole backend |
@@ -541,6 +612,7 @@
 | [one-success-frees-all-retries](one-success-frees-all-retries.md) | One success freed every queued retry |
 | [one-token-for-each-client](one-token-for-each-client.md) | An OAuth server that keeps one token for each client fails lookups |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
+| [open-page-hits-old-values-after-suspend](open-page-hits-old-values-after-suspend.md) | A page that was open at a suspend hit old values |
 | [open-transaction-fills-disk-through-slot](open-transaction-fills-disk-through-slot.md) | A forgotten transaction made a relay's slot keep the log without limit |
 | [ordinary-user-app-cannot-restart](ordinary-user-app-cannot-restart.md) | A Spring app on MariaDB started once, and failed at its restart |
 | [other-backends-drops-void-newcomers-pool](other-backends-drops-void-newcomers-pool.md) | One backend's drops made a new server refuse another backend's pool |
@@ -566,10 +638,12 @@
 | [own-transaction-stores-nothing](own-transaction-stores-nothing.md) | A cached method's own transaction turned its cache off |
 | [owner-backup-fails](owner-backup-fails.md) | The owner's pg_dump failed after a superuser ran the set-up |
 | [owner-cannot-add-partitions](owner-cannot-add-partitions.md) | A table's owner could add no partition after a superuser ran the set-up |
+| [owner-cannot-restore-over-our-tables](owner-cannot-restore-over-our-tables.md) | The tables' owner could not restore a dump once an administrator had set up a change table |
 | [owner-code-runs-as-superuser](owner-code-runs-as-superuser.md) | A table's owner could run code as the superuser who made its trigger |
 | [owners-sql-stops-at-replica-grant](owners-sql-stops-at-replica-grant.md) | With replicas, the printed SQL stopped halfway for a database's owner |
 | [padded-char-id-is-never-evicted](padded-char-id-is-never-evicted.md) | A padded id of a char column was never evicted |
 | [padded-key-is-never-named](padded-key-is-never-named.md) | Under PAD_CHAR_TO_FULL_LENGTH, triggers named padded keys |
+| [padded-key-outlives-write](padded-key-outlives-write.md) | A key that ends in a space outlived its row's write |
 | [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
 | [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |
@@ -583,7 +657,9 @@
 | [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
 | [paused-server-serves-dropped-key](paused-server-serves-dropped-key.md) | A server that woke from a pause served a dropped key |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
+| [peers-keep-marked-error](peers-keep-marked-error.md) | Peers kept a marked error for the whole of a longer bound |
 | [peers-packed-values-stall-server](peers-packed-values-stall-server.md) | An oversized `MGET` stalled a sidecar when a peer held the compressed values |
+| [pending-edit-blocks-token](pending-edit-blocks-token.md) | An edit that waited for a restart blocked a later token |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
 | [pg-database-swapped-back](pg-database-swapped-back.md) | Two databases shared an epoch |
 | [pg-query-outlasts-lifetime](pg-query-outlasts-lifetime.md) | A query was still at work when its key was sent again |
@@ -595,11 +671,15 @@
 | [plugin-pooled-without-dataset](plugin-pooled-without-dataset.md) | A plugged-in source was pooled with no dataset |
 | [pool-edit-needs-a-leader](pool-edit-needs-a-leader.md) | `pool: true` did nothing while no controller led |
 | [pool-edit-revives-drops](pool-edit-revives-drops.md) | Turning pooling on brings back values that a server dropped |
+| [pool-false-still-sends-app-values](pool-false-still-sends-app-values.md) | `pool: false` still sent an app's values to peers |
 | [pooled-fallback-loses-answer](pooled-fallback-loses-answer.md) | With a long deadline, a pooled page timed out though its home had a fresh value in time |
+| [pooled-loader-exception-has-no-cause](pooled-loader-exception-has-no-cause.md) | A pooled loader's exception had no cause |
 | [pooler-clients-set-resets-change-table](pooler-clients-set-resets-change-table.md) | Another pooler client's SET stopped the change table's feed |
 | [pooler-keeps-removed-default](pooler-keeps-removed-default.md) | A pooler's sessions kept two kinds of removed default |
 | [pooler-sessions-killed-for-unused-setting](pooler-sessions-killed-for-unused-setting.md) | A setting in the server's own file had a pooler's sessions ended |
+| [post-commit-eviction-is-rolled-back](post-commit-eviction-is-rolled-back.md) | An eviction from a post-commit listener was rolled back |
 | [postgres-ddl-goes-unseen](postgres-ddl-goes-unseen.md) | A change table missed migrations of views, types and roles |
+| [prepared-write-outlives-change-row](prepared-write-outlives-change-row.md) | A prepared write outlived its row in the change table |
 | [priced-page-is-cut-in-two](priced-page-is-cut-in-two.md) | A page that lost its core was half fetched and half refused |
 | [probes-kill-streams-app](probes-kill-streams-app.md) | A feed's probes stopped a Kafka Streams app |
 | [probes-reach-other-consumers](probes-reach-other-consumers.md) | A new Kafka feed sent probes to consumers that did not expect them |
@@ -607,6 +687,8 @@
 | [provisional-slow-reply](provisional-slow-reply.md) | A provisional value that was slow to arrive was renewed for good |
 | [proxy-close-repeats-fetch](proxy-close-repeats-fetch.md) | A request was sent again after a proxy had passed it on and closed |
 | [put-after-loaders-get-is-lost](put-after-loaders-get-is-lost.md) | A put after a get left a loader's old value |
+| [put-after-miss-evicts-nothing](put-after-miss-evicts-nothing.md) | A put after a miss evicted nothing |
+| [put-beside-cacheable-is-lost](put-beside-cacheable-is-lost.md) | A put beside a cached method was lost |
 | [put-deletes-map-stores-rows](put-deletes-map-stores-rows.md) | A put deleted its row from a write-through cache |
 | [put-if-absent-deletes-redis-entry](put-if-absent-deletes-redis-entry.md) | putIfAbsent deleted the entry that Redis had |
 | [put-off-keys-keep-requests](put-off-keys-keep-requests.md) | Keys that `Retry-After` held back kept their whole requests alive |
@@ -620,6 +702,7 @@
 | [ranked-view-worked-out-for-each-key](ranked-view-worked-out-for-each-key.md) | A view that ranks its whole table was worked out again for each key |
 | [ranking-under-with-per-key](ranking-under-with-per-key.md) | A ranking under WITH or ORDER BY is worked out for each key |
 | [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
+| [readded-backend-forgets-verdict](readded-backend-forgets-verdict.md) | A backend that was removed and added again forgot its verdict |
 | [readded-backend-voids-next-restart](readded-backend-voids-next-restart.md) | A backend that had been removed and added again lost its entries at the next restart |
 | [reading-owners-sql-stops-at-grant](reading-owners-sql-stops-at-grant.md) | The SQL for replicas still stopped for an owner who may read every schema |
 | [ready-before-feedless-keys-return](ready-before-feedless-keys-return.md) | A restarted server was ready before it had its feedless backend's keys |
@@ -639,6 +722,7 @@
 | [redis-keeps-value-after-get-and-put](redis-keeps-value-after-get-and-put.md) | A put after a get left the old value in the app's Redis cache |
 | [redis-oversize-fails-others](redis-oversize-fails-others.md) | A Redis value over 16 MB did not fail alone |
 | [redis-oversize-fetched-again](redis-oversize-fetched-again.md) | Several oversize Redis values in a batch were read over and over |
+| [redis-password-rotation-empties-cache](redis-password-rotation-empties-cache.md) | Rotating a Redis password drops the entries |
 | [redis-second-resetstat-hides-swapdb](redis-second-resetstat-hides-swapdb.md) | A second CONFIG RESETSTAT hid a SWAPDB |
 | [redis-stall-drops-all](redis-stall-drops-all.md) | A Redis stall of over 2 s dropped every entry |
 | [redis-tenants-mixed-beside-cache-bean](redis-tenants-mixed-beside-cache-bean.md) | Tenants' Redis prefixes were still missed |
@@ -649,10 +733,12 @@
 | [refill-limit-fails-idle-backend](refill-limit-fails-idle-backend.md) | With the relay down, a latency tail was taken for a queue |
 | [reflection-loses-write-to-new-field](reflection-loses-write-to-new-field.md) | A feed renewed JSON that old reflected descriptors had printed |
 | [refused-certificate-burns-cpu](refused-certificate-burns-cpu.md) | A refused certificate cost each process a fifth of a core |
+| [refused-certificate-raises-no-alert](refused-certificate-raises-no-alert.md) | A refused certificate raised no alert |
 | [refused-database-holds-every-page](refused-database-holds-every-page.md) | A database that refused connections held each page for 150 ms |
 | [refused-feed-never-sweeps-slots](refused-feed-never-sweeps-slots.md) | A feed that was refused never dropped its old slot |
 | [refused-home-fails-large-pages](refused-home-fails-large-pages.md) | One home's errors failed large pages on healthy servers |
 | [refused-logins-hide-failover](refused-logins-hide-failover.md) | A new primary that refused logins hid the failover |
+| [refused-multi-shifts-replies](refused-multi-shifts-replies.md) | A refused transaction gave go-redis other keys' values |
 | [refused-packed-values-stall-server](refused-packed-values-stall-server.md) | An oversized `MGET` of compressed values held up other clients |
 | [refused-query-floods-logins](refused-query-floods-logins.md) | A broken query cost a login for each batch |
 | [refused-tls-client-held](refused-tls-client-held.md) | A TLS client past the limit was taken for a slow reader |
@@ -661,6 +747,7 @@
 | [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
 | [relay-down-reads-old-primary](relay-down-reads-old-primary.md) | With the relay down, servers read an old primary |
 | [relay-follows-other-feed-url](relay-follows-other-feed-url.md) | A relay with another feed URL renewed a server's entries |
+| [relay-never-asks-plugin-feed-what-it-disowns](relay-never-asks-plugin-feed-what-it-disowns.md) | A relay never asked a plugin's feed what it disowns |
 | [relay-replay-revives-restored-values](relay-replay-revives-restored-values.md) | A restarted Kafka reader brought back values that a restore had undone |
 | [relay-restart-during-connector-stop-drops-entries](relay-restart-during-connector-stop-drops-entries.md) | Restarting one relay while Debezium was stopped dropped every entry |
 | [relay-swallows-reset](relay-swallows-reset.md) | A relay hid a feed's reset |
@@ -674,15 +761,20 @@
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
 | [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
+| [replaced-function-stays-cached](replaced-function-stays-cached.md) | Values stayed cached after their function was replaced |
 | [replaced-view-key-fails-until-restart](replaced-view-key-fails-until-restart.md) | After a view is replaced by one whose key joins numbers, lookups fail until a restart |
 | [replacement-ignores-missed-verdict](replacement-ignores-missed-verdict.md) | A new server kept and spread values from a peer that missed a verdict |
 | [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
 | [replayed-rows-fire-no-trigger](replayed-rows-fire-no-trigger.md) | Rows that were replayed from a binary log stayed stale |
 | [replica-undoes-missed-drops](replica-undoes-missed-drops.md) | A lagging replica gave dropped values to a server that had missed the drops |
+| [replication-feed-keeps-old-primarys-values](replication-feed-keeps-old-primarys-values.md) | A service's replication feed renewed an old primary's values |
+| [replication-feed-misses-services-settings](replication-feed-misses-services-settings.md) | A service's replication feed missed a change of its settings |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
+| [report-hides-other-kinds-breach](report-hides-other-kinds-breach.md) | The dashboard and reports hid a breach by a second kind of page |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
 | [report-view-empties-backend](report-view-empties-backend.md) | Refreshing a materialized view that a report joined to a watched table dropped every entry |
 | [reseal-undoes-damage](reseal-undoes-damage.md) | The lab counted a healthy cache file as damaged |
+| [reset-caches-misses-other-instances](reset-caches-misses-other-instances.md) | A reset missed the caches that its instance had not used |
 | [reset-clients-leak-connection-slots](reset-clients-leak-connection-slots.md) | Clients that reset kept their connection slots |
 | [reset-manager-loses-evictions](reset-manager-loses-evictions.md) | After resetCaches, evictions that named the old manager were lost |
 | [resolver-tenants-share-cache](resolver-tenants-share-cache.md) | One tenant got another's cached values |
@@ -695,6 +787,7 @@
 | [restart-spreads-losers-policy](restart-spreads-losers-policy.md) | One disk gave the losing side's policy to a restarted cell |
 | [restart-takes-policy-back](restart-takes-policy-back.md) | A restart took a server's policy back |
 | [restart-throttles-idle-backend](restart-throttles-idle-backend.md) | A restarted server throttled a backend that had no queue |
+| [restart-undoes-undurable-drop](restart-undoes-undurable-drop.md) | A restart undid a drop that a failed disk never got |
 | [restarted-dropper-excuses-absent-server](restarted-dropper-excuses-absent-server.md) | A dropper that started while a server was away did not tell it of lost drops |
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
 | [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gives up its entries |
@@ -716,7 +809,9 @@
 | [robinhood-loses-removed-share](robinhood-loses-removed-share.md) | Under `robinhood`, a removed backend's share was lost |
 | [role-finds-another-table](role-finds-another-table.md) | A change table's feed asked for SQL that had already been run |
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
+| [roll-call-forgets-whom-it-heard](roll-call-forgets-whom-it-heard.md) | The roll call forgot the peers that it had heard |
 | [rollback-leaves-head-unlogged](rollback-leaves-head-unlogged.md) | After a rollback to 0.7.0, a crash of PostgreSQL stopped the feed for good |
+| [rollback-leaves-trigger-that-empties-cache](rollback-leaves-trigger-that-empties-cache.md) | After a rollback, a leftover trigger emptied the cache |
 | [rollback-resets-debezium-feed](rollback-resets-debezium-feed.md) | A write that was rolled back reset a Debezium feed |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
 | [rotated-password-blocks-writes](rotated-password-blocks-writes.md) | After a password rotation, evicting writes hung and failed |
@@ -781,18 +876,22 @@
 | [slow-loader-blocks-other-keys](slow-loader-blocks-other-keys.md) | A loader's slow key stalled other keys |
 | [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
 | [slow-next-home-is-abandoned](slow-next-home-is-abandoned.md) | At a slow backend, a cut-off home's keys were fetched by every server |
+| [slow-page-outlasts-failover](slow-page-outlasts-failover.md) | A slow page outlasted a failover |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
 | [slow-shard-throttles-good-keys](slow-shard-throttles-good-keys.md) | A slow shard got the healthy one throttled |
 | [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still failed the others' lookups |
 | [slower-after-outage-throttled](slower-after-outage-throttled.md) | A backend that came back slower was throttled |
 | [slower-backend-shuts-minor-pages-out](slower-backend-shuts-minor-pages-out.md) | A backend that merely slows shuts minor pages out |
 | [small-burst-in-one-partition-drops-entries](small-burst-in-one-partition-drops-entries.md) | A small burst in one partition dropped every entry |
+| [smaller-cache-empties-disk](smaller-cache-empties-disk.md) | A slightly smaller cache emptied the disk |
 | [spare-events-hide-uncaptured-table](spare-events-hide-uncaptured-table.md) | Spare events hid a table that had left Debezium's list |
 | [spring-app-on-mysql-driver-stops](spring-app-on-mysql-driver-stops.md) | An app on MySQL's own driver could not start where TLS is required |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
 | [spring-stop-drops-handover](spring-stop-drops-handover.md) | A Spring app's stop silenced its feeds before its handover |
+| [spring-stop-loses-invalidations](spring-stop-loses-invalidations.md) | What a Spring bean invalidated as the app stopped reached no peer |
 | [sql-mixes-two-dialects](sql-mixes-two-dialects.md) | `tailblame sql` printed several databases' SQL as one script |
+| [sql-mixes-two-hosts](sql-mixes-two-hosts.md) | `sql` printed one script for databases on two hosts |
 | [sql-skips-capitalised-type](sql-skips-capitalised-type.md) | `tailblame sql` skipped `type: MySQL` |
 | [stage-of-hit-runs-other-tasks](stage-of-hit-runs-other-tasks.md) | A wait for a stage of a hit ran the app's other tasks |
 | [stall-gets-host-blocked](stall-gets-host-blocked.md) | A stalled MySQL blocked the app's machine as it woke |
@@ -804,14 +903,18 @@
 | [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md) | A loop that kept stalling left pages to wait through two stalls |
 | [stand-in-breaks-native-cast](stand-in-breaks-native-cast.md) | A cast of a stand-in's native cache rolled a write back |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
+| [stand-ins-stop-redis-feed](stand-ins-stop-redis-feed.md) | Stand-ins knock the relays off a Redis that is short of room |
+| [standby-names-no-other-zone](standby-names-no-other-zone.md) | A zone that reached only a standby heard no drops |
 | [standby-replaces-leaders-learning](standby-replaces-leaders-learning.md) | A standby that heard one server could replace what the leader had learned |
 | [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
+| [start-deletes-other-fleets-live-cache](start-deletes-other-fleets-live-cache.md) | A start deleted the live cache of another fleet's server |
 | [starting-server-takes-dropped-value](starting-server-takes-dropped-value.md) | A server that starts as 0.7.0 hears another zone's drops late |
 | [startup-write-loses-generated-key](startup-write-loses-generated-key.md) | A write at start-up evicts nothing under the app's own KeyGenerator |
 | [startup-write-never-evicts](startup-write-never-evicts.md) | A write during start-up evicted nothing |
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
+| [status-beside-own-status-is-cached](status-beside-own-status-is-cached.md) | A gRPC item's error was ignored if it had a status of its own |
 | [status-counts-refusals-as-savings](status-counts-refusals-as-savings.md) | `status` counted refused lookups as hits and savings |
 | [status-gives-billions-of-percent](status-gives-billions-of-percent.md) | `status` put a healthy backend at billions of percent of its ceiling |
 | [status-hides-nobackend](status-hides-nobackend.md) | `status` did not say which server lacked a backend |
@@ -823,16 +926,19 @@
 | [status-omits-waits](status-omits-waits.md) | The fleet's p99 left out the time that a page waited to start |
 | [steady-delay-gets-a-budget](steady-delay-gets-a-budget.md) | A steady delay past the deadline got a budget |
 | [steady-drops-bypass-pool](steady-drops-bypass-pool.md) | Under a steady flow of drops, other keys skipped the pool |
+| [stop-behind-haproxy-cuts-pages](stop-behind-haproxy-cuts-pages.md) | The manual's HAProxy lines cut pages at each stop |
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
 | [stop-in-another-cell-goes-unheard](stop-in-another-cell-goes-unheard.md) | A server that stopped cleanly in another cell was shown as unheard |
 | [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |
 | [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
+| [stopped-server-misses-confirmed-drop](stopped-server-misses-confirmed-drop.md) | `drop` overlooked a stopped server that had no peers |
 | [stopping-gateway-swallows-drops](stopping-gateway-swallows-drops.md) | A gateway that was stopping swallowed another zone's drops |
 | [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
 | [stream-poisons-cache](stream-poisons-cache.md) | An asynchronous request cached its session's old entity |
 | [streams-move-together-and-drop-entries](streams-move-together-and-drop-entries.md) | A relay's feeds all took a spare sender at once |
 | [stuck-look-keeps-old-primary](stuck-look-keeps-old-primary.md) | One hung login kept a relay on the old primary |
 | [stuck-pool-refuses-plain-lookups](stuck-pool-refuses-plain-lookups.md) | A stuck pool refuses the join of a lookup that has a callback |
+| [stuck-replica-is-served-while-feed-is-down](stuck-replica-is-served-while-feed-is-down.md) | A service's stopped replica was served while its primary's feed was down |
 | [stuck-timer-admits-a-trickle](stuck-timer-admits-a-trickle.md) | An embedded cache whose timer was stuck let a trickle of misses wait |
 | [subscribed-partition-not-refused](subscribed-partition-not-refused.md) | A partition of a subscribed table was served |
 | [subscribers-change-table-grows](subscribers-change-table-grows.md) | A subscriber's copy of the change table grew for ever |
@@ -854,16 +960,20 @@
 | [timed-get-stalls-full-pool](timed-get-stalls-full-pool.md) | Waits with short limits stall a full pool whose stages are stuck |
 | [tls-close-hangs](tls-close-hangs.md) | Over TLS, closing a redis-py asyncio client hung |
 | [tls-eviction-keeps-memory](tls-eviction-keeps-memory.md) | With TLS, clients held 3.4 GB against a limit of 256 MB |
+| [tls-half-close-loses-replies](tls-half-close-loses-replies.md) | A TLS client that closed its own side got no reply |
 | [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |
 | [torn-read-of-packed-entry](torn-read-of-packed-entry.md) | A read that raced a write of a compressed entry closed its connection |
 | [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
 | [traced-jdbc-url-stops-app](traced-jdbc-url-stops-app.md) | A jdbc:otel: URL stopped the app |
+| [trailing-space-outlives-write](trailing-space-outlives-write.md) | An id with a trailing space outlived its row's write |
 | [trimmed-drops-miss-unmet-server](trimmed-drops-miss-unmet-server.md) | A server that ran alone was not told of drops that a stop had left out |
 | [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
 | [two-backends-setup-blocks-writers](two-backends-setup-blocks-writers.md) | Two backends' set-up in one transaction blocked writers for 30 s |
 | [two-empty-scopes-are-watched](two-empty-scopes-are-watched.md) | Two nested empty scopes of templates are taken for a transaction |
 | [two-renames-reopen-backend](two-renames-reopen-backend.md) | Two edits by rename were taken for a write in place |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
+| [unanswered-rpc-call-is-not-found](unanswered-rpc-call-is-not-found.md) | A JSON-RPC call with no response was "not found" |
+| [uncached-instance-drops-its-evictions](uncached-instance-drops-its-evictions.md) | An instance with caching off dropped its evictions |
 | [unconvertible-key-fails-write](unconvertible-key-fails-write.md) | A key with no Unicode spelling failed its writes |
 | [unconvertible-rows-time-out-good-keys](unconvertible-rows-time-out-good-keys.md) | Rows whose text has no spelling in UTF-8 time out good keys |
 | [undecoded-table-renewed](undecoded-table-renewed.md) | A table whose writes are not decoded passed the proof |
@@ -874,11 +984,18 @@
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
 | [undone-policy-stays-cached](undone-policy-stays-cached.md) | Values read under a policy that was made and dropped unseen stayed cached |
 | [unequal-bounds-undo-drop](unequal-bounds-undo-drop.md) | While bounds differed, a home handed out dropped values |
+| [unfinished-headers-end-server](unfinished-headers-end-server.md) | Unfinished headers from a stranger ended a server |
+| [unfinished-streams-hang-server](unfinished-streams-hang-server.md) | Unfinished HTTP/2 streams from a stranger hung a server |
+| [unicode-breaks-split-streamed-lines](unicode-breaks-split-streamed-lines.md) | U+2028 in a value split a streamed line |
 | [unknown-words-give-not-found](unknown-words-give-not-found.md) | A shard's failure in unknown words gave "not found" |
+| [unlisted-replica-refills-drop](unlisted-replica-refills-drop.md) | A replica that had been taken off the list was still read |
 | [unlogged-dump-is-missed](unlogged-dump-is-missed.md) | The binary log's feed missed the end of a dump |
+| [unlogged-load-stays-stale](unlogged-load-stays-stale.md) | A dump's rows stayed stale where MySQL kept no digests |
 | [unlogged-replication-is-missed](unlogged-replication-is-missed.md) | A switchover and back left the binary log's entries stale |
 | [unlogged-write-stops-replicas](unlogged-write-stops-replicas.md) | A write with sql_log_bin off stopped every replica |
+| [unmatched-opt-out-loses-puts](unmatched-opt-out-loses-puts.md) | A property that missed its cache was ignored |
 | [unmet-peer-gets-no-deputies](unmet-peer-gets-no-deputies.md) | A server that started while cut off from a peer left its drops with no deputy |
+| [unmounted-disk-revives-drops](unmounted-disk-revives-drops.md) | A disk that missed a run brought dropped values back |
 | [unpooled-backend-slows-restart](unpooled-backend-slows-restart.md) | An unpooled backend made a clean restart wait for nothing |
 | [unpooled-cell-looks-healthy](unpooled-cell-looks-healthy.md) | A cell whose servers could not reach each other looked healthy |
 | [unpooled-drops-empty-peers](unpooled-drops-empty-peers.md) | An unpooled backend's drops emptied it on other servers |
@@ -887,16 +1004,19 @@
 | [unread-setting-fails-pooled-fetches](unread-setting-fails-pooled-fetches.md) | A setting that the query could not read failed every pooled lookup |
 | [unread-table-lock-fails-pooled-fetches](unread-table-lock-fails-pooled-fetches.md) | A lock on a table that the query never read failed every pooled lookup |
 | [unrelated-caffeine-bean-stops-app](unrelated-caffeine-bean-stops-app.md) | An unrelated Caffeine bean stopped the app |
+| [unrelated-function-stops-debezium-feed](unrelated-function-stops-debezium-feed.md) | An unrelated function stopped Debezium's feed until each table was written |
 | [unseen-namesake-stays-stale](unseen-namesake-stays-stale.md) | A table that the app read after SET ROLE was not seen as a namesake |
 | [unseen-rollback-of-memory-log](unseen-rollback-of-memory-log.md) | A deploy that no running server saw left stale entries |
 | [unseen-spring-transactions](unseen-spring-transactions.md) | Three kinds of Spring transaction missed their repeat |
 | [unsent-eviction-stays-stale](unsent-eviction-stays-stale.md) | An eviction that cannot be inserted leaves other instances stale |
 | [unusable-certificate-passes-check](unusable-certificate-passes-check.md) | A relay was ready with a certificate that nobody accepted |
 | [unused-address-drops-all-entries](unused-address-drops-all-entries.md) | A name's unused address ended the feed, and dropped all entries |
+| [unwatched-table-cannot-be-attached](unwatched-table-cannot-be-attached.md) | A disabled trigger kept a table from being attached |
 | [unwatched-table-keeps-trigger](unwatched-table-keeps-trigger.md) | A table that left watch kept its trigger, which later failed its writes |
 | [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
 | [up-overwrites-fleet-file](up-overwrites-fleet-file.md) | `up --directory` overwrote the operator's own fleet file |
 | [upgrade-calls-kept-cache-damaged](upgrade-calls-kept-cache-damaged.md) | An upgraded server calls its kept cache damaged |
+| [upgrade-keeps-passing-faults](upgrade-keeps-passing-faults.md) | An upgraded fleet kept what the older release had cached wrongly |
 | [upgrade-loses-drops](upgrade-loses-drops.md) | Drops did not cross an upgrade that changed a dataset |
 | [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
 | [upgrade-stops-replica-reads](upgrade-stops-replica-reads.md) | The upgrade's steps left out the right that MySQL replicas now need |
@@ -911,26 +1031,32 @@
 | [virtual-key-column-names-nothing](virtual-key-column-names-nothing.md) | A virtual key column named no key |
 | [virtual-threads-deadlock](virtual-threads-deadlock.md) | On Java 21, lookups from virtual threads deadlocked the app |
 | [waiter-sits-through-useless-load](waiter-sits-through-useless-load.md) | A miss waited out a slow load that it could not use |
+| [waiting-log-reset-is-missed](waiting-log-reset-is-missed.md) | A reset of MySQL's log that had to wait hid the next write |
 | [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
 | [watch-ignores-pools-schema](watch-ignores-pools-schema.md) | A watch put its trigger on another schema's table |
 | [watched-jcache-never-hits](watched-jcache-never-hits.md) | With watch, each @CacheResult read missed and wrote an eviction |
 | [watched-uuid-never-evicted](watched-uuid-never-evicted.md) | A watched binary UUID never evicted |
 | [watcher-dies](watcher-dies.md) | One edit while the jars were away ended all later edits |
+| [web-page-drops-and-lists-keys](web-page-drops-and-lists-keys.md) | A web site could list and drop keys through a controller's port |
+| [wildcard-error-keeps-partial-items](wildcard-error-keeps-partial-items.md) | A GraphQL error for every item failed none of them |
 | [wildcard-is-prefetched](wildcard-is-prefetched.md) | A group's wildcard was prefetched as a key |
 | [witness-overrules-error](witness-overrules-error.md) | A witness on a healthy shard overruled a reply's error |
 | [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
 | [woken-peer-revives-dropped-group](woken-peer-revives-dropped-group.md) | A peer that woke revived a dropped group |
 | [woken-peer-undoes-verdict](woken-peer-undoes-verdict.md) | A server that had caught a feed took old values from a peer that woke |
+| [woken-server-serves-dropped-keys](woken-server-serves-dropped-keys.md) | A server that woke renewed dropped entries before its links were back |
 | [woken-zone-undoes-verdict](woken-zone-undoes-verdict.md) | A returning zone handed old values to a server that had caught the feed |
 | [word-in-a-key-fails-absent-keys](word-in-a-key-fails-absent-keys.md) | A word in a key failed a batch's absent keys |
 | [word-in-a-write-drops-entries](word-in-a-write-drops-entries.md) | A word in any write's text emptied a MySQL backend |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
+| [wrapped-log-forgets-drops](wrapped-log-forgets-drops.md) | A log that had wrapped forgot its drops |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
 | [wrapper-of-boots-manager-is-dropped](wrapper-of-boots-manager-is-dropped.md) | A wrapper that picks Spring Boot's manager is dropped, and tenants share values |
 | [wrapper-over-native-cache-stale-by-hand](wrapper-over-native-cache-stale-by-hand.md) | The app's own calls through a CaffeineCache subclass have no bound |
 | [wrapper-over-native-cache-stays-stale](wrapper-over-native-cache-stays-stale.md) | A wrapper that subclassed CaffeineCache had no bound |
 | [write-to-a-copy-stops-feed](write-to-a-copy-stops-feed.md) | A write to a copy of a MariaDB database stopped the original's feed |
 | [writer-without-insert-leaves-stale-values](writer-without-insert-leaves-stale-values.md) | A writer that could not insert its evictions left others stale |
+| [writes-replicated-from-mysql-stay-stale](writes-replicated-from-mysql-stay-stale.md) | Writes that MariaDB replicated from MySQL stayed stale |
 | [written-slow-key-fails-for-12s](written-slow-key-fails-for-12s.md) | After one write, a slow key's lookups failed for 12 s |
 | [zero-dates-give-wrong-values](zero-dates-give-wrong-values.md) | A time with a zero day or month was given as another time |
 | [zerofill-id-is-never-evicted](zerofill-id-is-never-evicted.md) | A watched ZEROFILL id was never evicted |

@@ -10,6 +10,9 @@
 
 **Left.** Pods of one name in two clusters, and two servers that are given one `--id`.
 
-**Cost.** A server with no `--id`, whose address is in `/etc/hosts`, gets a new name in the fleet at the upgrade. Its keys then have new homes.
+**Cost.** A server with no `--id`, whose address is in `/etc/hosts`, gets a new name in the fleet at the upgrade. Its keys then have new homes. The same happens whenever its address changes.
 
-**Test.** `SharedHostNameTest.serversOfOneMachineThatGetOneIdHaveTwoNames`.
+**Open.** An independent, model-run test restarted three such servers at new addresses, all at once. They fetched 900 of 900 keys again, and `TB.DROP` answered `NOTDURABLE`, since their rolls listed names that never returned. 0.9.0 fetched none. An upgrade that stops every server gave `NOTDURABLE` too.
+The rule stays, since the old one gives stale values. A cure would save the name beside the lineage, and take it again with the cache.
+
+**Test.** `SharedHostNameTest.serversOfOneMachineThatGetOneIdHaveTwoNames`. The rule about `/etc/hosts` has no test.
