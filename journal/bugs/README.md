@@ -570,6 +570,7 @@
 | [new-controller-ignores-unheard-servers](new-controller-ignores-unheard-servers.md) | A restarted controller takes the servers that it hears for the whole fleet |
 | [new-controller-takes-slowdown-as-usual](new-controller-takes-slowdown-as-usual.md) | A new controller took a slowdown as usual within two minutes |
 | [new-descriptors-keep-old-json](new-descriptors-keep-old-json.md) | A new descriptor set kept the JSON that the old one had printed |
+| [new-mtime-blocks-edit](new-mtime-blocks-edit.md) | Setting the fleet file's time holds an edit back |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
 | [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |

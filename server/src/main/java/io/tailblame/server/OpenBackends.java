@@ -133,7 +133,7 @@ final class OpenBackends implements AutoCloseable {
         && now.opensLike(last)
         && !mayLackSecrets(now)
         && was.secrets().areThoseOf(last.config().secrets())
-        && now.readsLike(was.plan())
+        && last.readsLike(was.plan())
         && now.config().hasAddressesOf(was.plan().config());
   }
 

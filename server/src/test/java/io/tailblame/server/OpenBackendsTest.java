@@ -138,6 +138,18 @@ class OpenBackendsTest {
   }
 
   @Test
+  void anEditThatWaitsForARestartHoldsUpNoLaterTokenInAHeader() {
+    String service = WEB + "    feed_url: http://a/changes\n    headers: {Authorization: old}\n";
+    String waiting = service + "    connections: 8\n";
+    edit(Duration.ZERO, Fleets.renamed(service));
+    edit(Duration.ofMinutes(2), Fleets.renamed(waiting));
+    assertThat(opened).hasSize(1);
+
+    edit(Duration.ofMinutes(2), Fleets.renamed(waiting.replace("old", "new")));
+    assertThat(opened).hasSize(2);
+  }
+
+  @Test
   void aPasswordForAnotherHostIsNotSentToTheOneThatIsOpen() {
     Fleet first = Fleets.renamed(redis("one", 2, "old"));
     edit(Duration.ZERO, first);

@@ -63,6 +63,24 @@ class FleetWatcherTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Linux reports a new time as a write, and no close follows",
+      withExceptions = AssertionError.class)
+  void anEditIsAppliedThoughItsTimeIsThenSet() throws Exception {
+    Path file = directory.resolve("fleet.yaml");
+    List<Fleet> applied = new ArrayList<>();
+    try (FleetWatcher watcher = watcher(true)) {
+      Files.writeString(file, FILE.replace("name: a", "name: b"));
+      new ProcessBuilder("touch", "-c", "-m", file.toString()).start().waitFor();
+      for (int poll = 0; poll < 20; poll++) {
+        watcher.poll(applied::add, fleet -> {});
+      }
+
+      assertThat(applied).hasSize(1);
+    }
+  }
+
+  @Test
   void aFileThatIsRenamedOverAnAbandonedWriteIsApplied() throws IOException {
     Path file = directory.resolve("fleet.yaml");
     List<Fleet> applied = new ArrayList<>();

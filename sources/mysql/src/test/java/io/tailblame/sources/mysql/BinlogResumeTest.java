@@ -16,6 +16,7 @@ import io.tailblame.sources.testkit.ScratchMysql.Flavour;
 import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,8 +197,15 @@ class BinlogResumeTest extends OnBinlog {
   private void rewriteTheCommitBefore(Position position) throws IOException {
     long start = BinlogWitness.at(0, position.offset()).start();
     Path file = db.directory().resolve("data/binlog.%06d".formatted(BinlogOffset.fileOf(start)));
+    int place = (int) BinlogOffset.positionOf(start);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+    int length = bytes.getInt(place + 9);
+    bytes.putInt(place, 1); // The event's time.
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes.slice(place, length - 4));
+    bytes.putInt(place + length - 4, (int) checksum.getValue());
     try (FileChannel log = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      log.write(ByteBuffer.wrap(new byte[4]), BinlogOffset.positionOf(start));
+      log.write(bytes.slice(place, length), place);
     }
   }
 
@@ -220,6 +229,12 @@ class BinlogResumeTest extends OnBinlog {
     db.sql(since);
 
     assertThat(new FeedReader(open(binlog()), before).catchUp()).contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void suchAReaderIsResetOnAServerWhoseLogWasOnceReset() throws Exception {
+    db.sql(flavour == Flavour.MYSQL ? "RESET BINARY LOGS AND GTIDS" : "RESET MASTER");
+    aReaderIsResetIfItsPlaceWasWrittenAgainWhileNoFeedRan("DO 'idle'");
   }
 
   @Test
