@@ -57,4 +57,6 @@ Time of one call in µs, with both releases as processes on four cores of a busy
 
 A put by hand, or outside a transaction, in a cache that has a source, ends within 2 s. If its value was saved nowhere, it is lost, and the log says once that this can happen. Such a put cannot be told from a copy that a direct write has since replaced, and the bound comes first.
 
+A put in a cache with no source has no bound: another instance's eviction or put does not end it, as on Caffeine. And a code that the cached method itself makes up is a load, which lasts under 2 s unless its cache is renewed.
+
 A `@CachePut` that returns another type than its cache's `@Cacheable` worked in 0.9.0, and now fails as it does on Caffeine. One of this project's own tests did that.

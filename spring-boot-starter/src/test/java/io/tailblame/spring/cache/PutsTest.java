@@ -58,6 +58,11 @@ class PutsTest {
     @CacheEvict("codes")
     public void logOut(String user) {}
 
+    @Cacheable("made")
+    public UUID make(String user) {
+      return UUID.randomUUID();
+    }
+
     @Cacheable("attempts")
     public int attempts(String user) {
       return 0;
@@ -269,6 +274,28 @@ class PutsTest {
               letTheBoundPass();
               return settings.get(name) != null;
             });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "such a put is left to its manager, which hears no other instance",
+      withExceptions = AssertionError.class)
+  void aValueThatExistsNowhereElseEndsWhenAnotherInstanceEvictsOrReplacesIt() {
+    Stream.of("cy", "di").forEach(codes(one)::issue);
+
+    codes(other).logOut("cy");
+    codes(other).issue("di");
+    letTheBoundPass();
+
+    assertThat(Stream.of("cy", "di").map(codes(one)::find)).containsOnlyNulls();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it is a load, and nothing renews its cache",
+      withExceptions = AssertionError.class)
+  void aCodeThatItsCachedMethodMakesUpOutlastsTheBound() {
+    assertThat(Shop.lasts(() -> codes(one).make("ann"))).isTrue();
   }
 
   @Test
