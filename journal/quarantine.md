@@ -32,3 +32,19 @@ The other counterexamples needed a server to restart, or ten seconds to pass, be
 With no limit on giving up, the search had not ended after 200 s. We did not try four servers. The model has no pauses, verdicts, full notes or rule of the majority: it lets any server drop any peer that is off.
 
 `MishapSimulationTest` runs the shipping code through wrapped logs, full notes, missing disks and new servers. Of 12 seeds for each, 0.9.0 fails all 48, and this release none. Its first version passed on 0.9.0 for two of the four: the filler compressed too well to wrap a log, and changes to groups were swept before they filled the notes.
+
+An independent test then broke the one rule that the model leaves out: see [that bug](bugs/forgotten-server-confirms-drop.md).
+
+## What it cost
+
+| measure | 0.9.0 | now |
+| --- | --- | --- |
+| Keys of 1,500 that were fetched again after one crash, a crash of all three servers, or a power cut | 0 | 0 |
+| `power-cuts` with disks of 192 MB, in simulation: windows over, and slow pages for seeds 1 and 2 | 1; 0.46, 0.41% | 1; 0.46, 0.41% |
+| `lean-crash` with `crash_servers`, likewise | 1; 3.22, 3.22% | 1; 3.08, 3.11% |
+| A durable drop's median, on a busy machine | 1.7 and 2.7 ms | 1.4 to 4.3 ms, in six runs |
+| The first page after a pause of 2.5 s | 4 to 11 ms, in 4 pauses | 6 to 44 ms, in 14 |
+
+"Now" has this release's other changes too. Before the last fix, about one pause in seven took 260 ms, and up to 483 keys were fetched again. The question had gone out on a link that the peer had just closed, and waited for the next tick. A question is now asked again whenever any link to its peer closes. Only those 14 pauses show that, and no test does.
+
+The larger costs come with rarer events, and are in each bug's entry: an absent peer is waited for longer, and a new or outvoted server refuses to confirm drops. The code grew too. The roll call had 252 lines, and its five successors have about 880.

@@ -496,6 +496,8 @@ public final class Cell implements AutoCloseable {
       if (!router.closed(closed) || dialled) {
         // First, since the pool ignores news of a server that is no longer a member.
         pool.unreachable(link.remoteName());
+      } else {
+        pool.lostDropsLinkTo(link.remoteName());
       }
       memberChanged(closed.peer);
       feedLinks.closed(link);

@@ -335,7 +335,7 @@ public final class Pool implements Pooling {
         });
   }
 
-  /** Says that a connection broke which carried only drops. */
+  /** Says that a connection broke which may have carried drops, while others to that peer stay. */
   public void lostDropsLinkTo(String name) {
     owned(
         (nowNanos, dispatch) -> {
