@@ -201,6 +201,7 @@ final class OpenMiss extends Search implements Miss {
   protected Evidenced keep(Evidenced arrival) {
     boolean passedOver =
         newCopy
+            && !fillsCache // The next page may have no time for the hop either.
             && takes(arrival)
             && !pooled.wantsEveryCopy(arrival.value().sizeBytes())
             && backend.freshness.passesOverCopy(key, arrival.value());

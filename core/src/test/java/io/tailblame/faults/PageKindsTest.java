@@ -4,10 +4,14 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.BackendMeasurements;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Series;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
@@ -53,6 +57,21 @@ class PageKindsTest {
     assertThat(asker.engine.measure().allFailedPages()).isZero();
     assertThat(measured(ads).get(Series.BLOCKED).sum()).isZero();
     assertThat(measured(ads).count(Counter.LEFT_OUT)).isEqualTo(20);
+  }
+
+  @Test
+  void aFullServerKeepsAPartThatWasLeftOutSinceTheNextPageCannotWaitForItEither() {
+    start(3);
+    Partition ballast = asker.engine.store().open("ballast");
+    for (int key = 0; !ballast.isFull(); key++) {
+      ballast.write(Key.of("k" + key), Value.wrap(new byte[3000]), 1, Tier.HOME);
+    }
+
+    List<Read> reads = send(PRODUCT.withOptional("ads", 0), ads, 20);
+    time.pass(300 * MS);
+
+    assertThat(reads).allMatch(read -> read.content.equals(Read.LEFT_OUT));
+    assertThat(asker.peek(ads, keysOf(reads))).hasSize(20);
   }
 
   @Test
