@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a gate on a model of an embedded server, whose pages each need several turns of a loop. */
 class ProcessorGateTest {
@@ -50,6 +51,26 @@ class ProcessorGateTest {
     pageCostNanos = SECONDS.toNanos(1) / capacity;
     offer(times * capacity, 10);
     assertThat(good).isGreaterThan(9 * capacity);
+  }
+
+  private boolean anIdleServerAdmitsASecondMinorPage(int rank) {
+    loop.wakingNanos = MILLISECONDS.toNanos(1);
+    offer(100, 2);
+    var unused = gate.enter(/* minor= */ true);
+    return gate.isOpen(rank, loop.nanos);
+  }
+
+  @Test
+  void anIdleServerAdmitsMinorPages() {
+    assertThat(anIdleServerAdmitsASecondMinorPage(-1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each lower rank has a quarter of the limit, with no floor",
+      withExceptions = AssertionError.class)
+  void anIdleServerAdmitsPagesThatAreSevenPrioritiesBelowTheFirstKind() {
+    assertThat(anIdleServerAdmitsASecondMinorPage(-7)).isTrue();
   }
 
   @Test

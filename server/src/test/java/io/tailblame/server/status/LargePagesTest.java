@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages with many misses arrive at random, at a service that takes a request for each key. */
 class LargePagesTest {
@@ -54,6 +56,18 @@ class LargePagesTest {
   @ParameterizedTest
   @ValueSource(ints = {8, 16})
   void aSurgeIsStillFoundAndMostOfTheBackendsWorkMeetsTheGoal(int keys) {
+    checkSurgeOfPagesOf(keys);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a few such pages fill the backend, so the queue is long before it is found",
+      withExceptions = AssertionError.class)
+  void mostOfTheBackendsWorkMeetsTheGoalInASurgeOfPagesThatEachOutnumberItsWorkers() {
+    checkSurgeOfPagesOf(48);
+  }
+
+  private void checkSurgeOfPagesOf(int keys) {
     backend.millis = 20;
     backend.workers = 16;
     int ceiling = 800;
