@@ -29,6 +29,17 @@ We built the last row first, since a page's first answers do pull the calm laten
 +    meanNanos += (first ? 1 : weight * Math.min(1, RECENT_VALUES / burst)) * (tookNanos - meanNanos);
 ```
 
+## What we broke
+
+Our sweeps had sources with no limit on connections. With the usual 64, one server and pages of 32 misses, the wait at the service tops out within three pages, and the rest of the queue is in the server.
+A model-run test on real processes found that no price then started, and every page timed out, where 0.9.0 served 31% of a possible 32%.
+
+So a queue in the server that outlasts a deadline now stands for the climb, and the calm latency does not rise while fetches wait there. The same run serves 31% again.
+In virtual time, with 8 workers and pages of 72, whole pages went from 14% of capacity to 76%. With 16 workers and pages of 48, they fell from 96% to 64%, and we have not found why. Each is one seed.
+
+We also tried adding that queue to the wait which the price follows, as `meanNanos + heldFetches * gapNanos()` in `FetchWaits.seenNanos`.
+That cured a surge at 40 workers, where 0.9.0 and this release serve 17% of capacity in whole pages, and it served 97%. But it refused 9 to 22% of large pages at an 80 ms service that had room, so we left it out.
+
 ## What it costs
 
 A real surge of large pages at an unbatched source is now found as late as at a batched one. In eight like surges with 48 misses a page, 0.9.0 had 52 to 92% of capacity within the goal, and 76% on average. It also went on refusing up to 14% of lookups after the surge, where the mean is now 0.6%.

@@ -59,6 +59,9 @@ final class Overload {
   /** It is there while that price follows the wait. */
   private @Nullable QueuePrice own;
 
+  /** Since when fetches have waited in this server without a break, or the largest long. */
+  private long heldSinceNanos = Long.MAX_VALUE;
+
   private long chargedNanos;
   private volatile boolean mayBePriced;
 
@@ -114,15 +117,31 @@ final class Overload {
     waits.ended(sentNanos);
   }
 
+  /**
+   * Notes how many fetches wait in this server for room. Once a source's connections are all busy,
+   * the wait at the backend stops climbing, and the rest of the queue is here.
+   */
+  void heldBack(int fetches, long nowNanos) {
+    boolean held = fetches > 0 && !budget.isSet();
+    heldSinceNanos = held ? Math.min(heldSinceNanos, nowNanos) : Long.MAX_VALUE;
+  }
+
+  /** Returns whether that queue has outlasted a deadline, and extra fetches explain it. */
+  private boolean hasQueueHere(long nowNanos) {
+    return heldSinceNanos < nowNanos - limit.deadlineNanos() && signs.showExtraFetches(nowNanos);
+  }
+
   void answered(long sentNanos, boolean entriesWereLost, long nowNanos) {
     long tookNanos = nowNanos - sentNanos;
     var unused = ownPrice(nowNanos);
     waits.ended(sentNanos);
     waits.answered(tookNanos, nowNanos);
-    signs.answered(tookNanos, isPriced() || nowNanos < suspectedUntilNanos, nowNanos);
+    boolean suspected = isPriced() || nowNanos < suspectedUntilNanos || heldSinceNanos <= nowNanos;
+    signs.answered(tookNanos, suspected, nowNanos);
     if (own != null) {
       own.answered(signs.meanNanos(), signs.calmNanos(), aimNanos(), nowNanos);
-    } else if (tookNanos > briefNanos() && signs.showQueue(entriesWereLost, nowNanos)) {
+    } else if (hasQueueHere(nowNanos)
+        || (tookNanos > briefNanos() && signs.showQueue(entriesWereLost, nowNanos))) {
       beginIfUnbearable(nowNanos);
     }
   }

@@ -108,6 +108,7 @@ final class SentFetches {
       times.add(tookNanos, nowNanos);
       turns.minors.answered(tookNanos, limit.deadlineNanos());
       limit.answered();
+      overload.heldBack(turns.usual.size(), nowNanos);
       overload.answered(batch.beganNanos, fetcher.freshness.hasLostEntries(), nowNanos);
       health.answered(tookNanos, limit.inFlight() > 1, limit.deadlineNanos(), nowNanos);
       List<Waiter> waiters = flight.waiters;

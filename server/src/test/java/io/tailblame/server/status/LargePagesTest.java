@@ -67,6 +67,40 @@ class LargePagesTest {
     checkSurgeOfPagesOf(48);
   }
 
+  @ParameterizedTest
+  @CsvSource({"16, 32", "8, 48", "8, 72"})
+  void aSurgeIsFoundThoughItsQueueIsInTheServerBehindBusyConnections(int workers, int keys) {
+    checkSurgeThrough64Connections(workers, keys);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the wait at the backend stays short, and a price goes by that wait alone",
+      withExceptions = AssertionError.class)
+  void aSurgeIsFoundThoughTheBackendHasNearlyAWorkerForEachConnection() {
+    checkSurgeThrough64Connections(40, 32);
+  }
+
+  private void checkSurgeThrough64Connections(int workers, int keys) {
+    backend.millis = 40;
+    backend.sigma = 0.3;
+    backend.workers = workers;
+    backend.connections = 64;
+    fleet.start("s1");
+    List.of("s2", "s3").forEach(fleet::silence);
+    double ceiling = workers / 0.042;
+    lookupsPerSecond = 0.6 * ceiling;
+    sendPagesOf(keys);
+    fleet.run(25);
+    lookupsPerSecond *= 7.5;
+    fleet.run(4);
+    long before = fleet.wholeLookups;
+
+    fleet.run(12);
+
+    assertThat((fleet.wholeLookups - before) / (12 * ceiling)).isGreaterThan(0.6);
+  }
+
   private void checkSurgeOfPagesOf(int keys) {
     backend.millis = 20;
     backend.workers = 16;

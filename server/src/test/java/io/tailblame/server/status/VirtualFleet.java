@@ -79,6 +79,9 @@ public final class VirtualFleet implements Scheduler {
     /** Whether each key needs a request of its own. It counts when a backend is opened. */
     public boolean unbatched;
 
+    /** How many such requests a server may have out at once. It counts likewise. */
+    public int connections = Integer.MAX_VALUE;
+
     /** A wait on the way, which takes up no worker. */
     public long delayMillis;
 
@@ -239,6 +242,9 @@ public final class VirtualFleet implements Scheduler {
   /** Those of them that were refused as overloaded. */
   public long refusedLookups;
 
+  /** The misses so far of pages in which no lookup failed. */
+  public long wholeLookups;
+
   /** The misses so far whose page failed, or took over 150 ms. */
   public long slowLookups;
 
@@ -284,7 +290,7 @@ public final class VirtualFleet implements Scheduler {
                 @Override
                 public Concurrency concurrency() {
                   return origin.unbatched
-                      ? Concurrency.ofKeys(Integer.MAX_VALUE)
+                      ? Concurrency.ofKeys(origin.connections)
                       : Concurrency.UNLIMITED;
                 }
               };
@@ -494,6 +500,7 @@ public final class VirtualFleet implements Scheduler {
           long failed = misses.stream().filter(it -> it != null && it.value() == null).count();
           missedLookups += missed;
           failedLookups += failed;
+          wholeLookups += failed == 0 ? missed : 0;
           refusedLookups +=
               misses.stream()
                   .map(it -> it == null ? null : it.failure())
