@@ -29,10 +29,12 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [parts in Java](parts-in-java.md) | How does a Java app read an optional part? |
 | | [kinds in the allocator](kinds-in-the-allocator.md) | What does each kind of page cost the allocator? |
 | | [whole pages](whole-pages.md) | Which pages should get the fetches, when a backend cannot serve them all? |
+| | [bursts](bursts.md) | How is one page's burst of misses told from a backend's queue? |
 | | [ceilings under a price](ceilings-under-a-price.md) | How is a ceiling learned when a price hides the queue? |
 | | [hubs](hubs.md) | How can hops share messages, and how far is that from the floor? |
 | | [ticks](ticks.md) | What does a server gain by waking less, and why is a third of the time out of reach? |
 | | [spares](spares.md) | How does the pool survive servers that come and go? |
+| | [the price of a spare](price-of-a-spare.md) | When may a spare copy push out a key's only entry? |
 | | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
 | | [a slow server](slow-server.md) | How can one slow server be kept from slowing the whole fleet's pages? |
 | | [Spring's overload](spring-overload.md) | Can a Spring app shed its oldest requests by default? |
