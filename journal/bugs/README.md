@@ -178,6 +178,7 @@
 | [default-tables-scan-other-schemas](default-tables-scan-other-schemas.md) | A Kafka feed on one MySQL table surveyed every schema of the server |
 | [delayed-drop-outlives-bound](delayed-drop-outlives-bound.md) | A drop's time on the wire was added to its 2 s |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
+| [departed-kind-keeps-its-space](departed-kind-keeps-its-space.md) | One page of a major kind moved most of the cache, for good |
 | [departed-peers-delay-every-redial](departed-peers-delay-every-redial.md) | Dead peers delayed the redial of a live one |
 | [deploy-empties-long-bound-backend](deploy-empties-long-bound-backend.md) | A deploy empties a backend that has a longer bound and no feed |
 | [deploy-verdict-gives-no-reason](deploy-verdict-gives-no-reason.md) | A relay's restart during a deploy was reported as an omitted change |
@@ -291,6 +292,7 @@
 | [fresh-read-misses-write-behind-immutable](fresh-read-misses-write-behind-immutable.md) | A kept plan held the result of an IMMUTABLE function |
 | [fresh-read-remembers-oversize](fresh-read-remembers-oversize.md) | A fresh read called a value too large after it had shrunk |
 | [fresh-read-takes-earlier-fetch](fresh-read-takes-earlier-fetch.md) | A fresh read took the answer of a fetch that began before it |
+| [fresh-reads-hoard-space](fresh-reads-hoard-space.md) | A backend that could never hit held half the cache |
 | [fresh-reads-of-hot-key-time-out](fresh-reads-of-hot-key-time-out.md) | Fresh reads of one slow key timed out behind each other, though there were peers |
 | [fresh-reads-survey-without-pause](fresh-reads-survey-without-pause.md) | Fresh reads surveyed a Redis Cluster without pause |
 | [frozen-grpc-address-fails-all](frozen-grpc-address-fails-all.md) | One frozen gRPC instance failed the healthy instances' lookups |
@@ -382,6 +384,7 @@
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
 | [id-given-at-flush-is-foreseen-as-null](id-given-at-flush-is-foreseen-as-null.md) | An id that JPA gives during the commit was taken for null |
 | [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
+| [idle-backend-is-priced](idle-backend-is-priced.md) | A service that never queued had pages refused |
 | [idle-backend-slows-clean-restart](idle-backend-slows-clean-restart.md) | One empty backend makes a clean restart take all its keys from its peers |
 | [idle-clients-get-no-keepalive](idle-clients-get-no-keepalive.md) | An idle client was first probed after two hours |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
@@ -479,6 +482,7 @@
 | [lazy-bean-refuses-puts](lazy-bean-refuses-puts.md) | A put was refused if the cache's only @Cacheable was on a lazy bean |
 | [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
 | [lazy-proxy-replica-stays-stale](lazy-proxy-replica-stays-stale.md) | A value from a lazy proxy's replica stayed stale |
+| [left-out-part-is-left-out-again](left-out-part-is-left-out-again.md) | A part that had been fetched was left out again |
 | [left-out-twice-drops-fetch](left-out-twice-drops-fetch.md) | A lookup that was left out twice lost its fetch |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
@@ -886,6 +890,7 @@
 | [small-burst-in-one-partition-drops-entries](small-burst-in-one-partition-drops-entries.md) | A small burst in one partition dropped every entry |
 | [smaller-cache-empties-disk](smaller-cache-empties-disk.md) | A slightly smaller cache emptied the disk |
 | [spare-events-hide-uncaptured-table](spare-events-hide-uncaptured-table.md) | Spare events hid a table that had left Debezium's list |
+| [spares-crowd-out-only-copies](spares-crowd-out-only-copies.md) | Spares pushed out keys' only copies |
 | [spring-app-on-mysql-driver-stops](spring-app-on-mysql-driver-stops.md) | An app on MySQL's own driver could not start where TLS is required |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
@@ -943,6 +948,7 @@
 | [stuck-timer-admits-a-trickle](stuck-timer-admits-a-trickle.md) | An embedded cache whose timer was stuck let a trickle of misses wait |
 | [subscribed-partition-not-refused](subscribed-partition-not-refused.md) | A partition of a subscribed table was served |
 | [subscribers-change-table-grows](subscribers-change-table-grows.md) | A subscriber's copy of the change table grew for ever |
+| [surge-of-wide-pages-fails-every-page](surge-of-wide-pages-fails-every-page.md) | A surge of large pages started no price, and every page timed out |
 | [suspend-hides-failover](suspend-hides-failover.md) | A suspend hid a failover |
 | [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
 | [suspended-server-ignores-drops](suspended-server-ignores-drops.md) | A server that had been suspended ignored the drops and verdicts that it missed |
