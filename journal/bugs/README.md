@@ -638,6 +638,7 @@
 | [oversized-json-fails-other-keys](oversized-json-fails-other-keys.md) | Printing one large gRPC reply failed the backend's other lookups |
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
 | [own-cache-header-fails-all](own-cache-header-fails-all.md) | A service that reported its own cache failed every lookup |
+| [own-commit-unheard-until-reply](own-commit-unheard-until-reply.md) | An instance served the old value while its own commit's reply was held up |
 | [own-executor-is-never-shed](own-executor-is-never-shed.md) | Tomcat on the app's own executor never shed an overload |
 | [own-fetch-gets-no-retry](own-fetch-gets-no-retry.md) | A lookup got no retry if its own server made the fetch |
 | [own-transaction-stores-nothing](own-transaction-stores-nothing.md) | A cached method's own transaction turned its cache off |

@@ -1,6 +1,8 @@
 package io.tailblame.spring.cache;
 
 import static io.tailblame.spring.cache.Eviction.queue;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getResourceMap;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
@@ -76,6 +78,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   private final Forewarning forewarning = new Forewarning();
   private Phase phase = Phase.OPEN;
   private boolean hasListener;
+  private volatile boolean hasEnded;
 
   /** Makes an eviction known: here at once, and to other instances through the change table. */
   static void announce(Eviction eviction, boolean onlyAtCommit) {
@@ -200,9 +203,25 @@ final class TransactionEvictions implements TransactionSynchronization {
   }
 
   private void carry(List<Eviction> evictions) {
-    insert(evictions, phase).forEach(unsent::remove);
+    List<Eviction> inserted = insert(evictions, phase);
+    inserted.forEach(unsent::remove);
+    dropUntilEnded(inserted.stream().filter(it -> it.cache().puts.areMade()).toList());
     if (!isCurrentTransactionReadOnly()) {
       forewarning.begin(evictions.stream().filter(unsent::contains).toList());
+    }
+  }
+
+  /** The feed passes over these rows, and a commit can take effect long before its reply comes. */
+  private void dropUntilEnded(List<Eviction> signed) {
+    if (!signed.isEmpty()) {
+      delayedExecutor(1, SECONDS, Runnable::run)
+          .execute(
+              () -> {
+                if (!hasEnded) {
+                  signed.forEach(Eviction::dropHere);
+                  dropUntilEnded(signed);
+                }
+              });
     }
   }
 
@@ -274,6 +293,7 @@ final class TransactionEvictions implements TransactionSynchronization {
   /** After a rollback the rows are gone, but a write outside the transaction may have stayed. */
   @Override
   public void afterCompletion(int status) {
+    hasEnded = true;
     forewarning.end();
     Set<Eviction> owed = status == STATUS_ROLLED_BACK ? evenAtRollback : all;
     owed.forEach(Eviction::dropHere);

@@ -10,10 +10,12 @@ import io.tailblame.Tailblame;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.spring.cache.BesideCaffeineTest.Hook;
 import io.tailblame.time.Clock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -31,9 +33,14 @@ import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.CacheEvict;
 import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
+import org.springframework.transaction.ConfigurableTransactionManager;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.interceptor.TransactionAspectSupport;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** Two instances that put values. Each test has keys of its own. */
 @Timeout(120)
@@ -261,6 +268,38 @@ class PutsTest {
         .hasMessageContaining("commit");
 
     assertThat(puts.hasActedOn(sent)).isFalse();
+  }
+
+  @Test
+  void anInstanceSeesItsOwnWriteWhileTheCommitsReplyIsHeldUp() {
+    drafts(one).save(9001, "a put, so that rows are signed", () -> {});
+    Function<String, String> read =
+        stored -> CompletableFuture.supplyAsync(() -> one.sales().find(9002, () -> stored)).join();
+    List<String> seen = new ArrayList<>();
+    TransactionExecutionListener lateReply =
+        new TransactionExecutionListener() {
+          @Override
+          public void beforeCommit(TransactionExecution transaction) {
+            seen.add(read.apply("old"));
+            one.jdbc().execute("COMMIT");
+            letTheBoundPass();
+            seen.add(read.apply("new"));
+          }
+        };
+    var manager = one.context().getBean(ConfigurableTransactionManager.class);
+    manager.addListener(lateReply);
+    try {
+      new TransactionTemplate((PlatformTransactionManager) manager)
+          .executeWithoutResult(
+              status -> {
+                cache(one, "sales").evict(9002L);
+                IntStream.range(0, 3).forEach(unused -> letTheBoundPass());
+              });
+    } finally {
+      manager.getTransactionExecutionListeners().remove(lateReply);
+    }
+
+    assertThat(seen).containsExactly("old", "new");
   }
 
   @Test
