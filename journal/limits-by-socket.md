@@ -23,3 +23,7 @@ These were reasoned, and only two rejected options were built.
 An HTTP/2 frame that has partly arrived from a client that has the secret, which is up to 36 KB with its headers, and the buffers of TLS. `max_connections` bounds both.
 
 Nothing limits how fast strangers connect. Under one such flood on four shared cores, an app's connection got 53 pages where it would have had 579. None failed. With 0.9.0 it got 68, and 17 more failed.
+
+## Several large bursts
+
+An independent, model-run test had 2 to 8 HTTP/2 connections ask at once for 240 to 360 MB. Each may hold 128MB, so two pass the server's 192MB, and the largest is closed. Three runs cut 359, 425 and 1,000 of 4,000 pages, against 556, 221 and 188 in 0.9.0. No page was wrong. This is open.

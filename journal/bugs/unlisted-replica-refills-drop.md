@@ -12,4 +12,6 @@
 
 **Test.** `PostgresReplicaTest.aReplicaThatIsTakenOutOfUseIsSentNothing`.
 
-An independent, model-run test then added `?sslmode=prefer` to every URL, and all 200 misses went to the primary, with nothing in the log. Options no longer count, an edit that changes the dataset unlists nothing, and the log says when a replica goes out of use. A replica that only gets a new host name still goes unread until the restart. `OpenBackendsTest.aReplicaStaysListedWhenOnlyItsOptionsChange` has the rule for options.
+An independent, model-run test then added `?sslmode=prefer` to every URL, and all 200 misses went to the primary, with nothing in the log. Options no longer count, and the log says when a replica goes out of use. A replica that only gets a new host name still goes unread until the restart. `OpenBackendsTest.aReplicaStaysListedWhenOnlyItsOptionsChange` has the rule for options.
+
+That change also let an edit of the dataset unlist nothing. A third test left an edit of `watch` waiting, and 83 of 100 keys had an unlisted replica's rows again. Such an edit now spares the open replicas only if it replaces them all with others. `OpenBackendsTest.aShorterListOfReplicasIsNotTakenForThoseOfOtherData` has that rule.

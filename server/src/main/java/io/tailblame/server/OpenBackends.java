@@ -139,14 +139,13 @@ final class OpenBackends implements AutoCloseable {
 
   /**
    * A replica may have been taken off the list for its wrong rows, which a drop would bring back.
-   * An edit that reads other data lists the replicas of that data, and waits whole for a restart.
    */
   private static void unlistReplicas(Open was, Plan now) {
-    if (!now.readsLike(was.plan())) {
-      return;
-    }
     List<String> opened = was.plan().config().replicas();
     List<String> listed = now.config().replicas();
+    if (!now.readsLike(was.plan()) && areAllOthers(opened, listed)) {
+      return; // They are the replicas of other data, and wait with it for a restart.
+    }
     IntPredicate stays = place -> isListed(opened.get(place), listed);
     was.resources().ofType(ReplicaSource.class).forEach(source -> source.useOnly(stays));
     long unlisted = IntStream.range(0, opened.size()).filter(stays.negate()).count();
@@ -156,6 +155,10 @@ final class OpenBackends implements AutoCloseable {
           unlisted,
           now.config().name());
     }
+  }
+
+  static boolean areAllOthers(List<String> opened, List<String> listed) {
+    return !listed.isEmpty() && opened.stream().noneMatch(url -> isListed(url, listed));
   }
 
   /** A URL's options do not change which replica it leads to. */

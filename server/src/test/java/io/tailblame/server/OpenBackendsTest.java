@@ -60,6 +60,15 @@ class OpenBackendsTest {
   }
 
   @Test
+  void aShorterListOfReplicasIsNotTakenForThoseOfOtherData() {
+    List<String> opened = List.of("one", "two");
+
+    assertThat(OpenBackends.areAllOthers(opened, List.of("two"))).isFalse();
+    assertThat(OpenBackends.areAllOthers(opened, List.of())).isFalse();
+    assertThat(OpenBackends.areAllOthers(opened, List.of("three"))).isTrue();
+  }
+
+  @Test
   void aLaterRenameIsNot() {
     edit(Duration.ZERO, Fleets.writtenInPlace(FIRST));
     edit(Duration.ofMinutes(2), Fleets.renamed(LONGER));
