@@ -484,6 +484,7 @@
 | [lazy-proxy-replica-stays-stale](lazy-proxy-replica-stays-stale.md) | A value from a lazy proxy's replica stayed stale |
 | [left-out-part-is-left-out-again](left-out-part-is-left-out-again.md) | A part that had been fetched was left out again |
 | [left-out-twice-drops-fetch](left-out-twice-drops-fetch.md) | A lookup that was left out twice lost its fetch |
+| [let-go-servers-confirm-drop](let-go-servers-confirm-drop.md) | Servers that had been let go confirm a drop that then comes undone |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
 | [loader-adds-age-to-cached-value](loader-adds-age-to-cached-value.md) | A loader that called a cached method passed the bound |
@@ -934,6 +935,7 @@
 | [steady-delay-gets-a-budget](steady-delay-gets-a-budget.md) | A steady delay past the deadline got a budget |
 | [steady-drops-bypass-pool](steady-drops-bypass-pool.md) | Under a steady flow of drops, other keys skipped the pool |
 | [stop-behind-haproxy-cuts-pages](stop-behind-haproxy-cuts-pages.md) | The manual's HAProxy lines cut pages at each stop |
+| [stop-closes-unread-commands](stop-closes-unread-commands.md) | A clean stop closes connections whose commands are unread |
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
 | [stop-in-another-cell-goes-unheard](stop-in-another-cell-goes-unheard.md) | A server that stopped cleanly in another cell was shown as unheard |
 | [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |

@@ -411,6 +411,34 @@ class QuarantineTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the majority shrinks with each peer that it lets go, and those peers count the old",
+      withExceptions = AssertionError.class)
+  void serversThatWereLetGoInTurnConfirmNoDropThatComesUndone() {
+    fleet = List.of(a, b, c, d);
+    fill(a, b, c, d);
+    for (Box far : List.of(c, d)) {
+      far.server.host.pause();
+      setWires(far, 1);
+      breakLinksTo(far);
+      time.pass(58 * SECOND);
+    }
+    Stream.of(a, b).forEach(box -> box.server.send(origin, KEYS));
+    time.pass(7 * SECOND);
+    cutPower(a, b);
+    Stream.of(c, d).forEach(box -> box.server.host.resume(cell.random));
+    Stream.of(c, d).forEach(box -> setWires(box, 0));
+    time.pass(8 * SECOND);
+    boolean confirmed = drop(c);
+    cutPower(c, d);
+    start(a, b);
+
+    if (confirmed) {
+      assertNoOldValueAt(a, b);
+    }
+  }
+
+  @Test
   void aNewcomerHasNoVoteOnAPeerWhoseSilenceIsNoticedLate() {
     fleet = List.of(a, b, d);
     fill(a, d);
