@@ -48,7 +48,7 @@ class LimpingServerTest {
   }
 
   @Test
-  void whenAllHomesKeepStallingOnlyOneInSixIsRested() {
+  void whenAllHomesKeepStallingMostAreStillAsked() {
     List<Server> all = start("a1", "a2", "a3", "a4", "a5", "a6");
     Server asker = all.get(0);
     all.subList(1, all.size()).forEach(this::limp);

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
  * call it.
  *
  * <p>Misses go to the servers that <em>hold</em> keys now, and entries are put on those that will
- * <em>receive</em> them. The two differ while a server fills or leaves.
+ * <em>receive</em> them. The two differ while a server fills or leaves. A holder that does not
+ * {@linkplain Intake take} a key has a stand-in for it.
  */
 final class Homes {
   /** A miss goes no further than this down the prompt homes of its key. */
   private static final int HOMES_TRIED = 3;
+
+  /** So many servers after a key's home may stand in for it. */
+  private static final int STAND_INS = 3;
 
   /** The homes within this server's cell. A cell's own is itself. */
   final Homes cell;
@@ -23,34 +27,27 @@ final class Homes {
   final Placement holders;
   final Placement receivers;
 
-  /** The holders that are not resting. */
-  private final Placement asked;
-
   /** Has the servers that are silent or filling too. */
   private final Placement ranked;
 
-  /** The same, less those that are resting. */
-  private final Placement unrested;
-
+  private final Peer self;
   private final Map<Long, Homes> byBackend = new ConcurrentHashMap<>();
 
-  /** Makes a cell's homes or, given those, the fleet's. */
-  Homes(Ranking ranking, @Nullable Homes cell, long nowNanos) {
+  /** Makes a cell's homes or, given those, the fleet's. This server is the first that is ranked. */
+  Homes(Ranking ranking, @Nullable Homes cell, long unusedNanos) {
     this.cell = cell == null ? this : cell;
+    self = ranking.servers.get(0);
     ranked = new Placement(ranking, server -> true);
     holders = ranked.only(Peer::holdsKeys);
     receivers = ranked.only(Peer::receivesKeys);
-    unrested = ranked.only(server -> !server.health.isResting(nowNanos));
-    asked = unrested == ranked ? holders : unrested.only(Peer::holdsKeys);
   }
 
   private Homes(Homes fleet, Predicate<Peer> kept) {
     cell = fleet.cell;
+    self = fleet.self;
     ranked = fleet.ranked.only(kept);
-    unrested = fleet.unrested.only(kept);
     holders = fleet.holders.only(kept);
     receivers = fleet.receivers.only(kept);
-    asked = fleet.asked.only(kept);
   }
 
   /** Returns the homes of all the servers that pool one key of a backend. */
@@ -73,7 +70,25 @@ final class Homes {
 
   /** Returns the server that is asked first for a key, which may be this one. */
   @Nullable Peer first(Key key) {
-    return asked.first(key);
+    Peer best = holders.first(key);
+    return best == null || best == self || Intake.takes(best, key) ? best : standIn(best, key);
+  }
+
+  /**
+   * Returns who is asked for a key that its home leaves out. A server of another zone is preferred,
+   * since it has the key's spare. If the next few leave the key out too, it stays with its home.
+   */
+  private Peer standIn(Peer home, Key key) {
+    Peer standIn = home;
+    for (Peer next : holders.homes(key, 1 + STAND_INS)) {
+      if (Intake.takes(next, key)) {
+        if (cell == this || !next.zone.equals(home.zone)) {
+          return next;
+        }
+        standIn = standIn == home ? next : standIn;
+      }
+    }
+    return standIn;
   }
 
   /** Returns the first that passes a test, of the few that a miss may try. */
@@ -81,28 +96,33 @@ final class Homes {
     Peer first = first(key);
     return first == null || wanted.test(first)
         ? first
-        : asked.homes(key, HOMES_TRIED).stream().filter(wanted).findFirst().orElse(null);
+        : holders.homes(key, HOMES_TRIED).stream().filter(wanted).findFirst().orElse(null);
   }
 
   /** Returns the best server that is asked for keys and is in neither of two zones. */
   @Nullable Peer firstOutside(String zone, String otherZone, Key key) {
-    return asked.first(key, server -> !server.zone.equals(zone) && !server.zone.equals(otherZone));
+    return holders.first(
+        key, server -> !server.zone.equals(zone) && !server.zone.equals(otherZone));
   }
 
-  /** Returns the key's best-ranked server, whether or not it answers, or null if it is resting. */
+  /**
+   * Returns the key's best-ranked server, whether or not it answers, or null if it has a stand-in.
+   */
   @Nullable Peer rightfulHome(Key key) {
     Peer best = ranked.first(key);
-    return unrested == ranked || best == unrested.first(key) ? best : null;
+    return best == null || best.takesAllAsks() || best != holders.first(key) || best == first(key)
+        ? best
+        : null;
   }
 
-  /** Returns whether the key's best-ranked server is passed over as silent or resting. */
+  /** Returns whether the key's best-ranked server is passed over as silent. */
   boolean passesOverHome(Key key) {
-    Peer best = asked == ranked ? null : ranked.first(key);
-    return best != null && best.phase.holds() && best != first(key);
+    Peer best = holders == ranked ? null : ranked.first(key);
+    return best != null && best.phase.holds() && best != holders.first(key);
   }
 
   /** Returns whether every ranked server is asked for its keys. */
   boolean isWhole() {
-    return asked == ranked;
+    return holders == ranked;
   }
 }

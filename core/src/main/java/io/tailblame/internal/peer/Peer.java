@@ -36,6 +36,13 @@ final class Peer {
   /** When it said that it is not stalling, if that is what it said last. */
   long steadyNanos = Long.MIN_VALUE;
 
+  /** How few of its keys it wants to be asked for: see {@link Intake}. */
+  volatile int cut = Intake.WHOLE;
+
+  // What it was last told of this server's cut, in answer to an ask.
+  int toldCut = Intake.WHOLE;
+  long toldCutNanos;
+
   /** The id of the last ask that was begun for it. */
   long latestAskId;
 
@@ -46,6 +53,10 @@ final class Peer {
   /** Returns whether misses are sent to it. */
   boolean holdsKeys() {
     return health.isPrompt() && phase.holds() && canBeRanked();
+  }
+
+  boolean takesAllAsks() {
+    return cut == Intake.WHOLE;
   }
 
   /** Returns whether entries are placed on it. */

@@ -10,7 +10,9 @@ import java.util.Arrays;
  * @param run differs each time that the server starts
  * @param filled the run of the receiver to which it has given every entry that it should, if any
  * @param steady see {@link StallHistory#isSteady}
- * @param backendIds the backends that it pools, in order. They take up the rest of the frame.
+ * @param backendIds the backends that it pools, in order. They take up the rest of the frame, but
+ *     for its last byte.
+ * @param cut see {@link Intake}. Release 0.9.0 neither writes nor reads that byte.
  */
 // A change of order is a new peer format, and a status is never compared.
 @SuppressWarnings({"EnumOrdinal", "ArrayRecordComponent"})
@@ -21,7 +23,8 @@ record PeerStatus(
     long filled,
     int format,
     boolean steady,
-    long[] backendIds) {
+    long[] backendIds,
+    int cut) {
   /** That of this release, whose links are of format 5. */
   static final int FORMAT = 6;
 
@@ -30,7 +33,14 @@ record PeerStatus(
 
   static PeerStatus of(Peer self, long filled, boolean steady) {
     return new PeerStatus(
-        self.run, self.phase, self.capacityBytes, filled, FORMAT, steady, self.backendIds);
+        self.run,
+        self.phase,
+        self.capacityBytes,
+        filled,
+        FORMAT,
+        steady,
+        self.backendIds,
+        self.cut);
   }
 
   static PeerStatus read(ByteBuffer in) {
@@ -46,17 +56,28 @@ record PeerStatus(
       throw new IllegalArgumentException("the peer is too old: upgrade it to release 0.9.0 first");
     }
     boolean steady = in.get() != 0;
+    int cut = cutIn(in);
     long[] ids = new long[in.remaining() / Long.BYTES];
     in.asLongBuffer().get(ids);
     Arrays.sort(ids);
-    return new PeerStatus(run, Phase.values()[phase], capacityBytes, filled, format, steady, ids);
+    return new PeerStatus(
+        run, Phase.values()[phase], capacityBytes, filled, format, steady, ids, cut);
   }
 
-  /** Returns the run in a ping or a pong, and leaves the frame unread. */
-  static long runIn(ByteBuffer frame) {
+  /** Takes a frame whose backends are next. */
+  private static int cutIn(ByteBuffer in) {
+    int cut = in.remaining() % Long.BYTES == 0 ? Intake.WHOLE : in.get(in.limit() - 1);
+    if (cut < Intake.WHOLE || cut > Intake.DEEPEST) {
+      throw new IllegalArgumentException("a peer's status is damaged");
+    }
+    return cut;
+  }
+
+  /** Returns the status in a ping or a pong, and leaves the frame unread. */
+  static PeerStatus in(ByteBuffer frame) {
     ByteBuffer in = frame.duplicate();
     long unusedToken = in.getLong();
-    return in.getLong();
+    return read(in);
   }
 
   void writeTo(Frame frame) {
@@ -64,5 +85,6 @@ record PeerStatus(
     out.putLong(run).put((byte) phase.ordinal()).putLong(capacityBytes).putLong(filled);
     out.put((byte) format).put((byte) (steady ? 1 : 0));
     Arrays.stream(backendIds).forEach(out::putLong);
+    out.put((byte) cut);
   }
 }

@@ -24,7 +24,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +56,7 @@ public final class Pool implements Pooling {
   private final Scheduler scheduler;
   private final PeerNetwork network;
   private final Members members;
+  private final Intake intake;
   private final Route route;
   private final PeerClient client;
   private final PeerServer server;
@@ -91,6 +91,7 @@ public final class Pool implements Pooling {
     this.scheduler = scheduler;
     this.network = network;
     members = new Members(self, run, store.capacityBytes(), network, frame, lateNanos);
+    intake = new Intake(members, delay -> scheduler.schedule(delay, this::probeLoop));
     LongConsumer watchIn = delay -> scheduler.schedule(delay, this::watch);
     route =
         new Route(members, setbacks -> new PeerClient(members, network, frame, watchIn, setbacks));
@@ -267,7 +268,10 @@ public final class Pool implements Pooling {
   private void handle(String from, ByteBuffer in, long nowNanos, Dispatch dispatch) {
     MessageKind kind = MessageKind.of(in.get());
     switch (kind) {
-      case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
+      case ASK, SECOND_ASK -> {
+        server.onAsk(from, kind, in, backends, nowNanos, dispatch);
+        intake.askedBy(members.get(from), nowNanos);
+      }
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
       case SPOT_CHECK -> news.receive(from, in, allBackends, nowNanos);
       case DROP, DROPS_HEARD -> {
@@ -298,7 +302,9 @@ public final class Pool implements Pooling {
         rebalancer.pulled(peer, nowNanos);
       }
     } else if (kind == MessageKind.PING || kind == MessageKind.PONG) {
-      meet(peer == null ? null : peer.hearing, in, nowNanos);
+      if (peer != null) {
+        meet(peer, PeerStatus.in(in), nowNanos);
+      }
       if (members.onStatus(from, kind, in, nowNanos)) {
         advance(nowNanos, dispatch);
       }
@@ -314,8 +320,9 @@ public final class Pool implements Pooling {
   }
 
   /** A server that is new, or is back, is told at once what it may have missed. */
-  private void meet(@Nullable Hearing hearing, ByteBuffer status, long nowNanos) {
-    if (hearing != null && hearing.meet(PeerStatus.runIn(status), nowNanos)) {
+  private void meet(Peer peer, PeerStatus status, long nowNanos) {
+    intake.heard(peer, status.cut(), nowNanos);
+    if (peer.hearing.meet(status.run(), nowNanos)) {
       drops.offerSoon();
       SpotCheckNews.remindSoon(allBackends);
     }
@@ -557,6 +564,7 @@ public final class Pool implements Pooling {
     }
     scheduler.schedule(StallHistory.TICK_NANOS, () -> owned(this::tick));
     members.tick(nowNanos);
+    intake.tick(nowNanos);
     rollCall.tick(nowNanos);
     news.known().save(nowNanos);
     client.tick(nowNanos);
@@ -575,6 +583,14 @@ public final class Pool implements Pooling {
 
   private void watch() {
     owned(client::watch);
+  }
+
+  private void probeLoop() {
+    synchronized (lock) {
+      if (!closed) {
+        intake.probe(scheduler.nanos());
+      }
+    }
   }
 
   private void flushDrops() {
