@@ -1,6 +1,7 @@
 package io.tailblame.internal.peer;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds a peer to fetch for a search that skips caches, while this server's own fetch of the key
@@ -42,8 +43,12 @@ final class FreshReads {
     }
   }
 
+  /** The cell's homes come first, and the fleet's make up for a small cell. */
   private List<Peer> peersFor(Search search) {
-    return members.homes().cell.holders.homes(search.key, MAX_PEERS + 1).stream()
+    Homes fleet = members.homes().of(search.pooled, search.key);
+    return Stream.of(fleet.cell, fleet)
+        .flatMap(homes -> homes.holders.homes(search.key, MAX_PEERS + 1).stream())
+        .distinct()
         .filter(peer -> peer != members.self)
         .limit(MAX_PEERS)
         .toList();

@@ -35,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * during a cut, and cannot rank the far side.
  *
  * <p>A place whose fetch fails or is overdue has cost a fetch already. The miss then gets one
- * {@link Retry}, if the {@link RetryBudget} allows: here after a peer's fetch, and at the key's
- * next home after a fetch here. Whichever place first gives a value that is fresh enough ends the
- * miss, even one that it has left. See journal/one-route.md.
+ * {@link Retry}, if the {@link RetryBudget} allows: here after a peer's fetch, and at a peer after
+ * a fetch here. A whole zone can lose its way to a backend, so that peer is in another zone if
+ * there is one. Whichever place first gives a value that is fresh enough ends the miss, even one
+ * that it has left. See journal/one-route.md.
  */
 final class Route implements Setback.Listener {
   final PeerClient client;
@@ -54,12 +55,13 @@ final class Route implements Setback.Listener {
 
   /** Sends a search to the next place on its route. */
   void seek(Search search, long nowNanos, Dispatch dispatch) {
-    if (askNextServer(search, nowNanos)) {
-      return;
+    boolean asked = askNextServer(search, nowNanos);
+    if (!asked) {
+      search.fetchHere(dispatch);
     }
-    search.fetchHere(dispatch);
-    // At a slow backend, there would be no time for a retry once that fetch is overdue.
-    if (search.pooled.fetcher().health().isAiling(nowNanos - search.pooled.deadlineNanos())) {
+    // At a slow backend, there would be no time for a retry once the first fetch is overdue.
+    if (search.pooled.fetcher().health().isAiling(nowNanos - search.pooled.deadlineNanos())
+        && (!asked || isFetchedInThisZoneAlone(search))) {
       retryAtPeer(search, nowNanos, dispatch);
     }
   }
@@ -67,15 +69,19 @@ final class Route implements Setback.Listener {
   /** Asks the next server on a search's route, or returns false if only the backend is left. */
   boolean askNextServer(Search search, long nowNanos) {
     Leg came = search.cameBy();
+    if (search.isRetry()) {
+      Peer retrier = came == Leg.START ? retrierFor(search) : null;
+      return retrier != null && ask(retrier, Leg.LAST, search, nowNanos);
+    }
     Peer home = came == Leg.START ? homeFor(search, nowNanos) : null;
     if (home != null) {
       Peer beyond = straightTo(search);
       return beyond != null
           ? ask(beyond, Leg.FLEET, search, nowNanos)
-          : ask(home, search.isRetry() ? Leg.LAST : Leg.HOME, search, nowNanos);
+          : ask(home, Leg.HOME, search, nowNanos);
     }
     Homes fleet = members.homes().of(search.pooled, search.key);
-    if (fleet == fleet.cell || came == Leg.LAST || search.isRetry() || search.skipsCaches()) {
+    if (fleet == fleet.cell || came == Leg.LAST || search.skipsCaches()) {
       return false;
     }
     Peer next = fleet.first(search.key, server -> isOnRoute(server, search));
@@ -107,7 +113,7 @@ final class Route implements Setback.Listener {
 
   /** Returns the fleet home, if a first try skips its cell's home. In trouble, none does. */
   private @Nullable Peer straightTo(Search search) {
-    if (!search.pooled.cellHop.isSkippedBy(search.key) || search.asked || search.isRetry()) {
+    if (!search.pooled.cellHop.isSkippedBy(search.key) || search.asked) {
       return null;
     }
     Homes fleet = members.homes().of(search.pooled, search.key);
@@ -182,28 +188,60 @@ final class Route implements Setback.Listener {
       case FAILED -> {
         Failure error = requireNonNull(search.firstError);
         Retry retry = Retry.here(search);
+        if (!here.mayServeRetry(nowNanos)
+            && isFetchedInThisZoneAlone(search)
+            && retryAtPeer(search, nowNanos, dispatch)) {
+          return;
+        }
         if (!retry(retry, nowNanos, dispatch) && !retryForCause(retry, error, dispatch)) {
           dispatch.fail(search, error);
         }
       }
       case OVERDUE -> {
         // If fetches are slow here too, the trouble is the backend's, and more would add to it.
-        if (here.mayServeRetry(nowNanos) && here.answersWithin(search.quickNanos())) {
-          var unused = retry(Retry.here(search), nowNanos, dispatch);
+        if (here.mayServeRetry(nowNanos)) {
+          if (here.answersWithin(search.quickNanos())) {
+            var unused = retry(Retry.here(search), nowNanos, dispatch);
+          }
+        } else if (isFetchedInThisZoneAlone(search)) {
+          retryAtPeer(search, nowNanos, dispatch);
         }
       }
     }
   }
 
-  /** Has another home fetch for a search that this server's own fetch may not serve. */
-  void retryAtPeer(Search search, long nowNanos, Dispatch dispatch) {
+  /** Has a peer fetch for a search that its first fetch may not serve, and returns whether so. */
+  boolean retryAtPeer(Search search, long nowNanos, Dispatch dispatch) {
     if (search.isBackground() || search.pooled.fetcher().prospects().isSparing(search.key)) {
-      return;
+      return false;
     }
     Retry retry = Retry.atPeerOf(members.self, search);
-    if (search.waiting(nowNanos) && members.homeOf(retry.key, retry.tried()) != null) {
-      var unused = retry(retry, nowNanos, dispatch);
+    return search.waiting(nowNanos)
+        && retrierFor(retry) != null
+        && retry(retry, nowNanos, dispatch);
+  }
+
+  /** Returns the best server that a retry has not left: in another zone, or else the nearest. */
+  private @Nullable Peer retrierFor(Search retry) {
+    Homes fleet = members.homes().of(retry.pooled, retry.key);
+    Peer abroad = abroad(fleet, retry);
+    if (abroad != null && !retry.tried().contains(abroad.name)) {
+      return abroad;
     }
+    Peer near = members.homeOf(retry.key, retry.tried());
+    return near != null ? near : fleet.first(retry.key, it -> !retry.tried().contains(it.name));
+  }
+
+  /** Returns whether this zone has the key's fleet home, while another zone could fetch it. */
+  private boolean isFetchedInThisZoneAlone(Search search) {
+    Homes fleet = members.homes().of(search.pooled, search.key);
+    Peer abroad = abroad(fleet, search);
+    return abroad != null && abroad != fleet.first(search.key);
+  }
+
+  private @Nullable Peer abroad(Homes fleet, Search search) {
+    String zone = members.self.zone;
+    return fleet == fleet.cell ? null : fleet.firstOutside(zone, zone, search.key);
   }
 
   /**
