@@ -37,9 +37,6 @@ class NeedlessTrafficTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a slow pong brings the next ping at once",
-      withExceptions = AssertionError.class)
   void idleServersSendLittleMoreWhenTheirNetworkQueues() {
     assertThat(idleBytesWithDelay(50 * MS)).isLessThanOrEqualTo(2 * idleBytesWithDelay(0) + 1000);
   }

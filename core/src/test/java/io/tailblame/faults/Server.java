@@ -125,7 +125,10 @@ final class Server {
   int fetches;
 
   int asksSent;
+
+  /** Leaves out pings and pongs, which take the place of the links' heartbeats. */
   int framesToOtherCells;
+
   final Set<String> peersAsked = new HashSet<>();
   long lastPingNanos;
 
@@ -461,7 +464,8 @@ final class Server {
     }
     byte[] message = bytesOf(frame);
     tap.accept(message);
-    framesToOtherCells += otherCells.contains(peer) ? 1 : 0;
+    boolean probes = frame.kind() == MessageKind.PING || frame.kind() == MessageKind.PONG;
+    framesToOtherCells += otherCells.contains(peer) && !probes ? 1 : 0;
     if (frame.kind() == MessageKind.ASK) {
       asksSent++;
       peersAsked.add(peer);

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -18,17 +19,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The servers of the fleet, which of them answer, and so where keys live. Guarded by the pool's
  * lock, but for {@link #homes} and {@link #homeOf}.
+ *
+ * <p>A tick does the same work in a fleet of any size, unless something has changed since the last.
  */
-final class Members {
-  /** Only one in this many servers may rest, or a busy fleet would stop pooling. */
-  private static final int SERVERS_A_REST = 6;
-
+final class Members implements Pings.Pinger {
   /**
    * A silent server keeps its rank in the fleet for this long, and so is looked for through a
    * witness. One that stopped cleanly keeps it only until its spares have been moved.
@@ -37,10 +39,22 @@ final class Members {
 
   private static final long STOPPED_RANK_NANOS = MINUTES.toNanos(1);
 
-  // Other cells' servers take turns at being pinged and offered drops: this many on each tick, or
+  // Other cells' servers take turns at being offered drops: this many on each tick, or
   // more if a turn would otherwise come less often than once a second.
   private static final int TURNS_A_TICK = 64;
   private static final int MOST_TICKS_A_TURN = 4;
+
+  /**
+   * Placing keys walks the fleet. Good news comes by the hundred in a large one, so once so many
+   * servers have been walked, the rest of it waits for the next tick.
+   */
+  private static final int WALKED_A_TICK = 8192;
+
+  /** How many peers are told of a change at once, and on each later tick. It covers a cell. */
+  private static final int TOLD_A_TICK = Pool.MAX_MEMBERS;
+
+  /** A server that keeps stalling compares itself with so many of its cell. */
+  private static final int JURORS = 7;
 
   final Peer self;
 
@@ -49,6 +63,7 @@ final class Members {
   private final RoundTrips withinCell;
   private final RoundTrips betweenCells;
   private final StallHistory stalls = new StallHistory();
+  private final Pings pings;
 
   /** One that comes back in the same run, as after a split, has no need to be filled again. */
   private final Map<String, Peer> departed = new LinkedHashMap<>();
@@ -66,6 +81,17 @@ final class Members {
   private boolean doubtsItsRank;
   private int ticks;
 
+  /** Those that have yet to be told of the latest change in this server's status. */
+  private Iterator<Peer> untold = Collections.emptyIterator();
+
+  /** When the fleet must next be ranked: at once after a change, or else as a rank runs out. */
+  private long reviewDueNanos = Long.MAX_VALUE;
+
+  /** Whether the homes are to be made again on the next tick. */
+  private boolean misplaced;
+
+  private int walked;
+
   /** Takes what tells how late this server's event loop runs. */
   Members(
       String name,
@@ -78,6 +104,7 @@ final class Members {
     this.frame = frame;
     withinCell = new RoundTrips(lateNanos);
     betweenCells = new RoundTrips(lateNanos);
+    pings = new Pings(this, name.hashCode());
     self = new Peer(name);
     self.run = run;
     self.capacityBytes = capacityBytes;
@@ -209,12 +236,14 @@ final class Members {
     for (Peer peer : before.values()) {
       if (!peers.containsKey(peer.name)) {
         peer.health.fellSilent(nowNanos);
+        pings.forget(peer);
         departed.put(peer.name, peer);
       }
     }
     while (departed.size() > Pool.MAX_SERVERS) {
       departed.remove(departed.keySet().iterator().next());
     }
+    pings.setPeers(peers.values());
     place(nowNanos);
   }
 
@@ -228,11 +257,14 @@ final class Members {
       peer = departed.containsKey(name) ? departed.remove(name) : new Peer(name);
       peer.hearing.part(nowNanos); // Another process may now have its name.
       peer.format = Math.min(peer.format, PeerStatus.OLDEST_FORMAT);
-      ping(peer, nowNanos);
+      peer.health.excusePing();
     }
     peer.inCell = inCell;
     peer.zone = zone;
     peers.put(name, peer);
+    if (!before.containsKey(name)) {
+      ping(peer, nowNanos);
+    }
   }
 
   /** Names the backends that this server pools. Other cells ask it for no others. */
@@ -240,7 +272,7 @@ final class Members {
     long[] ids = shared.stream().mapToLong(backend -> backend.id).sorted().toArray();
     if (!Arrays.equals(ids, self.backendIds)) {
       self.backendIds = ids;
-      peers.values().stream().filter(peer -> !peer.inCell).forEach(this::tell);
+      tellAll();
     }
   }
 
@@ -248,16 +280,33 @@ final class Members {
   void tick(long nowNanos) {
     ticks++;
     stalls.tick(nowNanos);
-    doubtsItsRank = knowsUnmetZone(nowNanos);
-    for (Peer peer : peers.values()) {
-      doubtsItsRank |= peer.owesEntries();
-      if (hasTurn(peer)) {
-        checkOn(peer, nowNanos);
-      }
+    walked = 0;
+    tellSome();
+    pings.tick(nowNanos);
+    if (stalls.keepsStalling()) {
+      // This asks only for their status: a stalling server cannot time the answer.
+      jurors().forEach(it -> send(it.name, MessageKind.PING, PeerHealth.NO_PING, it.filledRun));
     }
-    if (rankFleet(nowNanos) || !homes.isWhole()) {
+    if (nowNanos >= reviewDueNanos) {
+      misplaced |= rankFleet(nowNanos);
+      doubtsItsRank =
+          knowsUnmetZone(nowNanos) || peers.values().stream().anyMatch(Peer::owesEntries);
+    }
+    if (misplaced || (!homes.cell.isWhole() && rankCell(nowNanos))) {
       place(nowNanos);
     }
+    reviewDueNanos = nowNanos >= reviewDueNanos ? nextLossOfRank(nowNanos) : reviewDueNanos;
+  }
+
+  private long nextLossOfRank(long nowNanos) {
+    return known()
+        .flatMapToLong(
+            peer ->
+                LongStream.of(STOPPED_RANK_NANOS, SILENT_RANK_NANOS)
+                    .map(peer.health::silentForNanos))
+        .filter(nanos -> nanos > nowNanos)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private boolean knowsUnmetZone(long nowNanos) {
@@ -270,47 +319,67 @@ final class Members {
     return !unmet.isEmpty();
   }
 
-  private void checkOn(Peer peer, long nowNanos) {
-    if (!peer.health.isPrompt()) {
-      ping(peer, nowNanos);
-    } else if (peer.health.ignoresUpkeep(nowNanos)) {
-      fellSilent(peer, nowNanos);
-    } else if (peer.phase != Phase.SERVING || (self.phase.receives() && peer.owesEntries())) {
-      ping(peer, nowNanos);
-    } else if (peer.inCell && stalls.keepsStalling()) {
-      // This asks only for its status: a stalling server cannot time the answer.
-      send(peer.name, MessageKind.PING, PeerHealth.NO_PING, peer.filledRun);
-    }
+  @Override
+  public boolean isOnTheMove(Peer peer) {
+    return peer.phase != Phase.SERVING || (self.phase.receives() && peer.owesEntries());
   }
 
   boolean stallsAlone(long nowNanos) {
+    List<Peer> jurors = jurors();
     long steady =
-        cellPeers.stream()
-            .filter(peer -> peer.steadyNanos > nowNanos - PeerHealth.GONE_NANOS)
-            .count();
-    return stalls.keepsStalling() && 2 * steady > cellPeers.size();
+        jurors.stream().filter(peer -> peer.steadyNanos > nowNanos - PeerHealth.GONE_NANOS).count();
+    return stalls.keepsStalling() && 2 * steady > jurors.size();
+  }
+
+  private List<Peer> jurors() {
+    int size = cellPeers.size();
+    int count = Math.min(JURORS, size);
+    return IntStream.range(0, count)
+        .mapToObj(nth -> Math.floorMod(self.name.hashCode() + (long) nth * size / count, size))
+        .map(cellPeers::get)
+        .toList();
   }
 
   void enter(Phase phase, long nowNanos) {
     self.phase = phase;
+    peers.values().forEach(pings::lineUp);
     rankFleet(nowNanos);
     place(nowNanos);
   }
 
   void fellSilent(Peer peer, long nowNanos) {
     peer.health.fellSilent(nowNanos);
-    if (peer.health.keepsRelapsing(nowNanos)) {
-      Collection<Peer> among = peer.inCell ? cellPeers : peers.values();
-      long resting = among.stream().filter(it -> it.health.isResting(nowNanos)).count();
-      if (resting < (among.size() + 1) / SERVERS_A_REST) {
-        peer.health.rest(nowNanos);
-      }
-    }
+    lineUp(peer);
     place(nowNanos);
   }
 
-  void ping(Peer peer, long nowNanos) {
+  @Override
+  public void lapsed(Peer peer, long nowNanos) {
+    misplaced |= peer.health.isPrompt();
+    peer.health.fellSilent(nowNanos);
+    pings.lineUp(peer);
+    reviewDueNanos = nowNanos;
+  }
+
+  /** An ask may outlive its peer's membership. */
+  private void lineUp(Peer peer) {
+    if (peers.get(peer.name) == peer) {
+      pings.lineUp(peer);
+    }
+  }
+
+  /** Has a peer pinged in its turn, if it has answered nothing lately. */
+  void doubt(Peer peer, long nowNanos) {
+    peer.health.doubt(nowNanos);
+    lineUp(peer);
+  }
+
+  @Override
+  public void ping(Peer peer, long nowNanos) {
     peer.health.pinged(nowNanos);
+    if (peers.get(peer.name) == peer) {
+      pings.pinged(peer);
+    }
     send(peer.name, MessageKind.PING, nowNanos, peer.filledRun);
   }
 
@@ -319,8 +388,16 @@ final class Members {
     send(peer.name, MessageKind.PONG, PeerHealth.NO_PING, peer.filledRun);
   }
 
+  /** Tells its cell at once, and a large fleet within a few seconds. */
   void tellAll() {
-    peers.values().forEach(this::tell);
+    untold = peers.values().iterator();
+    tellSome();
+  }
+
+  private void tellSome() {
+    for (int told = 0; told < TOLD_A_TICK && untold.hasNext(); told++) {
+      tell(untold.next());
+    }
   }
 
   /**
@@ -338,8 +415,14 @@ final class Members {
     } else if (peer != null) {
       moved |= onPong(peer, token, nowNanos);
     }
-    if (moved) {
+    if (peer != null) {
+      pings.lineUp(peer);
+    }
+    if (moved && (walked < WALKED_A_TICK || peers.size() < Pool.MAX_MEMBERS)) {
       place(nowNanos);
+    } else if (moved) {
+      misplaced = true;
+      reviewDueNanos = nowNanos;
     }
     return peer != null && peer.inCell && (moved || self.phase == Phase.FILLING);
   }
@@ -347,13 +430,15 @@ final class Members {
   /** Returns whether the peer has become prompt. */
   private boolean onPong(Peer peer, long token, long nowNanos) {
     boolean wasPrompt = peer.health.isPrompt();
-    if (!peer.health.ponged(token, roundTripsTo(peer), nowNanos) || wasPrompt) {
-      return false;
-    }
-    if (!peer.health.isPrompt()) {
+    if (peer.health.ponged(token, roundTripsTo(peer), nowNanos)) {
       ping(peer, nowNanos);
     }
-    return peer.health.isPrompt();
+    if (wasPrompt || !peer.health.isPrompt()) {
+      return false;
+    }
+    pings.lineUp(peer);
+    pings.pingNext(nowNanos);
+    return true;
   }
 
   /** Returns whether the status moves any keys. */
@@ -364,7 +449,9 @@ final class Members {
     peer.backendIds = status.backendIds();
     peer.steadyNanos =
         status.steady() && status.phase() == Phase.SERVING ? nowNanos : Long.MIN_VALUE;
-    peer.filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
+    boolean filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
+    reviewDueNanos = filledUs == peer.filledUs ? reviewDueNanos : nowNanos;
+    peer.filledUs = filledUs;
     if (restarted || status.phase().compareTo(peer.phase) > 0) {
       peer.run = status.run();
       peer.phase = status.phase();
@@ -401,16 +488,26 @@ final class Members {
     return peer.canBeRanked() && peer.health.wasPromptAfter(nowNanos - keptNanos);
   }
 
-  private void place(long nowNanos) {
+  /** Returns whether the cell's ranking has changed. */
+  private boolean rankCell(long nowNanos) {
     List<Peer> ranked = new ArrayList<>(List.of(self));
     for (Peer peer : cellPeers) {
       if (peer.health.isPrompt() || (!isGone(peer, nowNanos) && cellRanking.has(peer))) {
         ranked.add(peer);
       }
     }
-    if (!cellRanking.isOf(ranked)) {
+    boolean changed = !cellRanking.isOf(ranked);
+    if (changed) {
       cellRanking = new Ranking(ranked);
     }
+    return changed;
+  }
+
+  private void place(long nowNanos) {
+    misplaced = false;
+    reviewDueNanos = nowNanos;
+    walked += peers.size();
+    rankCell(nowNanos);
     Homes cell = new Homes(cellRanking, null, nowNanos);
     homes = fleetRanking == null ? cell : new Homes(fleetRanking, cell, nowNanos);
   }

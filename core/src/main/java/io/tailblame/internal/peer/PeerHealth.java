@@ -8,17 +8,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * <pre>
  *          an ask or a ping outlasts patience, or the link breaks            2 s
  * PROMPT ---------------------------------------------------------> SILENT -----> GONE
- *    ^------------------- a pong within patience -----------------------'-----------'
+ *    ^                                                 a later pong |  ^ no pong    |
+ *    |                                                              v  | for 2 s    |
+ *    '------------------- a pong within patience ------------------ SLOW <----------'
  * </pre>
+ *
+ * <p>A peer that is asked nothing is seldom pinged, so it may count as prompt for minutes after it
+ * has died. Only an answer proves that a peer is running.
  *
  * <p>Only a prompt peer is asked for keys. A silent one keeps its rank, so that its return costs
  * nothing. A new peer starts out silent. Patience comes from the {@link RoundTrips} to all the
  * servers at its distance.
- *
- * <p>A peer that keeps stalling would be prompt between its stalls, and each stall would catch some
- * pages. So its third silence in quick succession makes it <em>rest</em>: it is not asked for keys
- * for 0.25 s, and for twice as long after each further relapse, up to 4 s. Drops and entries still
- * go to it. See journal/slow-server.md.
  *
  * <p>Whether the peer's <em>backend</em> answers is not judged here: the peer knows that best, and
  * declines.
@@ -30,20 +30,28 @@ final class PeerHealth {
   /** How many times its patience a peer gets when it has just shown that it is at work. */
   private static final int BUSY_FACTOR = 3;
 
-  /** A peer has relapsed if it falls silent within this time of being asked again. */
-  private static final long RELAPSE_NANOS = SECONDS.toNanos(1);
+  /** A prompt peer that has answered nothing for this long may be probed. */
+  private static final long QUIET_NANOS = SECONDS.toNanos(15);
 
-  private static final int FREE_RELAPSES = 1;
-  private static final int MOST_DOUBLINGS = 4;
+  /** A slow peer's pings are this part of its slow spell apart, up to the longest gap. */
+  private static final int GAPS_A_SPELL = 4;
+
+  private static final long LONGEST_GAP_NANOS = SECONDS.toNanos(2);
+  private static final long NOT_SLOW = Long.MIN_VALUE;
 
   private boolean prompt;
-  private int relapses;
+
+  /** Whether it is to be pinged until it answers, though it is prompt. */
+  private boolean doubted;
+
+  /** Whether it has left its pings unanswered for long, and answered nothing since. */
+  private boolean lapsed;
+
+  /** When the first of its late pongs came. */
+  private long slowSinceNanos = NOT_SLOW;
 
   /** When it was last prompt, if it is silent. */
   private long promptUntilNanos = Long.MIN_VALUE;
-
-  /** When it was, or will be, asked for keys again after its last silence. */
-  private long backNanos = Long.MIN_VALUE;
 
   /** When it last answered. Its own asks do not count: a link can be cut one way. */
   private long heardNanos;
@@ -51,12 +59,25 @@ final class PeerHealth {
   /** When the ping that it has yet to answer was sent. */
   private long pingedNanos = NO_PING;
 
+  /** When the first ping since its last answer was sent. */
+  private long owedSinceNanos;
+
   boolean isPrompt() {
     return prompt;
   }
 
+  /** Returns whether it is prompt or slow. */
+  boolean answers() {
+    return prompt || slowSinceNanos != NOT_SLOW;
+  }
+
+  /** Returns when it will not have been prompt for so long, unless it turns prompt before. */
+  long silentForNanos(long nanos) {
+    return prompt ? Long.MAX_VALUE : promptUntilNanos + nanos;
+  }
+
   boolean isGone(long nowNanos) {
-    return !prompt && nowNanos - heardNanos >= GONE_NANOS;
+    return !answers() && nowNanos - heardNanos >= GONE_NANOS;
   }
 
   boolean wasPromptAfter(long nanos) {
@@ -75,29 +96,33 @@ final class PeerHealth {
   void fellSilent(long nowNanos) {
     promptUntilNanos = prompt ? nowNanos : promptUntilNanos;
     prompt = false;
+    slowSinceNanos = NOT_SLOW;
   }
 
-  /** Counts a silence, and returns whether the peer has had too many in a row. */
-  boolean keepsRelapsing(long nowNanos) {
-    relapses = nowNanos - RELAPSE_NANOS < backNanos ? relapses + 1 : 0;
-    return relapses > FREE_RELAPSES;
+  /** Notes that it {@link #ignoresUpkeep}, and returns whether that is news. */
+  boolean lapse() {
+    boolean news = !lapsed;
+    lapsed = true;
+    return news;
   }
 
-  void rest(long nowNanos) {
-    int doublings = Math.min(relapses - FREE_RELAPSES - 1, MOST_DOUBLINGS);
-    backNanos = nowNanos + (StallHistory.TICK_NANOS << doublings);
+  void doubt(long nowNanos) {
+    doubted |= nowNanos - heardNanos >= GONE_NANOS;
   }
 
-  boolean isResting(long nowNanos) {
-    return nowNanos < backNanos;
+  boolean isDoubted() {
+    return doubted;
   }
 
   void pinged(long nowNanos) {
+    owedSinceNanos = owesPong() ? owedSinceNanos : nowNanos;
     pingedNanos = nowNanos;
   }
 
   void heard(long nowNanos) {
     heardNanos = nowNanos;
+    doubted = false;
+    lapsed = false;
     excusePing();
   }
 
@@ -106,21 +131,42 @@ final class PeerHealth {
   }
 
   /**
-   * Takes the answer to a ping, whose token is when it was sent. Only the latest ping counts.
+   * Takes the answer to a ping, whose token is when it was sent. Any that it owes shows that it is
+   * there, but only the latest can make it prompt.
    *
-   * @return whether it was the latest
+   * @return whether it has just come back late, as from a stall, and so deserves one more ping
    */
   boolean ponged(long token, RoundTrips trips, long nowNanos) {
-    if (!owesPong() || token != pingedNanos) {
+    if (!owesPong() || token < owedSinceNanos || token > pingedNanos) {
       return false;
     }
+    boolean latest = token == pingedNanos;
+    boolean answered = answers();
     heard(nowNanos);
-    if (!prompt) {
+    if (prompt) {
+      return false;
+    }
+    if (latest) {
       prompt = nowNanos - token <= trips.patienceNanos();
       trips.add(nowNanos - token);
-      backNanos = Math.max(backNanos, nowNanos);
     }
-    return true;
+    slowSinceNanos = prompt ? NOT_SLOW : answered ? slowSinceNanos : nowNanos;
+    return !prompt && !answered;
+  }
+
+  /** Returns whether a slow peer has been left alone for long enough. */
+  boolean hasBackedOff(long nowNanos) {
+    long gapNanos = Math.min((heardNanos - slowSinceNanos) / GAPS_A_SPELL, LONGEST_GAP_NANOS);
+    return nowNanos - Math.max(heardNanos, pingedNanos) >= gapNanos;
+  }
+
+  /** Returns whether no pong is likely to be on its way. */
+  boolean mayBePingedAgain(long nowNanos) {
+    return !owesPong() || nowNanos - pingedNanos >= StallHistory.TICK_NANOS;
+  }
+
+  boolean needsProbe(long nowNanos) {
+    return prompt && !owesPong() && nowNanos - heardNanos >= QUIET_NANOS;
   }
 
   /** Returns whether it is too long that an ask has waited for its first reply. */
@@ -136,7 +182,7 @@ final class PeerHealth {
 
   /** Returns whether it has left pings unanswered for long, which shows silence with no asks. */
   boolean ignoresUpkeep(long nowNanos) {
-    return owesPong() && nowNanos - heardNanos > GONE_NANOS;
+    return owesPong() && nowNanos - owedSinceNanos >= GONE_NANOS;
   }
 
   /** Returns whether to make sure that it is still there, while it fetches for this server. */

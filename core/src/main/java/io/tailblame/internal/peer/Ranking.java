@@ -3,6 +3,7 @@ package io.tailblame.internal.peer;
 import io.tailblame.data.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class Ranking {
   private static final int SLOT_BITS = 14;
   private static final int MOST_RANKS = 8;
   private static final long GOLDEN = 0x9e3779b97f4a7c15L;
+  private static final double ROUNDING = 1 + 1e-9;
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
   final List<Peer> servers;
@@ -69,8 +71,11 @@ final class Ranking {
   }
 
   private double score(int server, int slot) {
-    double uniform = ((mix(seeds[server] + slot * GOLDEN) >>> 12) + 0.5) * 0x1p-52;
-    return weights[server] / -Math.log(uniform);
+    return weights[server] / -Math.log(uniform(server, slot));
+  }
+
+  private double uniform(int server, int slot) {
+    return ((mix(seeds[server] + slot * GOLDEN) >>> 12) + 0.5) * 0x1p-52;
   }
 
   private static int slotOf(Key key) {
@@ -78,19 +83,31 @@ final class Ranking {
     return (int) (mix(key.hash()) >>> (Long.SIZE - SLOT_BITS));
   }
 
+  /**
+   * A score is at most weight / (1 - uniform). That rules out nearly all of a large fleet without
+   * taking a logarithm, which would be most of the work.
+   */
   private long rank(int slot) {
-    double[] scores = new double[seeds.length];
-    for (int server = 0; server < scores.length; server++) {
-      scores[server] = score(server, slot);
+    int[] best = new int[depth];
+    double[] scores = new double[depth];
+    Arrays.fill(scores, -1);
+    for (int server = 0; server < seeds.length; server++) {
+      if (weights[server] * ROUNDING < scores[depth - 1] * (1 - uniform(server, slot))) {
+        continue;
+      }
+      double score = score(server, slot);
+      for (int rank = depth - 1; rank >= 0 && score > scores[rank]; rank--) {
+        if (rank + 1 < depth) {
+          scores[rank + 1] = scores[rank];
+          best[rank + 1] = best[rank];
+        }
+        scores[rank] = score;
+        best[rank] = server;
+      }
     }
     long word = 0;
     for (int rank = 0; rank < depth; rank++) {
-      int best = 0;
-      for (int server = 1; server < scores.length; server++) {
-        best = scores[server] > scores[best] ? server : best;
-      }
-      scores[best] = -1;
-      word |= (long) best << (rank * numberBits);
+      word |= (long) best[rank] << (rank * numberBits);
     }
     WORDS.setOpaque(words, slot, word);
     return word;

@@ -129,9 +129,9 @@ final class Roll {
     return Key.of("=" + name).hash();
   }
 
-  /** A peer that is too far away to be prompt takes drops like any other. It is pinged often. */
+  /** A peer that is too far away to be prompt takes drops like any other. */
   static boolean isRunning(Peer peer, long nowNanos) {
-    return peer.health.isPrompt() || peer.hearing.metNanos > nowNanos - PeerHealth.GONE_NANOS;
+    return peer.health.answers() || peer.hearing.metNanos > nowNanos - PeerHealth.GONE_NANOS;
   }
 
   boolean isEmpty() {

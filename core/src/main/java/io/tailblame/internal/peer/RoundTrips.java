@@ -31,6 +31,9 @@ final class RoundTrips {
   private long deviationNanos;
   private long medianNanos;
 
+  /** The first trips count for more, since a peer that is not yet prompt gives few. */
+  private int smoothing = SMOOTHING / 4;
+
   /** Takes what tells how late this server's event loop runs. */
   RoundTrips(LongSupplier lateNanos) {
     this.lateNanos = lateNanos;
@@ -38,8 +41,9 @@ final class RoundTrips {
 
   void add(long nanos) {
     long errorNanos = Math.min(nanos, MAX_IDLE_PATIENCE_NANOS) - meanNanos;
-    meanNanos += errorNanos / SMOOTHING;
-    deviationNanos += (Math.abs(errorNanos) - deviationNanos) / SMOOTHING;
+    meanNanos += errorNanos / smoothing;
+    deviationNanos += (Math.abs(errorNanos) - deviationNanos) / smoothing;
+    smoothing = Math.min(smoothing + 1, SMOOTHING);
 
     long explainedNanos = Math.min(nanos, LATENESSES_A_TRIP * lateNanos.getAsLong());
     long stepNanos = MIN_PATIENCE_NANOS / SMOOTHING;
