@@ -15,9 +15,6 @@ class NeedlessTrafficTest {
   private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
 
   @Test
-  @ExpectedToFail(
-      value = "each miss sends its own ask, and each ask gets its own copy",
-      withExceptions = AssertionError.class)
   void pagesThatWaitTogetherForOneValueShareOneCopyOfIt() {
     assertThat(bytesFromHomeFor(16)).isLessThan(2 * bytesFromHomeFor(1));
   }

@@ -63,7 +63,16 @@ public final class Standing {
    */
   public static double purse(int standing) {
     double lot = (double) Math.floorMod(standing & ~TERMS_MASK, LOTS) / LOTS;
-    return Math.pow(PURSE_A_RANK, Math.floorDiv(standing, LOTS)) * (1 + PURSE_SPREAD * (lot - 0.5));
+    return Math.pow(PURSE_A_RANK, rankOf(standing)) * (1 + PURSE_SPREAD * (lot - 0.5));
+  }
+
+  public static int rankOf(int standing) {
+    return Math.floorDiv(standing, LOTS);
+  }
+
+  /** Returns whether its page waits for a price, or for word that there is none, from each miss. */
+  public static boolean gathersPrices(int standing) {
+    return termsOf(standing) == Terms.TOGETHER;
   }
 
   public static boolean isMinor(int standing) {

@@ -1,17 +1,28 @@
 package io.tailblame.internal.peer;
 
 import io.tailblame.data.Value;
+import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.pack.ZstdCompressor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Searches that went to one peer together. Guarded by the pool's lock. */
+/**
+ * Searches that went to one peer together. Guarded by the pool's lock.
+ *
+ * <p>A later search for one of the same keys may <em>follow</em> it, and then gets the same outcome
+ * with no ask of its own. That cannot make an answer stale: a value's evidence counts from when
+ * this ask was sent, and each follower tests that evidence against its own need.
+ */
 final class Ask {
   private static final long NOT_YET = Long.MIN_VALUE;
+
+  /** Waits for the outcome at one place, which the peer gives up on at {@code untilNanos}. */
+  private record Follower(Search search, int index, long untilNanos) {}
 
   final long id;
   final MessageKind kind;
@@ -33,9 +44,10 @@ final class Ask {
 
   int size;
 
-  /** The earliest {@link Search#dueNanos} of its searches. */
+  /** When one of its searches next needs a look. */
   long dueNanos = Long.MAX_VALUE;
 
+  private @Nullable List<Follower> followers;
   private int unanswered;
   private boolean repeat = true;
   private long acknowledgedNanos = NOT_YET;
@@ -55,10 +67,86 @@ final class Ask {
     }
     searches[size++] = search;
     unanswered++;
-    dueNanos = Math.min(dueNanos, search.dueNanos());
     repeat &= search.asked;
+    hold(search);
+  }
+
+  private void hold(Search search) {
+    dueNanos = Math.min(dueNanos, search.dueNanos());
     search.asked |= search.leftBy != Leg.WITNESS;
     search.askId = id;
+  }
+
+  /** Has a search follow the one at a place, and returns true, if one outcome will do for both. */
+  boolean follow(int index, Search search, long nowNanos) {
+    Search leader = awaited && index < size ? searches[index] : null;
+    if (leader == null
+        || leader == search
+        || leader.pooled != search.pooled
+        || !leader.key.equals(search.key)
+        || leader.askId != id
+        || nowNanos >= leader.overdueNanos()
+        || !isTreatedAlike(leader, search)
+        || !isServedByAnyFetch(leader, nowNanos)
+        || !isServedByAnyFetch(search, nowNanos)) {
+      return false;
+    }
+    if (followers == null) {
+      followers = new ArrayList<>();
+    }
+    followers.add(new Follower(search, index, leader.expiresNanos));
+    hold(search);
+    dueNanos = Math.min(dueNanos, leader.expiresNanos);
+    return true;
+  }
+
+  private static boolean isTreatedAlike(Search leader, Search search) {
+    return leader.mayShareAsk()
+        && leader.leftBy == search.leftBy
+        && (search.asksPrice() || !leader.asksPrice())
+        && Standing.rankOf(leader.standing()) == Standing.rankOf(search.standing());
+  }
+
+  /**
+   * The peer may have a fetch that began a whole wait before this ask. A search that such a fetch
+   * would not serve may have no time for another, so the peer must judge that search by itself.
+   */
+  private boolean isServedByAnyFetch(Search search, long nowNanos) {
+    PooledBackend backend = search.pooled;
+    return search.oldestNanos <= sentNanos - backend.deadlineNanos() * 9 / 10
+        || (backend.hasFeed && backend.feedIsCurrent(nowNanos));
+  }
+
+  boolean hasFollowers() {
+    return followers != null && !followers.isEmpty();
+  }
+
+  /** Removes and returns the followers of one place. */
+  List<Search> takeFollowersOf(int index) {
+    return takeFollowers(follower -> follower.index == index);
+  }
+
+  /** Removes and returns the followers that the peer will no longer answer. */
+  List<Search> takeOrphans(long nowNanos) {
+    return takeFollowers(follower -> nowNanos >= follower.untilNanos);
+  }
+
+  private List<Search> takeFollowers(Predicate<Follower> taken) {
+    if (followers == null) {
+      return List.of();
+    }
+    List<Search> searches = followers.stream().filter(taken).map(Follower::search).toList();
+    followers.removeIf(taken);
+    return searches;
+  }
+
+  /** Sets when it next needs a look, given the searches that await it. */
+  void comeDueFor(List<Search> waiting) {
+    dueNanos = Long.MAX_VALUE;
+    waiting.forEach(search -> dueNanos = Math.min(dueNanos, search.dueNanos()));
+    if (followers != null) {
+      followers.forEach(follower -> dueNanos = Math.min(dueNanos, follower.untilNanos));
+    }
   }
 
   /** Returns whether each of its searches has been in an earlier ask. */
@@ -103,6 +191,12 @@ final class Ask {
         waiting.add(search);
       }
     }
+    if (followers != null) {
+      followers.stream()
+          .map(Follower::search)
+          .filter(search -> isAwaitedBy(search, nowNanos))
+          .forEach(waiting::add);
+    }
     return waiting;
   }
 
@@ -114,11 +208,14 @@ final class Ask {
         take(index);
       }
     }
+    if (followers != null) {
+      followers.removeIf(follower -> !follower.search.waiting(nowNanos));
+    }
     return !answered();
   }
 
   boolean answered() {
-    return unanswered == 0;
+    return unanswered == 0 && !hasFollowers();
   }
 
   /**

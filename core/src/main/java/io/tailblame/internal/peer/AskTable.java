@@ -4,6 +4,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The asks that may yet be answered. Ids are consecutive, so it is a ring. Not thread-safe. */
 final class AskTable {
+  private static final int INDEX_BITS = Integer.numberOfTrailingZeros(Frame.MAX_KEYS);
+
+  /**
+   * By a key's hash, the latest ask for it and the key's place there. It is only a hint, which is
+   * checked on use, so nothing is ever removed. A collision costs one more ask.
+   */
+  private final int[] latest = new int[4096];
+
   private @Nullable Ask[] ring = new Ask[64];
   private long oldestId;
   private long nextId;
@@ -30,6 +38,24 @@ final class AskTable {
   @Nullable Ask get(long id) {
     Ask ask = ring[place(id)];
     return ask != null && ask.id == id ? ask : null;
+  }
+
+  /** Notes that the last search of an ask may be followed. */
+  void noteLeader(Ask ask, Search search) {
+    latest[slotOf(search)] = (int) ask.id << INDEX_BITS | (ask.size - 1);
+  }
+
+  /** Returns whether a search now follows an ask for its key that a peer has yet to answer. */
+  boolean follow(Peer peer, Search search, long nowNanos) {
+    int hint = latest[slotOf(search)];
+    Ask ask = ring[place(hint >>> INDEX_BITS)];
+    return ask != null
+        && ask.peer == peer
+        && ask.follow(hint & (Frame.MAX_KEYS - 1), search, nowNanos);
+  }
+
+  private int slotOf(Search search) {
+    return (int) (search.key.hash() ^ search.pooled.id) & (latest.length - 1);
   }
 
   void remove(Ask ask) {

@@ -69,8 +69,16 @@ final class PeerClient {
 
   void askHome(Peer home, Search search, long nowNanos) {
     search.pooled.recorder.count(Counter.PEER_ASKS);
+    boolean shares = search.mayShareAsk();
+    if (shares && asks.follow(home, search, nowNanos)) {
+      return;
+    }
     keysSinceTick++;
-    ask(search.skipsCaches() ? MessageKind.SECOND_ASK : MessageKind.ASK, home, search, nowNanos);
+    Ask ask = form(search.skipsCaches() ? MessageKind.SECOND_ASK : MessageKind.ASK, home, nowNanos);
+    ask.add(search);
+    if (shares) {
+      asks.noteLeader(ask, search);
+    }
   }
 
   /** Adds a search to what {@link #send} will ask of a peer. */
@@ -141,28 +149,52 @@ final class PeerClient {
     while (in.hasRemaining()) {
       Outcome outcome = Outcome.read(in);
       Search search = ask.take(outcome.index());
-      if (search == null) {
-        continue;
+      if (search != null) {
+        settle(ask, search, outcome, fetched, backendNanos, nowNanos, dispatch);
       }
-      if (takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
-        if (!fetched && ask.kind == MessageKind.ASK) {
-          search.pooled.recorder.count(Counter.PEER_HITS);
+      if (ask.hasFollowers()) {
+        for (Search follower : ask.takeFollowersOf(outcome.index())) {
+          if (!isTooOldFor(follower, ask, outcome, nowNanos)) {
+            settle(ask, follower, outcome, fetched, backendNanos, nowNanos, dispatch);
+          } else if (ask.isAwaitedBy(follower, nowNanos)) {
+            leave(ask, follower, Setback.REROUTED, nowNanos, dispatch);
+          }
         }
-      } else if (outcome.price() > 0 && search.asksPrice()) {
-        search.pooled.fetcher().heardPrice(outcome.price(), search.standing());
-        if (ask.isAwaitedBy(search, nowNanos)) {
-          ask.release(search, nowNanos);
-          dispatch.later(() -> search.quoted(outcome.price()));
-        }
-      } else if (ask.isAwaitedBy(search, nowNanos)) {
-        search.firstError = outcome.failure();
-        Setback setback = outcome.failure() == null ? Setback.DECLINED : Setback.FAILED;
-        leave(ask, search, setback, nowNanos, dispatch);
       }
     }
     if (ask.answered()) {
       ask.awaited = false;
       asks.remove(ask);
+    }
+  }
+
+  private static boolean isTooOldFor(Search follower, Ask ask, Outcome outcome, long nowNanos) {
+    Value value = outcome.value();
+    return value != null && !follower.takes(ask.arrival(value, outcome, nowNanos));
+  }
+
+  private void settle(
+      Ask ask,
+      Search search,
+      Outcome outcome,
+      boolean fetched,
+      long backendNanos,
+      long nowNanos,
+      Dispatch dispatch) {
+    if (takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
+      if (!fetched && ask.kind == MessageKind.ASK) {
+        search.pooled.recorder.count(Counter.PEER_HITS);
+      }
+    } else if (outcome.price() > 0 && search.asksPrice()) {
+      search.pooled.fetcher().heardPrice(outcome.price(), search.standing());
+      if (ask.isAwaitedBy(search, nowNanos)) {
+        ask.release(search, nowNanos);
+        dispatch.later(() -> search.quoted(outcome.price()));
+      }
+    } else if (ask.isAwaitedBy(search, nowNanos)) {
+      search.firstError = outcome.failure();
+      Setback setback = outcome.failure() == null ? Setback.DECLINED : Setback.FAILED;
+      leave(ask, search, setback, nowNanos, dispatch);
     }
   }
 
@@ -304,17 +336,21 @@ final class PeerClient {
    * ask by the way that fetched values take, which shows whether that way is cut.
    */
   private void reportOverdue(Ask ask, long nowNanos, Dispatch dispatch) {
+    for (Search orphan : ask.takeOrphans(nowNanos)) {
+      if (ask.isAwaitedBy(orphan, nowNanos)) {
+        leave(ask, orphan, Setback.REROUTED, nowNanos, dispatch);
+      }
+    }
     List<Search> waiting = ask.waiting(nowNanos);
     ask.awaited = !waiting.isEmpty();
-    ask.dueNanos = Long.MAX_VALUE;
     for (Search search : waiting) {
       if (nowNanos >= search.dueNanos()) {
         search.overdue = true;
         form(MessageKind.ASK, ask.peer, nowNanos);
         setbacks.after(Setback.OVERDUE, search, ask.peer, nowNanos, dispatch);
       }
-      ask.dueNanos = Math.min(ask.dueNanos, search.dueNanos());
     }
+    ask.comeDueFor(waiting);
   }
 
   /** Judges a peer by one of its asks, and pings it if there is nothing to judge by. */

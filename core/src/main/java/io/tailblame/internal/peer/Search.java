@@ -80,6 +80,18 @@ public abstract class Search extends Waiter {
     return !Standing.isMinor(standing());
   }
 
+  /**
+   * Returns whether it may lead or follow in an {@link Ask}. It may not if a peer could refuse it
+   * what others get, or if it needs a fetch or a prompt price of its own.
+   */
+  final boolean mayShareAsk() {
+    return leftBy != Leg.WITNESS
+        && !skipsCaches()
+        && !isRetry()
+        && !isBackground()
+        && !(asksPrice() && Standing.gathersPrices(standing()));
+  }
+
   /** See {@link Need#askerAiling}. */
   boolean isAskerAiling(long nowNanos) {
     return pooled.fetcher().health().isAiling(nowNanos);

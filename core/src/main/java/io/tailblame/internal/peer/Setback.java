@@ -10,7 +10,10 @@ enum Setback {
   /** The peer has stopped answering. */
   SILENT,
 
-  /** The ask or its reply took a route that has since been given up. */
+  /**
+   * The peer is not at fault, and may be asked again: the ask or its reply took a route that has
+   * since been given up, or the search followed another whose answer will not do for it.
+   */
   REROUTED,
 
   /** The backend gave the peer an error, which is now the search's {@link Search#firstError}. */
