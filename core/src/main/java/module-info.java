@@ -19,6 +19,8 @@ module tailblame.core {
   exports io.tailblame.engine;
   exports io.tailblame.metrics;
   exports io.tailblame.policy;
+  exports io.tailblame.internal.chores to
+      tailblame.server;
   exports io.tailblame.internal.disk to
       tailblame.server;
   exports io.tailblame.internal.jvm to

@@ -1,6 +1,7 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.internal.disk.DiskShare;
 import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.fetch.Bar;
@@ -73,6 +74,7 @@ public final class Backend {
       Store store,
       DiskTier disks,
       Repacker repacker,
+      Chores chores,
       BackendRecorder recorder,
       MemoryBudget memory,
       Scheduler scheduler,
@@ -101,6 +103,7 @@ public final class Backend {
             partition,
             disk,
             packer,
+            chores,
             keys -> warm(store, keys),
             recorder,
             refetcher,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.disk.Disk;
 import io.tailblame.disk.DiskUsage;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.disk.DropConfirmer;
 import io.tailblame.internal.fetch.Dispatch;
@@ -69,6 +70,7 @@ public final class Engine implements AutoCloseable {
   private final Store store;
   private final DiskTier disks;
   private final DropConfirmer confirmer;
+  private final Chores chores;
   private final Repacker repacker;
   private final Scheduler scheduler;
   private final Scheduler deadlines;
@@ -130,7 +132,8 @@ public final class Engine implements AutoCloseable {
     this.confirmer = new DropConfirmer(disks, this::askToKeepDrops, scheduler);
     this.store = store;
     this.deadlines = deadlines;
-    this.repacker = new Repacker(compressor, scheduler, () -> gate.isLate(scheduler.nanos()));
+    this.chores = new Chores(() -> gate.isLate(scheduler.nanos()));
+    this.repacker = new Repacker(compressor, scheduler, chores);
     this.scheduler = scheduler;
     this.sendTimers = scheduler;
     this.seed = seed;
@@ -164,6 +167,7 @@ public final class Engine implements AutoCloseable {
             store,
             disks,
             repacker,
+            chores,
             counts,
             memory,
             scheduler,
@@ -521,6 +525,12 @@ public final class Engine implements AutoCloseable {
   /** Returns what decides whether there is processor time for another page. */
   public ProcessorGate gate() {
     return gate;
+  }
+
+  /** Returns what decides who does the work that no page waits for. */
+  @SuppressWarnings("exports") // It is for the server module.
+  public Chores chores() {
+    return chores;
   }
 
   /** Returns the timers that run where misses are sent from, and so may wake no other thread. */

@@ -117,6 +117,47 @@ class PackingTest {
     assertThat(usage(server).entries()).isEqualTo(keys);
   }
 
+  private Server startShortOfSpace() {
+    origin.paddingBytes = key -> SMALL_BYTES;
+    Server server = cell.start("a", each -> each.withPooled(false));
+    server.engine.chores().shareWith(server.host);
+    IntStream.range(0, 3).forEach(pass -> readKeys(server, 0, 2 * CAPACITY_BYTES / SMALL_BYTES));
+    time.pass(SECOND);
+    return server;
+  }
+
+  private static void runLoop(Server server, double ran, double waited) {
+    IntStream.range(0, 30).forEach(period -> server.engine.chores().loopTook(ran, waited));
+  }
+
+  @Test
+  void packingForSpacePausesWhileAPromptLoopWaitsForCores() {
+    Server server = startShortOfSpace();
+    runLoop(server, 0.5, 0.3);
+    long packedBytes = count(server, Counter.BYTES_BEFORE_PACKING);
+
+    readKeys(server, -5, 0);
+    time.pass(SECOND);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isEqualTo(packedBytes);
+
+    runLoop(server, 0.2, 0);
+    readKeys(server, -10, -5);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isGreaterThan(packedBytes);
+  }
+
+  @Test
+  void aBusyLoopLeavesPackingToTheBackground() {
+    Server server = startShortOfSpace();
+    runLoop(server, 0.7, 0);
+    long packedBytes = count(server, Counter.BYTES_BEFORE_PACKING);
+
+    readKeys(server, -1, 0);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isEqualTo(packedBytes);
+
+    time.pass(SECOND);
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isGreaterThan(packedBytes);
+  }
+
   @Test
   void packingForSpacePausesWhilePagesMeetALateLoop() {
     origin.paddingBytes = key -> SMALL_BYTES;

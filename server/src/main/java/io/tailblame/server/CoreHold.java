@@ -3,6 +3,7 @@ package io.tailblame.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.time.Scheduler;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -46,13 +47,15 @@ final class CoreHold implements AutoCloseable {
 
   private final Subject loop;
   private final Scheduler timers;
+  private final Chores chores;
   private Times last = new Times(0, 0);
   private long lastNanos;
   private int calmPeriods;
   private boolean closed;
 
-  /** Takes timers that do not run on the loop. */
-  CoreHold(Subject loop, Scheduler timers) {
+  /** Takes timers that do not run on the loop, and the chores that go by the loop's times. */
+  CoreHold(Subject loop, Scheduler timers, Chores chores) {
+    this.chores = chores;
     this.loop = loop;
     this.timers = timers;
     this.lastNanos = timers.nanos();
@@ -60,9 +63,10 @@ final class CoreHold implements AutoCloseable {
   }
 
   /** Holds a loop until the resources are closed, on a system that allows it. */
-  static void start(EventLoop loop, Scheduler timers, Resources resources) {
+  static void start(EventLoop loop, Scheduler timers, Chores chores, Resources resources) {
     try {
-      resources.own(new CoreHold(KernelThread.of(loop), timers));
+      resources.own(new CoreHold(KernelThread.of(loop), timers, chores));
+      chores.shareWith(timers);
     } catch (IOException | LinkageError e) {
       LOG.debug("The event loop is not held to a core: {}", e.toString());
     }
@@ -94,6 +98,7 @@ final class CoreHold implements AutoCloseable {
     long elapsedNanos = timers.nanos() - lastNanos;
     last = now;
     lastNanos += elapsedNanos;
+    chores.loopTook((double) ranNanos / elapsedNanos, (double) waitedNanos / elapsedNanos);
     return ranNanos > 0
         && ranNanos < MOST_RUNNING * elapsedNanos
         && waitedNanos < MOST_WAITING * elapsedNanos;
@@ -102,6 +107,7 @@ final class CoreHold implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    chores.forgetLoop();
     loop.release();
   }
 }

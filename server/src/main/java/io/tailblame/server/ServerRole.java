@@ -48,7 +48,8 @@ final class ServerRole implements Role {
     sidecar.setGoalNanos(node.fleet().goalNanos());
     var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
     port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
-    CoreHold.start(node.network().firstLoop(), node.scheduler(), node.resources());
+    CoreHold.start(
+        node.network().firstLoop(), node.scheduler(), server.engine().chores(), node.resources());
     // At a stop these run in reverse, so the clients' time and the handover's overlap.
     node.own(server::handOver);
     node.own(port::drain);

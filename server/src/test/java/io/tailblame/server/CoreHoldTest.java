@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.time.Scheduler;
 import java.io.IOException;
 import java.util.BitSet;
@@ -66,7 +67,7 @@ class CoreHoldTest {
   void aLoopThatWaitsOrGetsNoTimeOrIsBusyIsLetGoAtOnceAndHeldAgainOnlyAfterACalm(
       double running, double waiting) {
     Watched loop = new Watched();
-    CoreHold hold = new CoreHold(loop, loop);
+    CoreHold hold = new CoreHold(loop, loop, new Chores(() -> false));
     loop.pass(CoreHold.CALM_PERIODS, 0.25, 0.05);
     assertThat(loop.held).isTrue();
 

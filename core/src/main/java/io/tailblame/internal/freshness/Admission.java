@@ -43,6 +43,7 @@ final class Admission {
   private final BackendRecorder recorder;
   private final EntryListener listener;
   private final Clock clock;
+  private final AppliedDrops applied = new AppliedDrops();
   private final HeldValues values;
 
   /** Races on it are harmless. */
@@ -87,6 +88,17 @@ final class Admission {
 
   boolean hasStored() {
     return hasStored;
+  }
+
+  long appliedDrops() {
+    return applied.count();
+  }
+
+  /** Keeps out the peers' values that were checked before a drop. Call it before applying that. */
+  void beforeDrop(Key key) {
+    synchronized (notices) {
+      applied.add(key);
+    }
   }
 
   /** Notes that the last process has left entries. */
@@ -145,7 +157,8 @@ final class Admission {
     if (!arrival.isFromCache() && notices.fetchNeedsNanos(key, safeNanos) > safeNanos) {
       return Evidenced.fetched(arrival.value(), Lease.NO_EVIDENCE, null);
     }
-    if (notices.drops.latest(key, safeNanos) > safeNanos) {
+    if (notices.drops.latest(key, safeNanos) > safeNanos
+        || applied.mayName(key, arrival.checkedDrops())) {
       return arrival.unrenewable();
     }
     if (!tookPeersValue && arrival.isFromCache()) {
@@ -206,6 +219,7 @@ final class Admission {
       long safeNanos = arrival.evidenceNanos() - notices.unheardNanos;
       long stamp = Lease.stamp(arrival.evidenceNanos(), Lease.FOREVER);
       if (!arrival.doubtful()
+          && !applied.mayName(key, arrival.checkedDrops())
           && !notices.heardOfDropSince(key, safeNanos + 1)
           && missedNoChange(key, arrival, before)
           && notices.underGroups(key, before, stamp) == stamp) {

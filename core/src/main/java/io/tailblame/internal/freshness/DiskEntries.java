@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.internal.disk.DiskShare;
 import io.tailblame.internal.disk.DiskShare.Found;
 import io.tailblame.internal.disk.DiskShare.Reason;
@@ -18,7 +19,9 @@ import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Position;
 import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * the feed renews for good is written. A change or drop removes it before that is published, and a
  * new run of the feed removes them all. A value then has the feed's own evidence, as of the state
  * from before its read.
+ *
+ * <p>A value may be packed later, by a helper. Until it is put it waits in {@link #unwritten},
+ * which it enters under the notices' lock. Whatever would remove it from the disk removes it from
+ * there, so it is put only if the disk would still have had it.
  *
  * <p>The disk keeps those calls in order with the notes. So a {@link Proof} that the next process
  * finds is true of the values that it finds, however much a power cut has lost.
@@ -54,6 +61,7 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
   private final Freshness freshness;
   private final Partition partition;
   private final Packer packer;
+  private final Chores chores;
   private final BackendRecorder recorder;
   private final Clock clock;
   private final String dataset;
@@ -64,6 +72,7 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
   private final long firstStamp;
 
   // Guarded by this.
+  private final Map<Long, Write> unwritten = new HashMap<>();
   private long stamp;
   private FeedState run = FeedState.NONE;
   private boolean mayHaveValues;
@@ -76,12 +85,14 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
       DiskShare share,
       Freshness freshness,
       Partition partition,
+      Chores chores,
       BackendRecorder recorder,
       Allowance allowance,
       Clock clock) {
     this.share = share;
     this.freshness = freshness;
     this.partition = partition;
+    this.chores = chores;
     this.packer = freshness.packer();
     this.recorder = recorder;
     this.clock = clock;
@@ -170,12 +181,45 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
     if (!share.admits(value.sizeBytes(), reason)) {
       return;
     }
-    Value standalone = packer.forDisk(key, value);
+    Write write = new Write(key, value);
     synchronized (this) {
       // The next run may have begun since the caller read the feed's state.
-      if (standalone != null && !closed && arrival.evidenceNanos() > run.firstNanos()) {
-        mayHaveValues = true;
-        share.put(key, standalone, ++stamp);
+      if (arrival.evidenceNanos() <= run.firstNanos()
+          || unwritten.putIfAbsent(key.hash(), write) != null) {
+        return;
+      }
+    }
+    if (!chores.handOver(value.sizeBytes(), write)) {
+      write.run();
+    }
+  }
+
+  /** A value on its way to the disk. */
+  private final class Write implements Runnable {
+    private final Key key;
+    private final Value value;
+
+    Write(Key key, Value value) {
+      this.key = key;
+      this.value = value;
+    }
+
+    @Override
+    public void run() {
+      Value standalone = null;
+      try {
+        standalone = packer.forDisk(key, value);
+      } finally {
+        end(standalone);
+      }
+    }
+
+    private void end(@Nullable Value standalone) {
+      synchronized (DiskEntries.this) {
+        if (unwritten.remove(key.hash(), this) && standalone != null && !closed) {
+          mayHaveValues = true;
+          share.put(key, standalone, ++stamp);
+        }
       }
     }
   }
@@ -186,6 +230,7 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
 
   @Override
   public synchronized void remove(long keyHash) {
+    unwritten.remove(keyHash);
     if (!closed) {
       share.remove(keyHash);
     }
@@ -193,7 +238,11 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
 
   @Override
   public synchronized void changeGroups(List<Key> wildcards) {
-    if (closed || !mayHaveValues || wildcards.isEmpty()) {
+    if (wildcards.isEmpty()) {
+      return;
+    }
+    unwritten.clear();
+    if (closed || !mayHaveValues) {
       return;
     }
     if (wildcards.contains(Wildcards.EVERYTHING)) {
@@ -207,6 +256,7 @@ final class DiskEntries implements SecondTier, DiskShare.Entries {
   }
 
   private void clear() {
+    unwritten.clear();
     if (mayHaveValues) {
       mayHaveValues = false;
       share.clear();

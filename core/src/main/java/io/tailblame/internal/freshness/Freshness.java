@@ -3,6 +3,7 @@ package io.tailblame.internal.freshness;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.internal.disk.DiskShare;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
@@ -16,6 +17,7 @@ import io.tailblame.source.Changes;
 import io.tailblame.source.Dating;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
+import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.math.BigDecimal;
 import java.util.function.Consumer;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Reading#satisfies} then gives it only the usual lease, whatever the reader's bound. {@link
  * #unchallengedFrom} does as much for a miss, whose value comes from a peer or a replica.
  *
+ * <p>A peer's value is checked against the fleet's drops before it comes here, under another lock.
+ * {@link AppliedDrops} shows why no drop can slip between that check and the storing.
+ *
  * <p>Of two values for a key, the one that was fetched later stays, whichever arrives last. That
  * and drops are judged without the feed's word, since they are the cure for a change that it omits.
  *
@@ -55,6 +60,7 @@ public final class Freshness {
   private final boolean hasFeed;
   private final Partition partition;
   private final Packer packer;
+  private final Chores chores;
   private final BackendRecorder recorder;
   private final SpotChecks checks;
   private final Clock clock;
@@ -81,6 +87,7 @@ public final class Freshness {
       Partition partition,
       @Nullable DiskShare onDisk,
       Packer packer,
+      Chores chores,
       Consumer<Key[]> warm,
       BackendRecorder recorder,
       EntryListener listener,
@@ -91,6 +98,7 @@ public final class Freshness {
     this.hasFeed = hasFeed;
     this.partition = partition;
     this.packer = packer;
+    this.chores = chores;
     this.recorder = recorder;
     this.checks = checks;
     this.clock = clock;
@@ -99,7 +107,8 @@ public final class Freshness {
     DiskEntries entries =
         onDisk == null || !hasFeed
             ? null
-            : new DiskEntries(onDisk, this, partition, recorder, new Allowance(memory), clock);
+            : new DiskEntries(
+                onDisk, this, partition, chores, recorder, new Allowance(memory), clock);
     disk = entries == null ? SecondTier.NONE : entries;
     run = new FeedRun(source, hasFeed, partition, disk, notices, checks, refill, clock);
     reader = new EntryReader(source, partition, notices, run, checks, clock);
@@ -239,7 +248,20 @@ public final class Freshness {
     return admission.admit(key, arrival, spanNanos, tier, Admission.Offer.USUAL);
   }
 
-  /** Does the same, but stores the value in memory only in place of an entry of its own key. */
+  /** Does the same for a peer's value whose evidence is enough, and may leave that to a helper. */
+  public Evidenced admitSoon(Key key, Evidenced arrival, Tier tier) {
+    return chores.handOver(
+            arrival.value().sizeBytes(), () -> admit(key, arrival, Lease.FOREVER, tier))
+        ? arrival
+        : admit(key, arrival, Lease.FOREVER, tier);
+  }
+
+  /** Returns what a peer's value that is checked now must carry. See {@link AppliedDrops}. */
+  public long appliedDrops() {
+    return admission.appliedDrops();
+  }
+
+  /** Is {@link #admit}, but stores the value in memory only in place of its own key's entry. */
   public Evidenced replace(Key key, Evidenced arrival, long spanNanos, Tier tier) {
     return admission.admit(key, arrival, spanNanos, tier, Admission.Offer.REPLACEMENT);
   }
@@ -363,16 +385,19 @@ public final class Freshness {
 
   /** See {@link DropApplier#drop}. */
   public void drop(Key key) {
+    admission.beforeDrop(key);
     drops.drop(key);
   }
 
   /** See {@link DropApplier#droppedByPeer}. */
   public void droppedByPeer(Key key, long earliestNanos, long latestNanos) {
+    admission.beforeDrop(key);
     drops.droppedByPeer(key, earliestNanos, latestNanos);
   }
 
   /** See {@link DropApplier#missedDrops}. */
   public void missedDrops(long latestNanos) {
+    admission.beforeDrop(Wildcards.EVERYTHING);
     drops.missedDrops(latestNanos);
   }
 
@@ -388,6 +413,7 @@ public final class Freshness {
 
   /** See {@link Notices#barOldValues}. */
   public void barOldValues(Key key, long nanos) {
+    admission.beforeDrop(key);
     notices.barOldValues(key, nanos);
   }
 

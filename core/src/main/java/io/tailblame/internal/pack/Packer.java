@@ -3,6 +3,7 @@ package io.tailblame.internal.pack;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
@@ -22,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  *       packed in the background when a peer asks for it.
  *   <li>To save space, during a {@link Shortage}, unless it is {@linkplain FetchCost quicker to
  *       fetch again}. The store's {@linkplain Partition#nextPlain hand} then finds the plain home
- *       entries, for as long as the store stays tight. Both pause while pages wait for processor
- *       time, and the hand makes up for that afterwards.
+ *       entries, for as long as the store stays tight. Both pause while the server is short of
+ *       cores, and the hand makes up for that afterwards. While {@link Chores} are shared, the
+ *       value is stored plain, and packed in the background.
  * </ul>
  *
  * <p>Now and then, a hit that had to unpack its entry leaves it plain. So an entry is mostly plain
@@ -91,11 +93,11 @@ public final class Packer {
     if (plain.sizeBytes() < PackingOdds.MIN_BYTES || hasRoomToSpare()) {
       return plain;
     }
-    boolean gains = needsSpace() || travelsPacked(plain.sizeBytes());
-    if (!gains || !odds.worthTrying(plain.sizeBytes())) {
+    boolean travels = travelsPacked(plain.sizeBytes());
+    if (!(travels || needsSpace()) || !odds.worthTrying(plain.sizeBytes())) {
       return plain;
     }
-    if (plain.sizeBytes() > MAX_AT_ONCE_BYTES) {
+    if (plain.sizeBytes() > MAX_AT_ONCE_BYTES || (!travels && repacker.chores.areShared())) {
       packSoon(key);
       return plain;
     }
@@ -109,7 +111,7 @@ public final class Packer {
   }
 
   private boolean needsSpace() {
-    return repacker.isShortOfSpace() && gainsFromSpace() && !repacker.shortOfTime.getAsBoolean();
+    return repacker.isShortOfSpace() && gainsFromSpace() && !repacker.chores.areCoresShort();
   }
 
   private boolean gainsFromSpace() {
@@ -173,7 +175,7 @@ public final class Packer {
     if (plain == null
         || plain.encoding() != Value.PLAIN
         || plain.sizeBytes() >= LearningCompressor.SHORT_BYTES
-        || repacker.shortOfTime.getAsBoolean()
+        || repacker.chores.areCoresShort()
         || !diskOdds.worthTrying(plain.sizeBytes())) {
       return plain;
     }

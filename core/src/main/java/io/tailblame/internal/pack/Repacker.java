@@ -3,11 +3,11 @@ package io.tailblame.internal.pack;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 
 /**
  * Does one server's packing in the background. The backends take turns, in slices of about half a
@@ -31,7 +31,7 @@ public final class Repacker {
   final Compressor compressor;
   final Scheduler scheduler;
   final TrainingTurns trainings;
-  final BooleanSupplier shortOfTime;
+  final Chores chores;
 
   /** Guarded by this. */
   final Shortage shortage = new Shortage();
@@ -43,12 +43,11 @@ public final class Repacker {
   private volatile boolean behind;
   private volatile boolean shortOfSpace;
 
-  /** Takes what tells whether the server's pages are waiting for processor time. */
-  public Repacker(Compressor compressor, Scheduler scheduler, BooleanSupplier shortOfTime) {
-    this.shortOfTime = shortOfTime;
+  public Repacker(Compressor compressor, Scheduler scheduler, Chores chores) {
+    this.chores = chores;
     this.compressor = compressor;
     this.scheduler = scheduler;
-    this.trainings = new TrainingTurns(scheduler);
+    this.trainings = new TrainingTurns(scheduler, chores::areCoresShort);
   }
 
   /** Starts on whatever has come due for these backends. */

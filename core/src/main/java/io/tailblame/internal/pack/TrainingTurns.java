@@ -6,24 +6,29 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Starts one server's trainings, one at a time, and when the server has time for them. Thread-safe.
  *
  * <p>A training takes 30 ms or more, and every backend of every server wants one as the caches
  * fill. So each waits for a run of timers that all go off on time. A server that is never so prompt
- * still trains now and then, since a dictionary saves it fetches. See journal/background-work.md.
+ * still trains now and then, since a dictionary saves it fetches. A server that is short of cores
+ * does not. See journal/background-work.md.
  */
 final class TrainingTurns {
   private static final long PROBE_NANOS = MILLISECONDS.toNanos(10);
+  private static final long SHORTAGE_PROBE_NANOS = SECONDS.toNanos(1);
   private static final int PROMPT_IN_A_ROW = 50;
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(20);
 
   private final Scheduler scheduler;
+  private final BooleanSupplier coresAreShort;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
   private long giveUpNanos;
 
-  TrainingTurns(Scheduler scheduler) {
+  TrainingTurns(Scheduler scheduler, BooleanSupplier coresAreShort) {
+    this.coresAreShort = coresAreShort;
     this.scheduler = scheduler;
   }
 
@@ -47,6 +52,10 @@ final class TrainingTurns {
   }
 
   private synchronized void probed(int promptSoFar) {
+    if (coresAreShort.getAsBoolean()) {
+      scheduler.schedule(SHORTAGE_PROBE_NANOS, () -> probed(0));
+      return;
+    }
     if (promptSoFar < PROMPT_IN_A_ROW && scheduler.nanos() < giveUpNanos) {
       probe(promptSoFar);
       return;

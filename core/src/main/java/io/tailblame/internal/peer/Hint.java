@@ -126,7 +126,7 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
       pooled.recorder.count(Counter.TAKEN_FROM_PEERS);
       return switch (purpose) {
         case HANDOVER -> pooled.freshness.takeOver(key, arrival);
-        case SPARE -> pooled.freshness.admit(key, arrival, Lease.FOREVER, Tier.HOME);
+        case SPARE -> pooled.freshness.admitSoon(key, arrival, Tier.HOME);
         case RESERVE -> {
           pooled.freshness.disk().offer(key, arrival, Reason.RESERVE);
           yield arrival;

@@ -198,7 +198,7 @@ final class PeerClient {
     }
   }
 
-  /** Stores a peer's value, and returns whether it is of use to the search. */
+  /** Has a peer's value stored, and returns whether it is of use to the search. */
   private boolean takeValue(
       Ask ask,
       Search search,
@@ -217,20 +217,34 @@ final class PeerClient {
     boolean fetched = backendNanos > 0;
 
     boolean onFeedsWord = outcome.mayRestOnFeed();
-    Evidenced answer = keep(ask, search, arrival, fetched, onFeedsWord);
-    if (answer == null || !search.takes(answer)) {
+    Evidenced trusted = trusted(ask, search, arrival, fetched, onFeedsWord);
+    if (trusted == null) {
       return false;
     }
-    if (search.cameBy() != Leg.START && !onFeedsWord) {
-      answer = answer.fetchedAt(arrival.evidenceNanos());
+    Evidenced checked = trusted.checkedAgainst(search.pooled.freshness.appliedDrops());
+    boolean fromOtherCell =
+        trusted.equals(arrival)
+            && !ask.peer.inCell
+            && ask.kind == MessageKind.ASK
+            && search.leftBy != Leg.WITNESS;
+    // Nearly every value will do as it is, and is stored outside the lock.
+    Evidenced kept = search.isServedBy(checked) ? null : search.keep(checked);
+    if (kept != null && !search.takes(kept)) {
+      return false;
     }
     search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
-    dispatch.answer(search, answer, backendNanos);
+    dispatch.later(
+        () -> {
+          Evidenced answer = kept != null ? kept : keep(search, checked, fromOtherCell);
+          boolean passesFetchOn = search.cameBy() != Leg.START && !onFeedsWord;
+          search.answer(
+              passesFetchOn ? answer.fetchedAt(arrival.evidenceNanos()) : answer, backendNanos);
+        });
     return true;
   }
 
   /** Returns a peer's value with the evidence that counts here, or null if none does. */
-  private static @Nullable Evidenced keep(
+  private static @Nullable Evidenced trusted(
       Ask ask, Search search, Evidenced arrival, boolean fetched, boolean onFeedsWord) {
     if (onFeedsWord) {
       if (search.pooled.freshness.feed().trust() != Trust.BELIEVED) {
@@ -242,25 +256,25 @@ final class PeerClient {
     long trustedNanos =
         search.pooled.trustedUntilNanos(search.key, ask.heardThrough, ask.sentNanos);
     if (trustedNanos == DropDates.NONE) {
-      boolean passedOver =
-          !ask.peer.inCell
-              && ask.kind == MessageKind.ASK
-              && search.leftBy != Leg.WITNESS
-              && search.takes(arrival)
-              && search.pooled.tierOf(search.key) == Tier.HOME
-              && search.pooled.passesOverCellCopy(search.key);
-      if (passedOver) {
-        search.pooled.freshness.disk().offer(search.key, arrival, Reason.SPARE);
-        return arrival;
-      }
-      return search.keep(arrival);
+      return arrival;
     }
     if (trustedNanos == Lease.NO_EVIDENCE) {
       return null;
     }
     // A lookup just after a drop may have no time for a second fetch.
     boolean justDropped = ask.sentNanos - trustedNanos < Lease.NANOS / 2;
-    return search.keep(arrival.upTo(fetched && justDropped ? Long.MAX_VALUE : trustedNanos));
+    return arrival.upTo(fetched && justDropped ? Long.MAX_VALUE : trustedNanos);
+  }
+
+  /** Stores a value that serves its search. It needs no lock. */
+  private static Evidenced keep(Search search, Evidenced arrival, boolean fromOtherCell) {
+    if (fromOtherCell
+        && search.pooled.tierOf(search.key) == Tier.HOME
+        && search.pooled.passesOverCellCopy(search.key)) {
+      search.pooled.freshness.disk().offer(search.key, arrival, Reason.SPARE);
+      return arrival;
+    }
+    return search.keep(arrival);
   }
 
   private void leave(Ask ask, Search search, Setback setback, long nowNanos, Dispatch dispatch) {

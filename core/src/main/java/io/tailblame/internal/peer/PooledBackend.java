@@ -68,7 +68,7 @@ public final class PooledBackend implements KeyHomes {
   /** When the drops in the pool's log were made. Guarded likewise. */
   DropDates dropDates = new DropDates();
 
-  /** Guarded likewise. */
+  /** Races on it are harmless. */
   private int cellCopyUses;
 
   private final Fetcher fetcher;

@@ -13,6 +13,7 @@ import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
+import io.tailblame.internal.store.Tier;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -213,8 +214,19 @@ public abstract class Search extends Waiter {
     pooled.fetcher().join(this, dispatch);
   }
 
-  /** Stores a peer's value, and returns it with the best evidence there now is. */
+  /**
+   * Stores a value from a peer or the disk. It returns the value with evidence that it {@link
+   * #takes}, if there is any. The pool's lock need not be held.
+   */
   protected Evidenced keep(Evidenced arrival) {
-    return pooled.freshness.admit(key, arrival, Lease.FOREVER, pooled.tierOf(key));
+    Tier tier = pooled.tierOf(key);
+    return arrival.isFromPeer() && !isBackground() && isServedBy(arrival)
+        ? pooled.freshness.admitSoon(key, arrival, tier)
+        : pooled.freshness.admit(key, arrival, Lease.FOREVER, tier);
+  }
+
+  /** Returns whether a peer's value will do, whatever storing it shows. */
+  final boolean isServedBy(Evidenced arrival) {
+    return !skipsCaches() && takes(arrival);
   }
 }

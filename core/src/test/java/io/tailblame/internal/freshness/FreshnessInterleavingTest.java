@@ -8,6 +8,7 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.pack.Repacker;
@@ -87,6 +88,20 @@ class FreshnessInterleavingTest {
         });
   }
 
+  /** The drop is so old that its times alone would bar no value from a peer. */
+  @Test
+  void aPeersValueThatWasCheckedBeforeADropIsNotServedAfterIt() {
+    check(
+        cache -> {
+          Evidenced checked =
+              new Evidenced(Value.wrap(new byte[] {0}), SECONDS.toNanos(7), BEFORE)
+                  .checkedAgainst(cache.freshness.appliedDrops());
+          race(
+              () -> cache.freshness.admit(KEY, checked, Lease.FOREVER, Tier.COPY),
+              () -> cache.freshness.droppedByPeer(KEY, WRITTEN_NANOS - 1, WRITTEN_NANOS - 1));
+        });
+  }
+
   private static void check(Consumer<Cache> scenario) {
     Lincheck.runConcurrentTest(
         SCHEDULES,
@@ -97,9 +112,9 @@ class FreshnessInterleavingTest {
         });
   }
 
+  private static final Chores CHORES = new Chores(() -> false);
   private static final Packer PACKER =
-      new Packer(
-          new Repacker(ZstdCompressor.INSTANCE, null, () -> false), new OneEntry(), RECORDER);
+      new Packer(new Repacker(ZstdCompressor.INSTANCE, null, CHORES), new OneEntry(), RECORDER);
 
   private static final class Cache {
     private long nowNanos;
@@ -110,6 +125,7 @@ class FreshnessInterleavingTest {
             new OneEntry(),
             /* onDisk= */ null,
             PACKER,
+            CHORES,
             keys -> {},
             RECORDER,
             new EntryListener() {},

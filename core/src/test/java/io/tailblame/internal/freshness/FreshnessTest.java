@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.pack.Repacker;
@@ -32,13 +33,15 @@ class FreshnessTest {
 
   private final Partition partition = new ArenaStore(1 << 20).open("stock");
   private final BackendRecorder recorder = new Recorder(1).open("stock");
+  private final Chores chores = new Chores(() -> false);
   private final Freshness freshness =
       new Freshness(
           batch -> {},
           /* hasFeed= */ true,
           interruptedAtTheLastChange(),
           /* onDisk= */ null,
-          new Packer(new Repacker(ZstdCompressor.INSTANCE, null, () -> false), partition, recorder),
+          new Packer(new Repacker(ZstdCompressor.INSTANCE, null, chores), partition, recorder),
+          chores,
           keys -> {},
           recorder,
           new EntryListener() {},

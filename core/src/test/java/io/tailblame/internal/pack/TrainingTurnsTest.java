@@ -41,9 +41,13 @@ class TrainingTurnsTest {
   }
 
   private static List<Long> startsOfTwoTrainings(long busyUntilMillis) {
+    return startsOfTwoTrainings(busyUntilMillis, 0);
+  }
+
+  private static List<Long> startsOfTwoTrainings(long busyUntilMillis, long shortUntilMillis) {
     BusyServer server = new BusyServer();
     server.busyUntilMillis = busyUntilMillis;
-    TrainingTurns turns = new TrainingTurns(server);
+    TrainingTurns turns = new TrainingTurns(server, () -> server.millis() < shortUntilMillis);
     List<Long> starts = new ArrayList<>();
     turns.add(() -> starts.add(server.millis()));
     turns.add(() -> starts.add(server.millis()));
@@ -63,6 +67,13 @@ class TrainingTurnsTest {
     assertThat(startsOfTwoTrainings(5000))
         .hasSize(2)
         .allSatisfy(millis -> assertThat(millis).isBetween(5400L, 6200L));
+  }
+
+  @Test
+  void aServerThatIsShortOfCoresTrainsOnlyAfterwards() {
+    assertThat(startsOfTwoTrainings(0, 60_000))
+        .hasSize(2)
+        .allSatisfy(millis -> assertThat(millis).isBetween(60_000L, 62_000L));
   }
 
   @Test
