@@ -27,7 +27,8 @@ module tailblame.core {
       tailblame.server;
   exports io.tailblame.internal.peer to
       tailblame.allocator,
-      tailblame.cluster;
+      tailblame.cluster,
+      tailblame.server;
   exports io.tailblame.internal.source to
       tailblame.server,
       tailblame.source.http;

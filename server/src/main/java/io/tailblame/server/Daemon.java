@@ -128,7 +128,7 @@ abstract class Daemon implements Callable<Integer> {
    */
   private static void stop(CompletableFuture<Running> started, QueuedLog log) {
     Logger logger = LoggerFactory.getLogger(Daemon.class);
-    Rehearsal.cutShort();
+    WarmUp.cutShort();
     try (log) {
       Running running = started.join();
       logger.info("Stopping");

@@ -47,13 +47,22 @@ public final class EmbeddedServer implements AutoCloseable {
     Network network = resources.own(new Network(watcher.first().security(), EVENT_LOOPS));
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     AtomicReference<Tailblame> opened = new AtomicReference<>();
+    WarmUp warmUp = resources.own(new WarmUp(scheduler));
     server =
         new FleetServer(
             new Node(id, watcher.first(), network, scheduler, resources),
             options,
+            warmUp,
             (store, noDisk) -> {
-              Rehearsal.runOnce(
-                  watcher.first(), store, /* hasDisk= */ false, scheduler, RehearsedApp::new);
+              warmUp.rehearseInApp(
+                  store.inheritance().crashed(),
+                  pace ->
+                      Rehearsal.play(
+                          watcher.first(),
+                          /* hasDisk= */ false,
+                          scheduler,
+                          RehearsedApp::new,
+                          pace));
               var unused = noDisk.await(store);
               Tailblame built =
                   Tailblame.builder()
@@ -187,7 +196,8 @@ public final class EmbeddedServer implements AutoCloseable {
      * Opens the server. The first in a JVM rehearses made-up pages for up to 45 s, so that real
      * ones meet compiled code. {@code TAILBLAME_WARM_UP=0s} in the environment cuts that to a few
      * seconds. It waits up to 5 s for feeds to catch up with a cache that it has reattached. In a
-     * cell it also waits up to 5 s for a peer, and up to 60 s to take over its keys.
+     * cell it also waits up to 5 s for a peer, up to 60 s to take over its keys, and up to 5 s more
+     * while its peers' asks come to it gradually.
      *
      * @throws ConfigException if the file or an option is wrong, with the place and the fix
      */

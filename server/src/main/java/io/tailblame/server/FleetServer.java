@@ -36,6 +36,7 @@ final class FleetServer {
   private final Engine engine;
   private final OpenBackends backends;
   private final FleetMember member;
+  private final CompletionStage<Void> ready;
 
   /**
    * Opens it, leaving everything to the node to close.
@@ -44,7 +45,10 @@ final class FleetServer {
    *     waits for the disk
    */
   FleetServer(
-      Node node, ServerOptions options, BiFunction<ArenaStore, DiskOpener, Engine> newEngine) {
+      Node node,
+      ServerOptions options,
+      WarmUp warmUp,
+      BiFunction<ArenaStore, DiskOpener, Engine> newEngine) {
     this.node = node;
     this.options = options;
     Fleet fleet = node.fleet();
@@ -71,8 +75,10 @@ final class FleetServer {
     node.own(new FailureLog(engine, node.scheduler()));
     node.own(new DiskWatch(node.id(), engine, node.scheduler()));
     member = node.own(FleetMember.join(engine, node.network(), membership, memory.policyFile()));
+    Cell cell = member.cell();
+    ready = warmUp.follow(cell == null ? null : cell.warming(), member.ready());
     if (relays != null) {
-      relays.join(member.cell());
+      relays.join(cell);
     }
     waitWhile(engine::mayHaveMissedDrops);
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
@@ -125,8 +131,8 @@ final class FleetServer {
     member.handOver();
   }
 
-  /** See {@link FleetMember#ready}. */
+  /** Completes when it is {@linkplain FleetMember#ready in its place}, and warm enough. */
   CompletionStage<Void> ready() {
-    return member.ready();
+    return ready;
   }
 }

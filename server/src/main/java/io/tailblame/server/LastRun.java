@@ -54,6 +54,11 @@ record LastRun(long mark, boolean hadDisk) {
     RunMark.pass(store, disk, last.mark, mark);
   }
 
+  /** Returns whether this server has recorded a run. */
+  static boolean exists(Path state, String id) {
+    return read(state.resolve(FILE), owner(id)).mark != RunMark.NONE;
+  }
+
   /** Returns whether the last run is known to have had a disk, even one that had failed. */
   static boolean hadDisk(Path state, String id) {
     return read(state.resolve(FILE), owner(id)).hadDisk;

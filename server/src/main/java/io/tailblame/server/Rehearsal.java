@@ -3,9 +3,9 @@ package io.tailblame.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.BackendOpener;
+import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.link.Address;
@@ -18,9 +18,7 @@ import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.store.ArenaStore;
-import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
-import io.tailblame.server.config.Units;
 import io.tailblame.server.sources.RedisStandIn;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
@@ -32,14 +30,13 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves some made-up pages on a throwaway pair of engines, before a server takes real ones.
+ * Serves some made-up pages on a throwaway fleet of three engines in two zones, before a server
+ * takes real ones.
  *
  * <p>A fresh JVM interprets its code, at a small fraction of its later speed. Handed a full share
  * of traffic in that state, a server falls seconds behind and misses deadlines. So the paths of a
@@ -47,9 +44,7 @@ import org.slf4j.LoggerFactory;
  * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
  * Nothing here touches a real backend, peer, cache or disk, and its ports are on loopback.
  *
- * <p>The pages wait for the compiler, so few are needed. If the JVM has cores for several
- * optimisers, only the last pages wait. {@link #VARIABLE} limits that waiting. See
- * journal/warm-up.md.
+ * <p>{@link WarmUp} decides when it is played, and for how long.
  */
 final class Rehearsal {
   static final String BACKEND = "rehearsal";
@@ -58,44 +53,18 @@ final class Rehearsal {
   static final int SMALL_BYTES = 256 << 10;
   static final int PAGES_A_TURN = 2;
   static final int LARGE_PAGE = 50;
-  static final String VARIABLE = "TAILBLAME_WARM_UP";
 
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-  private static final AtomicBoolean DONE = new AtomicBoolean();
-
-  /** A method is optimised after 1,000 calls, and many are not called in every turn. */
-  private static final int TURNS = 2800;
-
-  /**
-   * With several optimisers, so many turns go on without them, and the rest wait for what is left.
-   */
-  private static final int UNWAITED_TURNS = 2000;
-
-  /** So many load the code, and are played even past the limit. */
-  private static final int FEWEST_TURNS = 800;
 
   /** A method is first compiled after 256 calls. */
   private static final int OTHER_PAGES_ONE_IN = 10;
 
-  /** On a starved machine it is cut short, since a start must end. */
-  private static final long USUAL_LIMIT_NANOS = SECONDS.toNanos(45);
-
-  /** Nobody planned for this server's absence, and perhaps no other is serving. */
-  private static final long CRASH_LIMIT_NANOS = SECONDS.toNanos(2);
-
-  private static final long OVERTIME_NANOS = SECONDS.toNanos(10);
-
   private static final int KEYS = 4000;
   private static final int UNANSWERED_ONE_IN = 2000;
-
-  private static volatile boolean stopping;
 
   /** An engine, and the interface through which real pages will reach one. */
   interface Front extends AutoCloseable {
     Engine engine();
-
-    /** Returns whether the JVM runs nothing but the server. */
-    boolean ownsJvm();
 
     /** Sends {@link #PAGES_A_TURN} pages in the commonest ways, and waits for them. */
     void sendUsualPages() throws IOException;
@@ -133,77 +102,49 @@ final class Rehearsal {
     }
   }
 
-  /** Does nothing if this JVM has rehearsed. A failure of its sockets costs only speed. */
-  static void runOnce(
+  /** Plays it. A failure of its sockets costs only speed. */
+  static void play(
       Fleet fleet,
-      ArenaStore store,
       boolean hasDisk,
       Scheduler scheduler,
-      Function<Rehearsal, Front> front) {
-    if (DONE.getAndSet(true)) {
-      return;
-    }
-    long usualNanos = store.inheritance().crashed() ? CRASH_LIMIT_NANOS : USUAL_LIMIT_NANOS;
-    long endNanos = scheduler.nanos() + limitNanos(System.getenv(VARIABLE), usualNanos);
+      Function<Rehearsal, Front> front,
+      Pace pace) {
     try (Resources resources = new Resources()) {
-      new Rehearsal(fleet, hasDisk, scheduler, resources).run(front, endNanos);
+      new Rehearsal(fleet, hasDisk, scheduler, resources).run(front, pace);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Could not warm up, so the first pages will be slow: {}", e.toString());
     }
   }
 
-  /** Ends it early, since the process has been told to stop. */
-  static void cutShort() {
-    stopping = true;
-  }
-
-  private static long limitNanos(@Nullable String given, long usualNanos) {
-    try {
-      return given == null || given.isBlank() ? usualNanos : Units.durationNanos(given.strip());
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException(VARIABLE + ": " + e.getMessage());
-    }
-  }
-
-  private void run(Function<Rehearsal, Front> opening, long endNanos) throws IOException {
+  private void run(Function<Rehearsal, Front> opening, Pace pace) throws IOException {
     try (FeedServer relay = new FeedServer(links, ANY_PORT);
         FeedClient relayed = new FeedClient(links, List.of(relay.address()));
         Engine home = newEngine(scheduler);
+        Engine far = new Engine(new ArenaStore(SMALL_BYTES), scheduler, random.nextLong());
         Front front = opening.apply(this)) {
       relay.offer(BACKEND, changes);
       addBackends(home, relayed.feed(BACKEND));
-      Cell cell = join(front.engine(), "asker");
-      cell.discover("home", join(home, "home").advertised());
-      play(front, cell.serving().toCompletableFuture(), endNanos);
+      addBackends(far, changes);
+      Cell cell = join(front.engine(), "asker", "near");
+      cell.discover("home", join(home, "home", "near").advertised());
+      cell.discover(
+          new ServerId("far", 0, inZone("far").name(), join(far, "far", "far").advertised()));
+      playTurns(front, cell.serving().toCompletableFuture(), pace);
     }
   }
 
-  private void play(Front front, CompletableFuture<Void> formed, long endNanos) throws IOException {
-    long overNanos = Math.max(endNanos, scheduler.nanos());
-    int unwaitedTurns = EagerCompiling.optimisesInParallel() ? UNWAITED_TURNS : 0;
-    RehearsedStore store = new RehearsedStore();
-    try (store;
-        EagerCompiling eager = new EagerCompiling()) {
-      for (int turn = 0, counted = 0; goesOn(counted, scheduler.nanos() - overNanos); turn++) {
-        if (turn == unwaitedTurns) {
-          waitForCompiler(eager, front, endNanos);
-        }
-        // Misses go to the peer only once the cell has formed.
-        counted += formed.isDone() ? 1 : 0;
-        playTurn(turn, front);
-        if (scheduler.nanos() < endNanos) {
+  private void playTurns(Front front, CompletableFuture<Void> formed, Pace pace)
+      throws IOException {
+    try (pace;
+        RehearsedStore store = new RehearsedStore()) {
+      for (int turns = 0, pooledTurns = 0; pace.goesOn(turns, pooledTurns); turns++) {
+        pooledTurns += formed.isDone() ? 1 : 0;
+        playTurn(turns, front);
+        if (pace.hasTime()) {
           store.takeTurn();
         }
       }
       front.engine().measure().toBytes();
-    }
-  }
-
-  private void waitForCompiler(EagerCompiling eager, Front front, long endNanos) {
-    long leftNanos = endNanos - scheduler.nanos();
-    if (leftNanos > 0) {
-      eager.begin(front.ownsJvm() ? EagerCompiling.WHOLE_JVM : EagerCompiling.OWN_CODE);
-      scheduler.schedule(leftNanos, eager::close);
     }
   }
 
@@ -215,14 +156,12 @@ final class Rehearsal {
     }
   }
 
-  private static boolean goesOn(int turns, long overNanos) {
-    return !stopping
-        && overNanos < OVERTIME_NANOS
-        && turns < (overNanos < 0 ? TURNS : FEWEST_TURNS);
+  private Cell join(Engine engine, String name, String zone) {
+    return Cell.join(engine, links, name, inZone(zone));
   }
 
-  private Cell join(Engine engine, String name) {
-    return Cell.join(engine, links, name, CellSettings.of(BACKEND, ANY_PORT));
+  private static CellSettings inZone(String zone) {
+    return CellSettings.of(BACKEND, ANY_PORT).inZone(zone);
   }
 
   Scheduler scheduler() {

@@ -30,11 +30,6 @@ final class RehearsedApp implements Rehearsal.Front {
   }
 
   @Override
-  public boolean ownsJvm() {
-    return false;
-  }
-
-  @Override
   public void sendUsualPages() {
     CompletableFuture<?>[] pages = new CompletableFuture<?>[Rehearsal.PAGES_A_TURN];
     for (int i = 0; i < pages.length; i++) {

@@ -107,11 +107,6 @@ final class RehearsedSidecar implements Rehearsal.Front {
   }
 
   @Override
-  public boolean ownsJvm() {
-    return true;
-  }
-
-  @Override
   public void sendUsualPages() throws IOException {
     if (clients.size() == PAGES_A_TURN) {
       clients.remove().socket().close();

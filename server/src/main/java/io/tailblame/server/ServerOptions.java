@@ -72,6 +72,11 @@ record ServerOptions(
     }
   }
 
+  /** Returns whether it will look for peers to pool with. */
+  boolean pools(Fleet fleet) {
+    return pooling(fleet) != null;
+  }
+
   FleetSettings membership(Node node) {
     Fleet fleet = node.fleet();
     CellSettings pooling = pooling(fleet);

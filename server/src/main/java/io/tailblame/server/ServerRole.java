@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Inheritance;
 import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.metrics.CacheTracing;
 import io.tailblame.server.config.Fleet;
@@ -16,13 +17,16 @@ import io.tailblame.server.sidecar.Sidecar;
 import io.tailblame.server.sidecar.SidecarPort;
 import io.tailblame.server.status.ServerStatus;
 import io.tailblame.time.Scheduler;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A sidecar: a {@link FleetServer}, and the port at which apps read it. */
 final class ServerRole implements Role {
   private final Node node;
+  private final WarmUp warmUp;
   private final FleetServer server;
   private final Sidecar sidecar;
   private final SidecarPort port;
@@ -35,7 +39,10 @@ final class ServerRole implements Role {
       MgetErrors mgetErrors,
       boolean trace) {
     this.node = node;
-    server = new FleetServer(node, options, (store, disk) -> newEngine(store, disk, listen));
+    warmUp = node.own(new WarmUp(node.scheduler()));
+    server =
+        new FleetServer(
+            node, options, warmUp, (store, disk) -> newEngine(store, disk, options, listen));
     if (trace) {
       CacheTracing.install(server.engine());
     }
@@ -47,6 +54,7 @@ final class ServerRole implements Role {
             Balancing.behind(balancer));
     sidecar.setGoalNanos(node.fleet().goalNanos());
     var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
+    warmUp.awaitRehearsal();
     port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
     CoreHold.start(
         node.network().firstLoop(), node.scheduler(), server.engine().chores(), node.resources());
@@ -55,15 +63,27 @@ final class ServerRole implements Role {
     node.own(port::drain);
   }
 
-  private Engine newEngine(ArenaStore store, DiskOpener disk, Address listen) {
+  private Engine newEngine(
+      ArenaStore store, DiskOpener disk, ServerOptions options, Address listen) {
     boolean hasDisk = disk.indexBytes() > 0;
-    Rehearsal.runOnce(node.fleet(), store, hasDisk, node.scheduler(), RehearsedSidecar::new);
+    Consumer<Pace> rehearsal =
+        pace ->
+            Rehearsal.play(node.fleet(), hasDisk, node.scheduler(), RehearsedSidecar::new, pace);
+    if (options.pools(node.fleet()) && hasRunBefore(store.inheritance(), options.state())) {
+      warmUp.rehearseInFleet(rehearsal);
+    } else {
+      warmUp.rehearseAlone(store.inheritance().crashed(), rehearsal);
+    }
     // A second start by mistake must not join the fleet under the running server's name.
     node.network().checkFree(listen);
-    // The first three collections under load would each copy all that the start has left alive.
-    System.gc();
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
     return node.own(new Engine(store, disk.await(store), timers, new SecureRandom().nextLong()));
+  }
+
+  private boolean hasRunBefore(Inheritance found, @Nullable Path state) {
+    return found.crashed()
+        || found.entries() > 0
+        || (state != null && LastRun.exists(state, node.id()));
   }
 
   @Override

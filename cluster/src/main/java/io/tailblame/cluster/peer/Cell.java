@@ -21,6 +21,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.peer.Pool;
+import io.tailblame.internal.peer.Warming;
 import io.tailblame.policy.Policy;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Scheduler;
@@ -271,6 +272,11 @@ public final class Cell implements AutoCloseable {
   /** Returns the server through which its requests go, or null if they go direct. */
   public @Nullable String hub() {
     return router.hubName();
+  }
+
+  /** Returns what a process whose code is not yet compiled has to settle with its peers. */
+  public Warming warming() {
+    return pool.warming();
   }
 
   /** See {@link Pool#serving}. */

@@ -32,6 +32,7 @@ final class Lifecycle {
 
   private final Members members;
   private final Rebalancer rebalancer;
+  private final Warming warming;
 
   /** Whether it came back with its entries, and so has no need to wait for them. */
   private boolean warm;
@@ -43,9 +44,10 @@ final class Lifecycle {
   private long enteredNanos;
   private long gatheringNanos = NOT_YET;
 
-  Lifecycle(Members members, Rebalancer rebalancer, long nowNanos) {
+  Lifecycle(Members members, Rebalancer rebalancer, Warming warming, long nowNanos) {
     this.members = members;
     this.rebalancer = rebalancer;
+    this.warming = warming;
     this.enteredNanos = nowNanos;
   }
 
@@ -144,6 +146,7 @@ final class Lifecycle {
       }
     }
     if (next == Phase.SERVING) {
+      warming.beginServing();
       rebalancer.settle(warm, nowNanos);
       dispatch.later(() -> serving.complete(null));
     }

@@ -22,6 +22,7 @@ final class Peer {
   Phase phase = Phase.STARTING;
   long capacityBytes;
   int format;
+  boolean cold;
 
   /** The ids of the backends that it pools, in order. */
   @SuppressWarnings("VolatileArrayField") // The array is replaced whole.

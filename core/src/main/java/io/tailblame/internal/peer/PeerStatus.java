@@ -13,6 +13,7 @@ import java.util.Arrays;
  * @param backendIds the backends that it pools, in order. They take up the rest of the frame, but
  *     for its last byte.
  * @param cut see {@link Intake}. Release 0.9.0 neither writes nor reads that byte.
+ * @param cold see {@link Warming}. It is the top bit of the same byte.
  */
 // A change of order is a new peer format, and a status is never compared.
 @SuppressWarnings({"EnumOrdinal", "ArrayRecordComponent"})
@@ -24,12 +25,15 @@ record PeerStatus(
     int format,
     boolean steady,
     long[] backendIds,
-    int cut) {
+    int cut,
+    boolean cold) {
   /** That of this release, whose links are of format 5. */
   static final int FORMAT = 6;
 
   /** That of release 0.9.0, whose links are of format 4. */
   static final int OLDEST_FORMAT = 5;
+
+  private static final int COLD = 0x80;
 
   static PeerStatus of(Peer self, long filled, boolean steady) {
     return new PeerStatus(
@@ -40,7 +44,8 @@ record PeerStatus(
         FORMAT,
         steady,
         self.backendIds,
-        self.cut);
+        self.cut,
+        self.cold);
   }
 
   static PeerStatus read(ByteBuffer in) {
@@ -56,21 +61,16 @@ record PeerStatus(
       throw new IllegalArgumentException("the peer is too old: upgrade it to release 0.9.0 first");
     }
     boolean steady = in.get() != 0;
-    int cut = cutIn(in);
+    int last = in.remaining() % Long.BYTES == 0 ? Intake.WHOLE : in.get(in.limit() - 1) & 0xFF;
+    int cut = last & ~COLD;
+    if (cut > Intake.DEEPEST) {
+      throw new IllegalArgumentException("a peer's status is damaged");
+    }
     long[] ids = new long[in.remaining() / Long.BYTES];
     in.asLongBuffer().get(ids);
     Arrays.sort(ids);
     return new PeerStatus(
-        run, Phase.values()[phase], capacityBytes, filled, format, steady, ids, cut);
-  }
-
-  /** Takes a frame whose backends are next. */
-  private static int cutIn(ByteBuffer in) {
-    int cut = in.remaining() % Long.BYTES == 0 ? Intake.WHOLE : in.get(in.limit() - 1);
-    if (cut < Intake.WHOLE || cut > Intake.DEEPEST) {
-      throw new IllegalArgumentException("a peer's status is damaged");
-    }
-    return cut;
+        run, Phase.values()[phase], capacityBytes, filled, format, steady, ids, cut, last != cut);
   }
 
   /** Returns the status in a ping or a pong, and leaves the frame unread. */
@@ -85,6 +85,6 @@ record PeerStatus(
     out.putLong(run).put((byte) phase.ordinal()).putLong(capacityBytes).putLong(filled);
     out.put((byte) format).put((byte) (steady ? 1 : 0));
     Arrays.stream(backendIds).forEach(out::putLong);
-    out.put((byte) cut);
+    out.put((byte) (cut | (cold ? COLD : 0)));
   }
 }

@@ -57,6 +57,7 @@ public final class Pool implements Pooling {
   private final PeerNetwork network;
   private final Members members;
   private final Intake intake;
+  private final Warming warming;
   private final Route route;
   private final PeerClient client;
   private final PeerServer server;
@@ -118,7 +119,8 @@ public final class Pool implements Pooling {
             scheduler);
     server = new PeerServer(lock, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);
-    lifecycle = new Lifecycle(members, rebalancer, scheduler.nanos());
+    warming = new Warming(lock, members, intake);
+    lifecycle = new Lifecycle(members, rebalancer, warming, scheduler.nanos());
   }
 
   /** Starts its timers. */
@@ -321,6 +323,7 @@ public final class Pool implements Pooling {
 
   /** A server that is new, or is back, is told at once what it may have missed. */
   private void meet(Peer peer, PeerStatus status, long nowNanos) {
+    peer.cold = status.cold();
     intake.heard(peer, status.cut(), nowNanos);
     if (peer.hearing.meet(status.run(), nowNanos)) {
       drops.offerSoon();
@@ -356,6 +359,10 @@ public final class Pool implements Pooling {
     synchronized (lock) {
       return members.self.phase == Phase.STARTING;
     }
+  }
+
+  public Warming warming() {
+    return warming;
   }
 
   /** Completes when this server has taken over its keys, or has waited for that long enough. */

@@ -1,0 +1,53 @@
+package io.tailblame.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.time.Clock;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.function.LongSupplier;
+
+/** Tells when the JVM's compilers have little left to do. For one thread at a time. */
+final class CompilerWatch {
+  /** Longer than any one method takes, since its time shows only once it has been compiled. */
+  static final long SPAN_NANOS = MILLISECONDS.toNanos(700);
+
+  /** The part of one core that quiet compilers may use. Rare paths keep them going for minutes. */
+  private static final double QUIET = 0.2;
+
+  private final Clock clock;
+  private final LongSupplier compiledMillis;
+  private long sinceNanos;
+  private long sinceMillis;
+
+  CompilerWatch(Clock clock) {
+    this(clock, CompilerWatch::totalMillis);
+  }
+
+  CompilerWatch(Clock clock, LongSupplier compiledMillis) {
+    this.clock = clock;
+    this.compiledMillis = compiledMillis;
+    sinceNanos = clock.nanos();
+    sinceMillis = compiledMillis.getAsLong();
+  }
+
+  private static long totalMillis() {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    return compilers != null && compilers.isCompilationTimeMonitoringSupported()
+        ? compilers.getTotalCompilationTime()
+        : 0;
+  }
+
+  /** Returns whether they have been quiet for a span. It must be called several times in each. */
+  boolean isQuiet() {
+    long nowNanos = clock.nanos();
+    long millis = compiledMillis.getAsLong();
+    long watchedNanos = nowNanos - sinceNanos;
+    if (MILLISECONDS.toNanos(millis - sinceMillis) <= QUIET * Math.max(SPAN_NANOS, watchedNanos)) {
+      return watchedNanos >= SPAN_NANOS;
+    }
+    sinceNanos = nowNanos;
+    sinceMillis = millis;
+    return false;
+  }
+}

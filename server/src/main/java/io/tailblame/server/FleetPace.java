@@ -1,0 +1,69 @@
+package io.tailblame.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.internal.peer.Warming.Need;
+import io.tailblame.time.Clock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Paces a rehearsal that is played while the server answers its peers. Nothing may wait for the
+ * compiler then. So the last turns are played slowly until the compiler is quiet, unless the fleet
+ * needs the server sooner.
+ */
+final class FleetPace implements Pace {
+  /** So many load the code, which would otherwise hold up the first real pages. */
+  static final int HURRIED_TURNS = 40;
+
+  /** The JVM looks at a method once in 256 calls, so a quiet span must have that many turns. */
+  private static final long REST_NANOS = MILLISECONDS.toNanos(1);
+
+  private final Clock clock;
+  private final long endNanos;
+  private final Supplier<Need> need;
+  private final BooleanSupplier compilerIsQuiet;
+  private final Runnable ended;
+  private Need lastNeed = Need.WHEN_WARM;
+
+  FleetPace(
+      Clock clock,
+      long endNanos,
+      Supplier<Need> need,
+      BooleanSupplier compilerIsQuiet,
+      Runnable ended) {
+    this.clock = clock;
+    this.endNanos = endNanos;
+    this.need = need;
+    this.compilerIsQuiet = compilerIsQuiet;
+    this.ended = ended;
+  }
+
+  @Override
+  public boolean goesOn(int turns, int pooledTurns) {
+    lastNeed = need.get();
+    boolean quiet = compilerIsQuiet.getAsBoolean();
+    if (WarmUp.isCutShort() || clock.nanos() - endNanos > OVERTIME_NANOS) {
+      return false;
+    } else if (lastNeed == Need.NOW) {
+      return turns < HURRIED_TURNS;
+    } else if (!hasTime()) {
+      return pooledTurns < FEWEST_TURNS;
+    } else if (pooledTurns < TURNS) {
+      return true;
+    }
+    LockSupport.parkNanos(REST_NANOS);
+    return !quiet;
+  }
+
+  @Override
+  public boolean hasTime() {
+    return lastNeed == Need.WHEN_WARM && clock.nanos() < endNanos;
+  }
+
+  @Override
+  public void close() {
+    ended.run();
+  }
+}
