@@ -43,6 +43,12 @@ final class Deploys implements AutoCloseable {
    */
   private static final long START_UP_NANOS = SECONDS.toNanos(3);
 
+  /**
+   * By then a server's own machine has killed it. Another machine that asked sooner could hear
+   * "ready" from the old process, and would leave pages to a machine that does not send them.
+   */
+  private static final long KILLED_NANOS = SECONDS.toNanos(1);
+
   private final Layout layout;
   private final ProcessFleet fleet;
   private final Balancer balancer;
@@ -94,7 +100,7 @@ final class Deploys implements AutoCloseable {
         fleet.start(server);
       }
     }
-    schedule.await(spell.endNanos());
+    schedule.await(Math.max(spell.endNanos(), spell.startNanos() + KILLED_NANOS));
     HealthCheck.await(() -> HealthCheck.isReady(layout.admin(server)));
     balancer.restore(server.index());
     return null;
