@@ -136,7 +136,7 @@ public final class Client implements PageReader {
     if (inPlace && dialsAtAsking != dials) {
       dialsAtAsking = dials;
       open.sendCommand(() -> "TB.ERRORS".getBytes(UTF_8), "IN-PLACE");
-      open.getMany(1); // Release 0.8.0 refuses the command, and has errors in place anyway.
+      open.getMany(1);
     }
     return open;
   }

@@ -28,7 +28,7 @@ final class Seal {
   /** A file that has waited for this long is not used, and any server that starts deletes it. */
   static final Duration LONGEST_WAIT = Duration.ofHours(1);
 
-  /** Release 0.8.0 takes a file with any other end than its own for a crash, and starts empty. */
+  /** Ends the file, as "tbl-kept". */
   private static final long MARK = 0x74626c2d6b657074L;
 
   /** Takes its place, as "tbl-disk", if the process has a disk. */
@@ -66,7 +66,7 @@ final class Seal {
         || (length >= BYTES && ByteBuffer.wrap(file.read(length - BYTES, BYTES)).getLong(END) == 0);
   }
 
-  /** Returns whether any process may have had a file with no disk, as release 0.8.0 always has. */
+  /** Returns whether any process may have had a file with no disk. */
   static boolean wasUsedWithoutDisk(SharedFile file) throws IOException {
     ByteBuffer seal = read(file);
     return file.length() > 0 && (seal == null || seal.getLong(END) != DISK_MARK);
