@@ -1,9 +1,5 @@
 package io.tailblame.cluster.link;
 
-import static io.tailblame.cluster.link.Pulse.BEAT_MILLIS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,13 +11,11 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
-import io.tailblame.time.Clock;
-import io.tailblame.time.Tasks;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateEncodingException;
 import java.util.List;
-import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -52,7 +46,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
   private final boolean dialling;
   private final Pulse pulse = new Pulse();
   private volatile @Nullable String failure;
-  private @Nullable Future<?> beats;
+  private Runnable whenOpened = () -> {};
   private boolean opened;
   private boolean broken;
   private int handshakeBeats;
@@ -141,6 +135,11 @@ final class Connection extends ByteToMessageDecoder implements Link {
     fail("closed by this end");
   }
 
+  /** Runs a task if the handshake succeeds. */
+  void whenOpened(Runnable task) {
+    whenOpened = task;
+  }
+
   boolean wasOpened() {
     return opened;
   }
@@ -160,13 +159,11 @@ final class Connection extends ByteToMessageDecoder implements Link {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    // All of a process's links beat together, so that its threads wake once for them.
-    long firstMillis = BEAT_MILLIS - NANOSECONDS.toMillis(Clock.SYSTEM.nanos()) % BEAT_MILLIS;
-    beats = Tasks.repeat(context.executor(), firstMillis, BEAT_MILLIS, MILLISECONDS, this::beat);
+    Beats.ofThisLoop().add(this, context.executor());
     handshake.start(dialling ? channel.remoteAddress() : channel.localAddress());
   }
 
-  private void beat() {
+  void beat() {
     if (!opened) {
       if (++handshakeBeats >= MAX_HANDSHAKE_BEATS) {
         fail("the handshake took too long");
@@ -203,12 +200,20 @@ final class Connection extends ByteToMessageDecoder implements Link {
     if (!opened) {
       opened = handshake.receive(frame, listenerCertificate());
       if (opened) {
-        handler.opened(this);
+        open();
       }
     } else if (length > 0) {
       fleet.verify();
       handler.received(this, frame);
     }
+  }
+
+  private void open() {
+    if (handshake.version() >= protocol.quietVersion()) {
+      pulse.quiet(ThreadLocalRandom.current());
+    }
+    whenOpened.run();
+    handler.opened(this);
   }
 
   private void checkHeader(int length, int version) {
@@ -281,9 +286,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    if (beats != null) {
-      beats.cancel(false);
-    }
+    Beats.ofThisLoop().remove(this);
     try {
       super.channelInactive(context);
     } finally {

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Names are looked up again every two seconds. A machine that a name no longer stands for keeps
  * its link, but is not dialled again. A failure is logged when its reason changes, not on each try.
- * Dialers may share a {@link DialPace} for the tries after the first, and after the first that
- * follows a lost link.
+ * A {@link DialRule} may hold its tries back. A {@link DialPace} spaces those after the first, and
+ * after the first that follows a lost link.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A listener needs no further handling.
 public final class Dialer implements Transport.Endpoint {
@@ -43,10 +43,10 @@ public final class Dialer implements Transport.Endpoint {
   private final Protocol protocol;
   private final String name;
   private final LinkHandler handler;
+  private final DialRule rule;
   private final Map<InetSocketAddress, Target> targets = new HashMap<>();
   private Set<InetSocketAddress> wanted = Set.of();
   private volatile boolean closed;
-  private volatile @Nullable DialPace pace;
 
   Dialer(
       Network network,
@@ -54,17 +54,24 @@ public final class Dialer implements Transport.Endpoint {
       Resolver resolver,
       Protocol protocol,
       String name,
-      LinkHandler handler) {
+      LinkHandler handler,
+      DialRule rule) {
     this.network = network;
     this.loop = loop;
     this.resolver = resolver;
     this.protocol = protocol;
     this.name = name;
     this.handler = handler;
+    this.rule = rule;
   }
 
   void start() {
-    resolver.follow(loop, () -> !closed, this::follow);
+    resolver.follow(loop, () -> !closed, this::needsAddresses, this::follow);
+  }
+
+  private boolean needsAddresses() {
+    return rule.seeksMore()
+        || (rule.needsLink() && targets.values().stream().noneMatch(Target::isOpen));
   }
 
   private void follow(Set<InetSocketAddress> machines) {
@@ -73,18 +80,12 @@ public final class Dialer implements Transport.Endpoint {
       if (!targets.containsKey(machine)) {
         Target target = new Target(machine);
         targets.put(machine, target);
-        target.connect();
+        target.connectSoon();
       }
     }
   }
 
-  /** Makes it wait its turn before it dials a machine again. */
-  public Dialer pacedBy(DialPace shared) {
-    pace = shared;
-    return this;
-  }
-
-  /** Dials at once each machine that it is waiting to dial again. */
+  /** Dials each machine that it is waiting to dial again, or has left alone, as if it were new. */
   public void hurry() {
     if (!loop.isShuttingDown()) {
       loop.execute(() -> List.copyOf(targets.values()).forEach(Target::hurry));
@@ -100,24 +101,53 @@ public final class Dialer implements Transport.Endpoint {
     }
   }
 
-  private final class Target {
+  private final class Target implements DialWindow.Waiter {
     private final InetSocketAddress machine;
     private @Nullable Connection connection;
     private long backoffMillis = FIRST_BACKOFF_MILLIS;
     private long lostNanos = Long.MIN_VALUE;
     private String lastFailure = "";
     private @Nullable Future<?> waiting;
+    private boolean leftAlone;
 
     Target(InetSocketAddress machine) {
       this.machine = machine;
     }
 
-    void connect() {
+    boolean isOpen() {
+      return connection != null && connection.wasOpened();
+    }
+
+    void connectSoon() {
+      DialPace pace = rule.pace();
+      if (pace == null || !rule.isOneOfACrowd()) {
+        connect();
+      } else if (stillWaits()) {
+        pace.window.await(this, loop);
+      }
+    }
+
+    private void connect() {
+      if (stillWaits()) {
+        dial(() -> {});
+      }
+    }
+
+    @Override
+    public boolean stillWaits() {
       waiting = null;
       if (closed || !wanted.contains(machine)) {
         targets.remove(machine);
-      } else if (network.security().allows(machine)) {
-        ChannelFuture connecting = bootstrap().connect(machine);
+        return false;
+      }
+      leftAlone = !rule.needsLink();
+      return !leftAlone;
+    }
+
+    @Override
+    public void dial(Runnable opened) {
+      if (network.security().allows(machine)) {
+        ChannelFuture connecting = bootstrap(opened).connect(machine);
         connecting.addListener(
             done -> {
               if (done.isSuccess()) {
@@ -131,7 +161,7 @@ public final class Dialer implements Transport.Endpoint {
       }
     }
 
-    private Bootstrap bootstrap() {
+    private Bootstrap bootstrap(Runnable opened) {
       return new Bootstrap()
           .group(loop)
           .channel(network.channelType())
@@ -150,6 +180,7 @@ public final class Dialer implements Transport.Endpoint {
                           network.identity(),
                           true,
                           handler);
+                  connection.whenOpened(opened);
                 }
               });
     }
@@ -158,40 +189,37 @@ public final class Dialer implements Transport.Endpoint {
       if (closed || loop.isShuttingDown()) {
         return;
       }
-      boolean wasOpened = connection != null && connection.wasOpened();
+      boolean wasOpened = isOpen();
+      long nowNanos = Clock.SYSTEM.nanos();
       String failure =
           connectFailure == null && connection != null
               ? connection.failure()
               : String.valueOf(connectFailure == null ? null : connectFailure.getMessage());
       if (wasOpened || !failure.equals(lastFailure)) {
-        LOG.warn(
-            "{} {} link to {}: {}",
-            wasOpened ? "Lost the" : "Cannot open a",
-            protocol.name(),
-            Address.of(machine),
-            failure);
+        String what = wasOpened ? "Lost the" : "Cannot open a";
+        network.warnings.warn(what, protocol, Address.of(machine), failure, nowNanos);
       }
       lastFailure = failure;
       connection = null;
       backoffMillis =
           wasOpened ? FIRST_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
       long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
-      long nowNanos = Clock.SYSTEM.nanos();
       // A machine that keeps hanging up waits its turn too.
       boolean atOnce = wasOpened && lostNanos < nowNanos - MILLISECONDS.toNanos(MAX_BACKOFF_MILLIS);
       lostNanos = wasOpened ? nowNanos : lostNanos;
-      waiting = loop.schedule(atOnce ? this::connect : this::awaitTurn, delayMillis, MILLISECONDS);
+      waiting =
+          loop.schedule(atOnce ? this::connectSoon : this::awaitTurn, delayMillis, MILLISECONDS);
     }
 
     private void awaitTurn() {
-      DialPace shared = pace;
+      DialPace shared = rule.pace();
       long nanos = shared == null ? 0 : shared.nanosToTurn(lostNanos, Clock.SYSTEM.nanos());
       waiting = loop.schedule(this::connect, nanos, NANOSECONDS);
     }
 
     void hurry() {
-      if (waiting != null && waiting.cancel(false)) {
-        connect();
+      if (leftAlone || (waiting != null && waiting.cancel(false))) {
+        connectSoon();
       }
     }
 

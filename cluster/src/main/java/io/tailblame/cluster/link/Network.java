@@ -54,6 +54,8 @@ public final class Network implements AutoCloseable {
    */
   private static final int ACCEPTS_A_TURN = 256;
 
+  final LinkWarnings warnings = new LinkWarnings();
+
   private final EventLoopGroup loops;
   private final EventLoopGroup upkeep;
   private final Ticker ticker;
@@ -230,7 +232,8 @@ public final class Network implements AutoCloseable {
         listed.stream().filter(each -> each.onLoopback() || !each.isName()).toList();
     Identity own = Identity.ofServer(controllers, seeds, otherSeeds).afterResolving(plain);
     if (identity.compareAndSet(Identity.UNKNOWN, own) && !plain.equals(listed)) {
-      new Resolver(listed, dns, dnsThreads).follow(upkeepLoop(), () -> true, this::resolvedTo);
+      new Resolver(listed, dns, dnsThreads)
+          .follow(upkeepLoop(), () -> true, () -> true, this::resolvedTo);
     }
   }
 
@@ -282,8 +285,19 @@ public final class Network implements AutoCloseable {
       Protocol protocol,
       String name,
       LinkHandler handler) {
+    return dial(loop, addresses, protocol, name, handler, DialRule.ALWAYS);
+  }
+
+  /** Does the same, when a rule says so. */
+  public Dialer dial(
+      EventLoop loop,
+      List<Address> addresses,
+      Protocol protocol,
+      String name,
+      LinkHandler handler,
+      DialRule rule) {
     Resolver resolver = new Resolver(addresses, dns, dnsThreads);
-    Dialer dialer = new Dialer(this, loop, resolver, protocol, name, handler);
+    Dialer dialer = new Dialer(this, loop, resolver, protocol, name, handler, rule);
     loop.execute(dialer::start);
     return dialer;
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestVersion the oldest format that this end knows
  * @param listeners for a dialler that is unsure of the name, those that it will take from a
  *     listener
+ * @param quietVersion the first format in which an idle link is {@linkplain Pulse#quiet quiet}
  */
 public record Protocol(
     String name,
@@ -20,10 +21,11 @@ public record Protocol(
     int maxFrameBytes,
     boolean carriesValues,
     int oldestVersion,
-    @Nullable Predicate<String> listeners) {
+    @Nullable Predicate<String> listeners,
+    int quietVersion) {
   /** Describes a link in any format up to {@code version}. */
   public Protocol(String name, int version, int maxFrameBytes, boolean carriesValues) {
-    this(name, version, maxFrameBytes, carriesValues, 1, null);
+    this(name, version, maxFrameBytes, carriesValues, 1, null, Integer.MAX_VALUE);
   }
 
   /** Describes a link that carries no values. */
@@ -33,11 +35,19 @@ public record Protocol(
 
   /** Returns the same, but refusing an end that knows only formats before this one. */
   public Protocol since(int oldestVersion) {
-    return new Protocol(name, version, maxFrameBytes, carriesValues, oldestVersion, listeners);
+    return new Protocol(
+        name, version, maxFrameBytes, carriesValues, oldestVersion, listeners, quietVersion);
+  }
+
+  /** Returns the same, with idle links that are quiet from this format on. */
+  public Protocol quietSince(int quietVersion) {
+    return new Protocol(
+        name, version, maxFrameBytes, carriesValues, oldestVersion, listeners, quietVersion);
   }
 
   /** Returns the same, for a dialler that gives the listener's name if that passes this test. */
   public Protocol namedBy(Predicate<String> listeners) {
-    return new Protocol(name, version, maxFrameBytes, carriesValues, oldestVersion, listeners);
+    return new Protocol(
+        name, version, maxFrameBytes, carriesValues, oldestVersion, listeners, quietVersion);
   }
 }

@@ -1,12 +1,15 @@
 package io.tailblame.cluster.link;
 
+import java.util.random.RandomGenerator;
+
 /**
  * Decides when a link needs a heartbeat, and when it is dead. Any thread may call {@link #sent};
  * the rest is for the link's event loop.
  *
  * <p>Speed matters only on a link that is in use. So data is always followed by something coming
  * back within two beats, and a link that waits four for it is dead, while an idle link beats
- * rarely. A fleet has hundreds of links for each server, and most are idle at any moment.
+ * rarely. A server may have thousands of links to its peers, nearly all idle, so those are {@link
+ * #quiet}.
  *
  * <p>Silence is counted in beats that this process lived through, not in time, so waking from a
  * pause does not close links that are sound.
@@ -18,6 +21,11 @@ public final class Pulse {
   private static final int MAX_UNANSWERED_BEATS = 4;
   private static final int IDLE_BEATS = 15;
   private static final int MAX_SILENT_BEATS = IDLE_BEATS + 5;
+
+  // Often enough for the NATs and balancers that forget a connection after four minutes.
+  private static final int FEWEST_QUIET_BEATS = 120;
+  private static final int MOST_QUIET_BEATS = 180;
+  private static final int MAX_SILENT_QUIET_BEATS = MOST_QUIET_BEATS + 30;
 
   /** What a beat asks of its link. */
   public enum Duty {
@@ -33,6 +41,18 @@ public final class Pulse {
   private int owingBeats;
   private int quietBeats;
   private int silentBeats;
+
+  private int idleBeats = IDLE_BEATS;
+  private int maxSilentBeats = MAX_SILENT_BEATS;
+
+  /**
+   * Makes an idle link beat only every two or three minutes, which both ends must agree on. Each
+   * link has its own gap, or those that opened together would beat together.
+   */
+  void quiet(RandomGenerator random) {
+    idleBeats = random.nextInt(FEWEST_QUIET_BEATS, MOST_QUIET_BEATS);
+    maxSilentBeats = MAX_SILENT_QUIET_BEATS;
+  }
 
   /** Data has been sent. */
   public void sent() {
@@ -55,11 +75,11 @@ public final class Pulse {
   public Duty beat() {
     quietBeats = sentSinceBeat ? 0 : quietBeats + 1;
     sentSinceBeat = false;
-    if (++silentBeats >= MAX_SILENT_BEATS
+    if (++silentBeats >= maxSilentBeats
         || (unanswered && ++unansweredBeats >= MAX_UNANSWERED_BEATS)) {
       return Duty.CLOSING;
     }
-    if (quietBeats >= IDLE_BEATS || (owing && ++owingBeats >= ANSWER_BEATS)) {
+    if (quietBeats >= idleBeats || (owing && ++owingBeats >= ANSWER_BEATS)) {
       quietBeats = 0;
       owing = false;
       return Duty.HEARTBEAT;

@@ -40,10 +40,25 @@ final class Resolver {
     this.blocking = blocking;
   }
 
-  /** Gives the answer on {@code loop}, and again every two seconds if any address is a name. */
+  /**
+   * Gives the answer on {@code loop}, and again every two seconds if any address is a name.
+   *
+   * @param wanted is false once no more answers will be wanted
+   * @param due is false while the next would be of no use
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The timer asks if it is wanted.
-  void follow(EventLoop loop, BooleanSupplier wanted, Consumer<Set<InetSocketAddress>> onAnswer) {
+  void follow(
+      EventLoop loop,
+      BooleanSupplier wanted,
+      BooleanSupplier due,
+      Consumer<Set<InetSocketAddress>> onAnswer) {
     if (!wanted.getAsBoolean()) {
+      return;
+    }
+    Runnable again =
+        () -> loop.schedule(() -> follow(loop, wanted, due, onAnswer), EVERY_SECONDS, SECONDS);
+    if (!known.isEmpty() && !due.getAsBoolean()) {
+      again.run();
       return;
     }
     boolean hasNames = addresses.stream().anyMatch(Address::isName);
@@ -52,7 +67,7 @@ final class Resolver {
             machines -> {
               Tasks.runLogged(() -> onAnswer.accept(machines));
               if (hasNames) {
-                loop.schedule(() -> follow(loop, wanted, onAnswer), EVERY_SECONDS, SECONDS);
+                again.run();
               }
             },
             loop);

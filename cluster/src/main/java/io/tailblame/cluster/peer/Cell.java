@@ -27,7 +27,6 @@ import io.tailblame.time.Clock;
 import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,13 +50,23 @@ import org.slf4j.LoggerFactory;
  * peer that dies or falls silent drops out when its links do. All the links share one event loop,
  * on which the {@link Router} writes messages and the pool handles them, with no queue between.
  *
- * <p>A controller names the whole cell, but only a few contacts in each other cell. Those name the
- * rest of their own cells.
+ * <p>A controller names the whole cell, but only a few contacts in each other cell. The rest come
+ * by {@link Introductions}.
  */
 public final class Cell implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Cell.class);
   private static final long MAX_HANDOVER_SECONDS = 20;
+
+  /** Naming the members to the pool takes the longer the more there are, and so waits longer. */
   private static final long GATHER_MILLIS = 10;
+
+  private static final int PEERS_A_GATHERED_MILLI = 4;
+
+  /** With no more peers than this, a change in its own cell is not gathered. */
+  private static final int FEW_PEERS = 128;
+
+  /** A server of another cell is dialled back once its link has carried this much. */
+  private static final int BUSY_BYTES = 64 << 10;
 
   private final String self;
   private final Engine engine;
@@ -66,16 +75,19 @@ public final class Cell implements AutoCloseable {
   private final Pool pool;
   private final LaneLinks lanes;
   private final Membership membership;
+  private final Introductions introductions;
   private final FeedLinks feedLinks = new FeedLinks();
 
   private final Listener listener;
   private final Address advertised;
   private final Future<?> sweeps;
+  private final Future<?> censuses;
   private final EventLoop loop;
   private volatile Seat seat;
   private volatile List<String> members;
   private volatile @Nullable FleetMap map;
   private Map<String, String> otherCells = Map.of();
+  private List<ServerId> unreachedContacts = List.of();
   private boolean updateDue;
 
   private Cell(
@@ -94,6 +106,7 @@ public final class Cell implements AutoCloseable {
     this.router =
         new Router(
             seat, network.ticker(), new TickChoice(engine::longPagesLessShort), Clock.SYSTEM);
+    this.introductions = new Introductions(self, router::send);
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
@@ -118,9 +131,10 @@ public final class Cell implements AutoCloseable {
           new Membership(
               self,
               seeds,
+              (name, itsCell) -> seat.sharesCellWith(name, itsCell),
               Clock.SYSTEM,
-              (addresses, protocol, handler) ->
-                  network.dial(loop, addresses, protocol, self, handler),
+              (addresses, protocol, handler, rule) ->
+                  network.dial(loop, addresses, protocol, self, handler, rule),
               new Links(true));
       router.dialLanesWith(
           beside ->
@@ -132,6 +146,7 @@ public final class Cell implements AutoCloseable {
                   lanes));
     }
     sweeps = Tasks.repeat(network.loops(), 1, 1, MINUTES, membership::forgetDeparted);
+    censuses = Tasks.repeat(loop, 1, 1, SECONDS, () -> introductions.tick(Clock.SYSTEM.nanos()));
   }
 
   /** Starts to pool an engine. It waits for no peer. */
@@ -216,13 +231,16 @@ public final class Cell implements AutoCloseable {
   /** Dials the fleet's other cells, and moves to the cell that the map puts this server in. */
   public synchronized void follow(FleetMap next) {
     map = next;
-    if (next.parts() != seat.parts()) {
+    boolean moves = next.parts() != seat.parts();
+    if (moves) {
       LOG.info("This server's zone now has {} cells", next.parts());
       seat = new Seat(self, seat.cell(), next.parts());
       router.moveTo(seat);
     }
     next.cells().forEach(cell -> cell.contacts().forEach(this::discover));
-    updateMembers();
+    if (moves || !unreachedContacts.equals(unreachedContacts())) {
+      updateMembers();
+    }
   }
 
   /** With no map, it would take its whole zone for its cell, and might find no other cell. */
@@ -240,7 +258,7 @@ public final class Cell implements AutoCloseable {
       for (ServerId contact : cell.contacts()) {
         Address address = contact.peerAddress();
         if (address != null) {
-          membership.hearOf(contact.name(), contact.cell(), address);
+          membership.hearOf(contact.name(), contact.cell(), address, /* hurries= */ true);
         }
       }
     }
@@ -297,11 +315,12 @@ public final class Cell implements AutoCloseable {
 
   /** Another cell's servers come and go by the hundred, so their changes are gathered. */
   private synchronized void memberChanged(Neighbour peer) {
-    if (peer.inCell) {
+    if (peer.inCell && otherCells.size() <= FEW_PEERS) {
       updateMembers();
     } else if (!updateDue && !loop.isShuttingDown()) {
       updateDue = true;
-      var unused = loop.schedule(this::updateMembers, GATHER_MILLIS, MILLISECONDS);
+      long millis = Math.max(GATHER_MILLIS, otherCells.size() / PEERS_A_GATHERED_MILLI);
+      var unused = loop.schedule(this::updateMembers, millis, MILLISECONDS);
     }
   }
 
@@ -319,7 +338,8 @@ public final class Cell implements AutoCloseable {
                 others.put(name, ServerId.failureDomainOf(itsCell));
               }
             });
-    heardContacts()
+    unreachedContacts = unreachedContacts();
+    unreachedContacts.stream()
         .filter(contact -> !cell.contains(contact.name()))
         .forEach(
             contact ->
@@ -332,11 +352,13 @@ public final class Cell implements AutoCloseable {
   }
 
   /** These show the pool a zone that the controllers hear, even if this server cannot reach it. */
-  private Stream<ServerId> heardContacts() {
+  private List<ServerId> unreachedContacts() {
     return Stream.ofNullable(map)
         .flatMap(known -> known.cells().stream())
         .filter(cell -> cell.servers() > 0)
-        .flatMap(cell -> cell.contacts().stream());
+        .flatMap(cell -> cell.contacts().stream())
+        .filter(contact -> !router.isPeer(contact.name()))
+        .toList();
   }
 
   /** Leaves the cell. From then on every key is at home here. */
@@ -344,6 +366,7 @@ public final class Cell implements AutoCloseable {
   public void close() {
     engine.leaveCell();
     sweeps.cancel(false);
+    censuses.cancel(false);
     membership.close();
     router.close();
     listener.close();
@@ -371,22 +394,40 @@ public final class Cell implements AutoCloseable {
         PeerLink opened = router.opened(link, dialled);
         open.put(link, opened);
         if (dialled) {
-          router.identify(opened, Records.cellOfListener(link));
-          sayHello(opened);
-          memberChanged(opened.peer);
+          greet(opened, Records.cellOfListener(link));
         }
-        ByteBuf policy = Unpooled.buffer();
-        ControlCodec.writePolicy(policy, engine.policy());
-        router.send(opened, Records.POLICY, 0, policy);
       }
       feedLinks.opened(link);
     }
 
-    private void sayHello(PeerLink link) {
-      ByteBuf hello = Unpooled.buffer();
-      Wire.writeAddress(hello, advertised);
-      Wire.writeText(hello, seat.cell());
-      router.send(link, Records.HELLO, 0, hello);
+    /** Says what an end says first, once it knows the other's cell. */
+    private void greet(PeerLink link, String itsCell) {
+      router.identify(link, itsCell);
+      if (dialled || !isOld(link)) {
+        ByteBuf hello = Unpooled.buffer();
+        Wire.writeAddress(hello, advertised);
+        Wire.writeText(hello, seat.cell());
+        router.send(link, Records.HELLO, 0, hello);
+      }
+      if (isOld(link)
+          || introductions.greet(link, itsCell, Clock.SYSTEM.nanos())
+          || link.peer.inCell) {
+        tellPolicy(link);
+      }
+      memberChanged(link.peer);
+    }
+
+    private static boolean isOld(PeerLink link) {
+      return link.link.format() < Records.FORMAT;
+    }
+
+    private void tellPolicy(PeerLink link) {
+      if (!link.toldPolicy) {
+        link.toldPolicy = true;
+        ByteBuf policy = Unpooled.buffer();
+        ControlCodec.writePolicy(policy, engine.policy());
+        router.send(link, Records.POLICY, 0, policy);
+      }
     }
 
     @Override
@@ -400,7 +441,10 @@ public final class Cell implements AutoCloseable {
       }
       PeerLink from = requireNonNull(open.get(link));
       from.heardNanos = Clock.SYSTEM.nanos();
-      router.carried(from, frame.readableBytes());
+      if (router.carried(from, frame.readableBytes()) > BUSY_BYTES && !dialled && !from.isBusy) {
+        from.isBusy = true;
+        membership.dialBack(from.peer.name);
+      }
       Records.forEach(frame, (kind, number, length) -> handle(from, kind, number, frame, length));
     }
 
@@ -420,7 +464,12 @@ public final class Cell implements AutoCloseable {
         case Records.MEMBER -> {
           ByteBuf member = frame.slice(frame.readerIndex(), length);
           String itsCell = requireNonNullElse(link.peer.cell, seat.cell());
-          membership.hearOf(Wire.readText(member), itsCell, Wire.readAddress(member));
+          membership.hearOf(
+              Wire.readText(member), itsCell, Wire.readAddress(member), /* hurries= */ true);
+        }
+        case Records.CENSUS -> {
+          tellPolicy(link);
+          introductions.answer(link, frame.slice(frame.readerIndex(), length));
         }
         case Records.CONTACT -> hearOfContact(frame.slice(frame.readerIndex(), length));
         case Records.FEED ->
@@ -431,26 +480,29 @@ public final class Cell implements AutoCloseable {
       }
     }
 
-    /**
-     * Names this cell's servers to a server that has dialled in. They learn of it when it dials
-     * them. If it is of this cell, it is named in turn to the other cells' servers.
-     */
     private void welcome(PeerLink link, ByteBuf hello) {
       Address address = Wire.readAddress(hello);
       String itsCell = Wire.readText(hello);
-      membership.discover(link.peer.name, itsCell, address);
-      router.identify(link, itsCell);
-      for (PeerLink other : open.values()) {
-        Address theirs = other.advertised;
-        if (theirs != null && other.peer.inCell) {
-          introduce(other.peer.name, theirs, link);
-        } else if (theirs != null && link.peer.inCell) {
-          introduce(link.peer.name, address, other);
-        }
+      if (link.saidHello) {
+        throw new IllegalArgumentException("a peer has said hello twice");
       }
-      nameContactsTo(link);
-      link.advertised = address;
-      memberChanged(link.peer);
+      link.saidHello = true;
+      if (!dialled) {
+        answerCall(link, itsCell, address);
+      }
+      long nowNanos = Clock.SYSTEM.nanos();
+      introductions.forEachLinkTo(link.peer.name, older -> testIfQuiet(older, nowNanos));
+      introductions.add(link, itsCell, address, nowNanos);
+    }
+
+    private void answerCall(PeerLink link, String itsCell, Address address) {
+      membership.called(link.peer.name, itsCell, address);
+      greet(link, itsCell);
+      if (isOld(link)) {
+        // Such a server names only those that have dialled it.
+        membership.dialBack(link.peer.name);
+        introductions.nameAll(link);
+      }
       FleetMap known = map;
       if (known != null && link.peer.inCell) {
         ByteBuf bytes = Unpooled.buffer();
@@ -459,37 +511,19 @@ public final class Cell implements AutoCloseable {
       }
     }
 
-    /** So servers that any chain of links joins find each other, though no controller runs. */
-    private void nameContactsTo(PeerLink newcomer) {
-      Set<String> cells = new HashSet<>();
-      for (PeerLink other : open.values()) {
-        String itsCell = other.peer.cell;
-        Address theirs = other.advertised;
-        if (theirs != null
-            && itsCell != null
-            && !other.peer.inCell
-            && other.peer != newcomer.peer
-            && cells.add(itsCell)) {
-          ByteBuf contact = Unpooled.buffer();
-          Wire.writeText(contact, other.peer.name);
-          Wire.writeAddress(contact, theirs);
-          Wire.writeText(contact, itsCell);
-          router.send(newcomer, Records.CONTACT, 0, contact);
-        }
+    /** A new link may be from a new process, and only data shows that a quiet link is dead. */
+    private void testIfQuiet(PeerLink link, long nowNanos) {
+      if (nowNanos - link.heardNanos > SECONDS.toNanos(1)) {
+        router.send(link, Records.PROBE, 0, Unpooled.EMPTY_BUFFER);
       }
     }
 
+    /** A zone that this server cannot reach at all is left to the controllers' few contacts. */
     private void hearOfContact(ByteBuf contact) {
       String name = Wire.readText(contact);
       Address address = Wire.readAddress(contact);
-      membership.hearOf(name, Wire.readText(contact), address);
-    }
-
-    private void introduce(String name, Address address, PeerLink to) {
-      ByteBuf member = Unpooled.buffer();
-      Wire.writeText(member, name);
-      Wire.writeAddress(member, address);
-      router.send(to, Records.MEMBER, 0, member);
+      String itsCell = Wire.readText(contact);
+      membership.hearOf(name, itsCell, address, introductions.reaches(itsCell));
     }
 
     @Override
@@ -504,6 +538,10 @@ public final class Cell implements AutoCloseable {
         pool.unreachable(link.remoteName());
       } else {
         pool.lostDropsLinkTo(link.remoteName());
+      }
+      introductions.remove(closed, Clock.SYSTEM.nanos());
+      if (closed.saidHello && !dialled) {
+        membership.hungUp(closed.peer.name);
       }
       memberChanged(closed.peer);
       feedLinks.closed(link);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.DialPace;
+import io.tailblame.cluster.link.DialRule;
 import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +30,11 @@ import org.slf4j.LoggerFactory;
  * ten minutes, so a fleet holds together, and takes a restarted server back, with no controller.
  * The operator's address for a peer wins over the one that the peer advertises.
  *
+ * <p>Two servers of one cell each dial the other. A server of another cell that has dialled in is
+ * dialled back only once that link is busy, so most of a large fleet's pairs have one link.
+ *
  * <p>Lost peers take turns to be dialled again. A peer that dials in, or that a controller or a
- * peer names, is dialled at once, and its answer names the rest of its cell.
+ * peer names, does not wait for such a turn.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -38,48 +43,91 @@ final class Membership {
 
   @FunctionalInterface
   interface Dialling {
-    Dialer dial(List<Address> addresses, Protocol protocol, LinkHandler handler);
+    Dialer dial(List<Address> addresses, Protocol protocol, LinkHandler handler, DialRule rule);
   }
 
   private final String self;
+  private final BiPredicate<String, String> inCell;
   private final Clock clock;
   private final Dialling dialling;
   private final LinkHandler links;
   private final Map<String, Discovered> discovered = new HashMap<>();
+
+  /** How many links each server has open that it dialled. */
+  private final Map<String, Integer> callers = new HashMap<>();
+
+  /** The callers that are to be dialled back in any case. */
+  private final Set<String> dialledBack = new HashSet<>();
+
   private final Set<String> seeded = new HashSet<>();
   private final List<Dialer> seeds = new ArrayList<>();
   private final DialPace pace = new DialPace();
   private boolean closed;
   private boolean warned;
 
-  /** Passes on what happens on every link that it dials. */
+  /**
+   * Passes on what happens on every link that it dials.
+   *
+   * @param inCell takes a server's name and the name of its cell
+   */
   Membership(
       String self,
       Map<String, List<Address>> seedsByCell,
+      BiPredicate<String, String> inCell,
       Clock clock,
       Dialling dialling,
       LinkHandler links) {
     this.self = self;
+    this.inCell = inCell;
     this.clock = clock;
     this.dialling = dialling;
     this.links = links;
     seedsByCell.forEach(
         (listing, addresses) ->
             seeds.add(
-                dialling
-                    .dial(addresses, Records.protocolOfSeeds(listing), new Seed())
-                    .pacedBy(pace)));
+                dialling.dial(
+                    addresses, Records.protocolOfSeeds(listing), new Seed(), () -> pace)));
   }
 
-  /** Takes the word of a controller, or of a server that has just dialled in. */
-  synchronized void discover(String name, String cell, Address address) {
+  /** Takes the word of a controller. */
+  void discover(String name, String cell, Address address) {
+    discover(name, cell, address, /* hurries= */ true);
+  }
+
+  /** Takes the word of a server that has just dialled in. */
+  synchronized void called(String name, String cell, Address address) {
+    callers.merge(name, 1, Integer::sum);
+    discover(name, cell, address);
+  }
+
+  /** Says that a link has closed on which a server {@link #called}. */
+  synchronized void hungUp(String name) {
+    if (callers.merge(name, -1, (had, more) -> had == 1 ? null : had + more) == null) {
+      dialledBack.remove(name);
+      Discovered known = discovered.get(name);
+      if (known != null) {
+        known.seenNanos = clock.nanos();
+        known.dialIfUnneededBefore();
+      }
+    }
+  }
+
+  /** Gives a caller a second link, whatever its cell. */
+  synchronized void dialBack(String name) {
+    Discovered known = discovered.get(name);
+    if (callers.containsKey(name) && dialledBack.add(name) && known != null) {
+      known.dialIfUnneededBefore();
+    }
+  }
+
+  private synchronized void discover(String name, String cell, Address address, boolean hurries) {
     Discovered known = discovered.get(name);
     if (closed || name.equals(self) || seeded.contains(name)) {
       return;
     }
     if (known != null && known.address.equals(address) && known.cell.equals(cell)) {
       known.seenNanos = clock.nanos();
-      if (known.open == 0) {
+      if (hurries && known.open == 0 && known.needsLink()) {
         known.dialer.hurry();
       }
       return;
@@ -89,18 +137,22 @@ final class Membership {
       forgetUnlinked(0);
     }
     if (discovered.size() < MAX_DISCOVERED) {
-      discovered.put(name, new Discovered(cell, address));
+      discovered.put(name, new Discovered(name, cell, address));
     } else if (!warned) {
       warned = true;
       LOG.error("The fleet has over {} servers, so some are left out: split it", Pool.MAX_SERVERS);
     }
   }
 
-  /** Takes a third server's word, which counts only where there is no better. */
-  synchronized void hearOf(String name, String cell, Address address) {
+  /**
+   * Takes a third server's word, which counts only where there is no better.
+   *
+   * @param hurries whether a lost peer is likely to be within reach again
+   */
+  synchronized void hearOf(String name, String cell, Address address, boolean hurries) {
     Discovered known = discovered.get(name);
-    if (known == null || known.open == 0) {
-      discover(name, cell, address);
+    if (known == null || !known.isLinked()) {
+      discover(name, cell, address, hurries);
     }
   }
 
@@ -111,7 +163,7 @@ final class Membership {
   private synchronized void forgetUnlinked(long forNanos) {
     long nowNanos = clock.nanos();
     for (var entry : Map.copyOf(discovered).entrySet()) {
-      if (entry.getValue().open == 0 && nowNanos - entry.getValue().seenNanos >= forNanos) {
+      if (!entry.getValue().isLinked() && nowNanos - entry.getValue().seenNanos >= forNanos) {
         forget(entry.getKey());
       }
     }
@@ -154,17 +206,58 @@ final class Membership {
     }
   }
 
-  private final class Discovered implements LinkHandler {
+  private final class Discovered implements LinkHandler, DialRule {
+    final String name;
     final String cell;
     final Address address;
     final Dialer dialer;
     long seenNanos = clock.nanos();
     int open;
 
-    Discovered(String cell, Address address) {
+    /** Whether its dialer has been told that there is no need to dial. */
+    private boolean unneeded;
+
+    Discovered(String name, String cell, Address address) {
+      this.name = name;
       this.cell = cell;
       this.address = address;
-      this.dialer = dialling.dial(List.of(address), Records.protocol(cell), this).pacedBy(pace);
+      this.dialer = dialling.dial(List.of(address), Records.protocol(cell), this, this);
+    }
+
+    boolean isLinked() {
+      return open > 0 || callers.containsKey(name);
+    }
+
+    void dialIfUnneededBefore() {
+      if (unneeded) {
+        unneeded = false;
+        dialer.hurry();
+      }
+    }
+
+    @Override
+    public DialPace pace() {
+      return pace;
+    }
+
+    @Override
+    public boolean needsLink() {
+      synchronized (Membership.this) {
+        boolean needed =
+            !callers.containsKey(name) || dialledBack.contains(name) || inCell.test(name, cell);
+        unneeded |= !needed;
+        return needed;
+      }
+    }
+
+    @Override
+    public boolean isOneOfACrowd() {
+      return !inCell.test(name, cell);
+    }
+
+    @Override
+    public boolean seeksMore() {
+      return false;
     }
 
     @Override

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A server to which there is a link. Guarded by the {@link Router}.
  *
- * <p>Each of two peers dials the other. Their direct messages share the link that the one with the
- * lower id dialled, so that one write carries a turn's asks and answers. An answer takes the link
- * that the last request came on, so a server can answer a peer that it has yet to hear of. There
- * are two links of a kind while one replaces the other, or if the peer has two addresses; then the
- * newest is used.
+ * <p>Two peers of one cell each dial the other, and so do any two that exchange much. Their direct
+ * messages share the link that the one with the lower id dialled, so that one write carries a
+ * turn's asks and answers. An answer takes the link that the last request came on, so a server can
+ * answer a peer that it has yet to hear of. There are two links of a kind while one replaces the
+ * other, or if the peer has two addresses; then the newest is used.
  */
 final class Neighbour {
   final String name;
@@ -100,7 +100,7 @@ final class Neighbour {
   }
 
   @Nullable PeerLink forAnswers() {
-    return askedOn == null ? newestAccepted() : askedOn;
+    return askedOn != null ? askedOn : accepted.isEmpty() ? newestDialled() : newestAccepted();
   }
 
   @Nullable PeerLink newestDialled() {

@@ -1,7 +1,6 @@
 package io.tailblame.cluster.peer;
 
 import io.netty.buffer.ByteBuf;
-import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +21,13 @@ final class PeerLink {
   /** When a ping last went on it. */
   long pingedNanos = Long.MIN_VALUE;
 
-  /** Where its dialler said that it can be dialled in turn. */
-  volatile @Nullable Address advertised;
+  // Only the links' loop uses these.
+  boolean saidHello;
+  boolean toldPolicy;
+  boolean isBusy;
+
+  /** The bytes of the records that it has carried, either way. */
+  long carriedBytes;
 
   /** Whether it is lined up for the end of this turn. */
   boolean unflushed;

@@ -14,8 +14,8 @@ final class Records {
   static final int HEADER_BYTES = 13;
 
   /**
-   * The dialler's first record. Its bytes say where it can be dialled in turn, and the name of its
-   * cell.
+   * The dialler's first record, and since format 5 the listener's too. Its bytes say where the
+   * sender can be dialled, and the name of its cell.
    */
   static final byte HELLO = 0;
 
@@ -36,22 +36,16 @@ final class Records {
   /** An echo from a server that has no time to spare for being a hub. */
   static final byte FULL_ECHO = 6;
 
-  /**
-   * Has the name and address of a server of the sender's cell that has dialled in. A hello is
-   * answered with one for each, and other cells are sent one for each newcomer.
-   */
+  /** Has the name and address of a server of the sender's cell. Only release 0.9.0 sends it. */
   static final byte MEMBER = 7;
 
-  /** The policy that the sender runs. Each end sends it as a link opens. */
+  /** The policy that the sender runs. It is sent once on a link within a cell, or with a census. */
   static final byte POLICY = 8;
 
   /** The sender's map of the fleet, for a peer that hears no controller. It answers a hello. */
   static final byte MAP = 10;
 
-  /**
-   * Has the name, address and cell of a server of a third cell, or of the receiver's own, that has
-   * dialled in. A hello is answered with one for each such cell.
-   */
+  /** Has the name, address and cell of a server that the sender has a link with. */
   static final byte CONTACT = 11;
 
   /** A message between the feeds of the two ends. */
@@ -62,6 +56,9 @@ final class Records {
    * bytes.
    */
   static final byte LANE = 13;
+
+  /** Asks for contacts, since format 5. Its bytes are the sums of {@link Introductions}. */
+  static final byte CENSUS = 14;
 
   static final int FORMAT = 5;
 
@@ -94,7 +91,8 @@ final class Records {
   /** Names the listener's cell, so that the handshake refuses a dialler who expects another. */
   static Protocol protocol(String cell) {
     return new Protocol(PREFIX + cell, FORMAT, Frame.MAX_BYTES, /* carriesValues= */ true)
-        .since(OLDEST_FORMAT);
+        .since(OLDEST_FORMAT)
+        .quietSince(FORMAT);
   }
 
   /** Is for dialling the seeds that are listed under a cell's name, its zone, or both. */

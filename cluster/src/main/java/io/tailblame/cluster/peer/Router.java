@@ -104,9 +104,11 @@ final class Router implements PeerNetwork {
     laneDialling = dialling;
   }
 
-  /** Counts bytes that a link has carried either way. */
-  synchronized void carried(PeerLink link, int bytes) {
+  /** Counts bytes that a link has carried either way, and returns how many it has in all. */
+  synchronized long carried(PeerLink link, int bytes) {
     link.peer.lane.carried(bytes, link.peer.newestDialled(), laneDialling);
+    link.carriedBytes += bytes;
+    return link.carriedBytes;
   }
 
   /** Closes every lane. */
@@ -118,7 +120,7 @@ final class Router implements PeerNetwork {
   /** Returns whether another link to the same server is still open. */
   synchronized boolean closed(PeerLink link) {
     Neighbour peer = link.peer;
-    boolean dialled = peer.dialled.remove(link);
+    peer.dialled.remove(link);
     peer.accepted.remove(link);
     peer.askedOn = peer.askedOn == link ? null : peer.askedOn;
     if (peer.dialled.isEmpty() && peer.accepted.isEmpty() && byName.remove(peer.name, peer)) {
@@ -130,9 +132,7 @@ final class Router implements PeerNetwork {
       other.replyVia = other.replyVia == link ? null : other.replyVia;
       other.lastVia = other.lastVia == link ? null : other.lastVia;
     }
-    if (dialled) {
-      hubs.setPeers(dialledPeers(), clock.nanos());
-    }
+    hubs.setPeers(peersForHubs(), clock.nanos());
     return byName.containsKey(peer.name);
   }
 
@@ -140,14 +140,14 @@ final class Router implements PeerNetwork {
   synchronized void identify(PeerLink link, String cell) {
     link.peer.cell = cell;
     locate(link.peer);
-    hubs.setPeers(dialledPeers(), clock.nanos());
+    hubs.setPeers(peersForHubs(), clock.nanos());
   }
 
   /** Moves this server to another cell, as when its zone is cut in two. */
   synchronized void moveTo(Seat next) {
     seat = next;
     byName.values().forEach(this::locate);
-    hubs.setPeers(dialledPeers(), clock.nanos());
+    hubs.setPeers(peersForHubs(), clock.nanos());
   }
 
   private void locate(Neighbour peer) {
@@ -171,7 +171,13 @@ final class Router implements PeerNetwork {
     return byName.containsKey(name);
   }
 
-  private List<Neighbour> dialledPeers() {
+  /** One server of another cell is enough to rule hubs out, and a large fleet has many. */
+  private List<Neighbour> peersForHubs() {
+    for (Neighbour peer : byName.values()) {
+      if (!peer.inCell) {
+        return List.of(peer);
+      }
+    }
     return byName.values().stream().filter(peer -> !peer.dialled.isEmpty()).toList();
   }
 

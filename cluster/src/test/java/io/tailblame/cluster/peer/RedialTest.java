@@ -23,8 +23,10 @@ class RedialTest {
       new Membership(
           "self",
           Map.of(),
+          (name, cell) -> cell.equals("east"),
           Clock.SYSTEM,
-          (addresses, protocol, handler) -> network.dial(addresses, protocol, "self", handler),
+          (addresses, protocol, handler, rule) ->
+              network.dial(network.firstLoop(), addresses, protocol, "self", handler, rule),
           new LinkHandler() {
             @Override
             public void opened(Link link) {}

@@ -1,0 +1,59 @@
+package io.tailblame.cluster.link;
+
+import static io.tailblame.cluster.link.Pulse.BEAT_MILLIS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Beats all the links of one event loop from one timer, so that a quiet link costs a few
+ * instructions a second. Only that loop may call it.
+ */
+final class Beats {
+  private static final FastThreadLocal<Beats> OF_LOOP =
+      new FastThreadLocal<>() {
+        @Override
+        protected Beats initialValue() {
+          return new Beats();
+        }
+      };
+
+  private final Set<Connection> links = new LinkedHashSet<>();
+  private @Nullable Future<?> timer;
+
+  private Beats() {}
+
+  static Beats ofThisLoop() {
+    return OF_LOOP.get();
+  }
+
+  void add(Connection link, EventExecutor loop) {
+    links.add(link);
+    if (timer == null) {
+      // All of a process's loops beat together, so that its threads wake once for them.
+      long firstMillis = BEAT_MILLIS - NANOSECONDS.toMillis(Clock.SYSTEM.nanos()) % BEAT_MILLIS;
+      timer = Tasks.repeat(loop, firstMillis, BEAT_MILLIS, MILLISECONDS, this::beat);
+    }
+  }
+
+  void remove(Connection link) {
+    links.remove(link);
+    if (links.isEmpty() && timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+
+  private void beat() {
+    List.copyOf(links).forEach(Connection::beat);
+  }
+}
