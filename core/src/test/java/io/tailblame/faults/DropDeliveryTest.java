@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drops on a1 reach every server that has a backend of that name. A first letter names a cell. */
 class DropDeliveryTest {
@@ -400,9 +399,6 @@ class DropDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Any drop makes every server offer its log to every peer",
-      withExceptions = AssertionError.class)
   void aDropCostsEachServerNoMoreFramesInALargerFleet() {
     assertThat(framesEachForADropAmong(24)).isLessThan(2 * framesEachForADropAmong(6));
   }

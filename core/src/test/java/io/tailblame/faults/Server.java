@@ -49,6 +49,11 @@ import java.util.stream.Stream;
 final class Server {
   static final long CAPACITY_BYTES = 8 << 20;
 
+  private static final int OFFER_FORM = 6;
+  private static final int BATCH_FORM = 7;
+  private static final int MARKS_IN_DROP = 66;
+  private static final int EMPTY_BATCH_BYTES = 84;
+  private static final int BATCH_BYTES_A_MARK = 24;
   private static final int FORM_IN_DROP = 9;
 
   /** One lookup of a page. */
@@ -452,7 +457,14 @@ final class Server {
     Server to = cell.servers.get(receiver);
     return frame.kind() == MessageKind.DROP
         && ((to != null && to.hearsNoDrops)
-            || (passesNoDropsOn && frame.array()[FORM_IN_DROP] != 0));
+            || (passesNoDropsOn && frame.array()[FORM_IN_DROP] != OFFER_FORM));
+  }
+
+  /** Servers probe their neighbours in the tree of drops with these. */
+  private static boolean isEmptyBatch(Frame frame) {
+    return frame.kind() == MessageKind.DROP
+        && frame.array()[FORM_IN_DROP] == BATCH_FORM
+        && frame.length() == EMPTY_BATCH_BYTES + BATCH_BYTES_A_MARK * frame.array()[MARKS_IN_DROP];
   }
 
   private void sendToPeer(String peer, Frame frame) {
@@ -464,7 +476,8 @@ final class Server {
     }
     byte[] message = bytesOf(frame);
     tap.accept(message);
-    boolean probes = frame.kind() == MessageKind.PING || frame.kind() == MessageKind.PONG;
+    boolean probes =
+        frame.kind() == MessageKind.PING || frame.kind() == MessageKind.PONG || isEmptyBatch(frame);
     framesToOtherCells += otherCells.contains(peer) && !probes ? 1 : 0;
     if (frame.kind() == MessageKind.ASK) {
       asksSent++;

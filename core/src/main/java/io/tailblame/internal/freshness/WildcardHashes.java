@@ -63,12 +63,12 @@ public final class WildcardHashes {
   }
 
   /** Returns the hash of a change, which is a wildcard or a plain key. */
-  static long ofChange(Key change) {
+  public static long ofChange(Key change) {
     return Wildcards.isWildcard(change) ? of(change) : change.hash();
   }
 
   /** Returns the latest time of the wildcards that name a key, given the time for each hash. */
-  static long latestFor(Key key, LongUnaryOperator nanos) {
+  public static long latestFor(Key key, LongUnaryOperator nanos) {
     return Math.max(
         nanos.applyAsLong(EVERYTHING),
         Math.max(nanos.applyAsLong(ofSliceOf(key)), nanos.applyAsLong(of(key))));

@@ -30,9 +30,10 @@ final class Ask {
   final long sentNanos;
 
   /**
-   * See {@link Hearing#through}. What the peer shows later, it may have heard after it answered.
+   * See {@link Hearing#through}. Only the reply can add to it, since the peer may hear more after
+   * it has answered.
    */
-  final long heardThrough;
+  long heardThrough;
 
   /** Whether something must be done if it goes unanswered. If not, an answer is still used. */
   boolean awaited;
@@ -57,7 +58,7 @@ final class Ask {
     this.kind = kind;
     this.peer = peer;
     this.sentNanos = sentNanos;
-    this.heardThrough = peer.hearing.through;
+    this.heardThrough = peer.hearing.through();
     this.awaited = kind == MessageKind.ASK;
   }
 

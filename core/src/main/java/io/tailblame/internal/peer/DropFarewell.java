@@ -13,7 +13,7 @@ import java.util.List;
  * @param expectsPeers whether this server may be about to meet its first peer
  */
 record DropFarewell(
-    Members members, DropReceipts receipts, long position, boolean expectsPeers, long beganNanos) {
+    Members members, DropNews drops, long position, boolean expectsPeers, long beganNanos) {
   /** After this long one peer is enough, since it tells the rest. */
   private static final long FOR_ALL_NANOS = Lease.USUAL_BOUND_NANOS;
 
@@ -32,16 +32,14 @@ record DropFarewell(
       return State.DONE;
     }
     List<Peer> alive = members.latelyAlive(nowNanos);
-    long heard = alive.stream().filter(peer -> peer.hearing.through >= position).count();
+    List<Peer> behind = alive.stream().filter(peer -> !drops.hasHeard(peer, position)).toList();
     long waitedNanos = nowNanos - beganNanos;
-    if (heard > 0) {
-      boolean linkedHaveHeard =
-          alive.stream()
-              .allMatch(peer -> peer.hearing.through >= position || members.get(peer.name) != peer);
+    if (behind.size() < alive.size()) {
+      boolean linkedHaveHeard = behind.stream().allMatch(peer -> members.get(peer.name) != peer);
       return linkedHaveHeard || waitedNanos > FOR_ALL_NANOS ? State.DONE : State.WAITING;
     }
     if (alive.isEmpty() && !(expectsPeers && members.self.phase == Phase.STARTING)) {
-      return receipts.anyIsOnlyHere() && members.mayHaveLostPeers(nowNanos)
+      return drops.receipts.anyIsOnlyHere() && members.mayHaveLostPeers(nowNanos)
           ? State.UNHEARD
           : State.DONE;
     }

@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.internal.freshness.Lease;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +23,25 @@ final class DropIntake {
   /** It holds this much of the drops that came early, and has the rest sent again. */
   private static final int MAX_EARLY_BYTES = 2 * DropLog.STREAM_BYTES;
 
-  private static final int MAX_EARLY_RUNS = 1024;
+  /** What such a run takes of the heap, beyond its drops. */
+  private static final int RUN_BYTES = 256;
 
   /** A stream was found to go past what had been heard of it. */
   private record Lack(long nanos, long heard, boolean asked) {}
+
+  /**
+   * What was new of a run, and the log's positions before and after it.
+   *
+   * @param cameEarly whether it is of an earlier frame
+   */
+  record Logged(DropRun run, long before, long after, boolean cameEarly) {}
 
   private final DropLog log;
   private final KeptDrops kept;
   private final Map<Long, Lack> lacks = new HashMap<>();
 
-  /** Runs whose frames overtook an earlier frame, oldest first. */
-  private final List<DropRun> early = new ArrayList<>();
+  /** Runs whose frames overtook an earlier frame, by their streams and then in order. */
+  private final Map<Long, NavigableMap<Long, DropRun>> early = new LinkedHashMap<>();
 
   private int earlyBytes;
 
@@ -39,25 +50,50 @@ final class DropIntake {
     this.log = log;
   }
 
-  /** A run that comes early ends its values at once, but is logged only when its turn comes. */
-  void take(DropRun run, BackendTable backends, long nowNanos) {
-    if (!isInOrder(run)) {
-      apply(run, run.after(), backends);
-      early.add(run);
-      earlyBytes += DropLog.heapBytes(run);
-      while (earlyBytes > MAX_EARLY_BYTES || early.size() > MAX_EARLY_RUNS) {
-        takeEarly(0);
+  /** Returns the runs that were logged, which are kept by then. */
+  List<Logged> take(List<DropRun> runs, BackendTable backends, long nowNanos) {
+    List<Logged> logged = new ArrayList<>(runs.size());
+    List<DropRun> toKeep = new ArrayList<>(runs.size());
+    for (DropRun run : runs) {
+      if (!isInOrder(run)) {
+        holdEarly(run, backends);
+        continue;
       }
+      boolean cameEarly = false;
+      for (DropRun next = run; next != null; next = nextInOrder(run.streamId())) {
+        long heard = log.heard(next.streamId());
+        if (next.through() > heard) {
+          long before = log.position();
+          apply(next, heard, backends); // Its backend may have opened since it came.
+          log.add(next, nowNanos);
+          toKeep.add(next);
+          logged.add(new Logged(next.since(heard), before, log.position(), cameEarly));
+        }
+        cameEarly = true;
+      }
+    }
+    kept.add(toKeep, nowNanos);
+    return logged;
+  }
+
+  /** A run that comes early ends its values at once, but is logged only when its turn comes. */
+  private void holdEarly(DropRun run, BackendTable backends) {
+    NavigableMap<Long, DropRun> runs = early.computeIfAbsent(run.streamId(), id -> new TreeMap<>());
+    DropRun twin = runs.get(run.after());
+    if (twin != null && twin.through() >= run.through()) {
       return;
     }
-    for (DropRun next = run; next != null; next = nextInOrder(run.streamId())) {
-      long heard = log.heard(next.streamId());
-      if (next.through() > heard) {
-        apply(next, heard, backends); // Its backend may have opened since it came.
-        log.add(next, nowNanos);
-        kept.add(next, nowNanos);
-      }
+    apply(run, run.after(), backends);
+    runs.put(run.after(), run);
+    earlyBytes += heapBytes(run) - (twin == null ? 0 : heapBytes(twin));
+    while (earlyBytes > MAX_EARLY_BYTES) {
+      // A stream's latest drops are the likeliest to be in their sender's log still.
+      forget(early.values().iterator().next().lastEntry().getValue());
     }
+  }
+
+  private static int heapBytes(DropRun run) {
+    return RUN_BYTES + DropLog.heapBytes(run);
   }
 
   private static void apply(DropRun run, long heard, BackendTable backends) {
@@ -72,18 +108,23 @@ final class DropIntake {
   }
 
   private @Nullable DropRun nextInOrder(long streamId) {
-    for (int i = 0; i < early.size(); i++) {
-      if (early.get(i).streamId() == streamId && isInOrder(early.get(i))) {
-        return takeEarly(i);
-      }
+    NavigableMap<Long, DropRun> runs = early.isEmpty() ? null : early.get(streamId);
+    DropRun first = runs == null ? null : runs.firstEntry().getValue();
+    if (first == null || !isInOrder(first)) {
+      return null;
     }
-    return null;
+    forget(first);
+    return first;
   }
 
-  private DropRun takeEarly(int index) {
-    DropRun run = early.remove(index);
-    earlyBytes -= DropLog.heapBytes(run);
-    return run;
+  private void forget(DropRun run) {
+    early.computeIfPresent(
+        run.streamId(),
+        (id, runs) -> {
+          runs.remove(run.after());
+          return runs.isEmpty() ? null : runs;
+        });
+    earlyBytes -= heapBytes(run);
   }
 
   /**

@@ -6,6 +6,10 @@ import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.disk.DropConfirmer;
 import io.tailblame.internal.peer.DropLog.Stream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * its number 8 | for each stream that has grown lately, the id 8 and the newest number 8
  * </pre>
  *
- * <p>The answer has the request's number. None is sent by a peer that lacks any of those drops, or
- * that is not {@linkplain DiskTier#isInFleet in the fleet} yet.
+ * <p>The answer has the request's number. A peer holds it back while it lacks any of those drops,
+ * and sends none if it is not {@linkplain DiskTier#isInFleet in the fleet} yet.
  */
 final class DropKeepers {
   /** No drop waits longer than this to be confirmed. */
@@ -31,9 +35,13 @@ final class DropKeepers {
 
   private record Request(Runnable kept, long sentNanos) {}
 
+  private static final int MOST_HELD_BACK = 1024;
+
   private record Answer(String peer, long number) {}
 
-  private final Members members;
+  /** A peer's request, with the newest number that it gives for each stream. */
+  private record Asked(Answer answer, Map<Long, Long> streams, long nanos) {}
+
   private final DropLog log;
   private final DiskTier disks;
   private final Runnable answerSoon;
@@ -41,35 +49,51 @@ final class DropKeepers {
   /** When each of this server's streams last grew. */
   private final Map<Stream, Long> grownNanos = new LinkedHashMap<>();
 
+  /** For each of them that has grown since the last request, the number before that. */
+  private final Map<Stream, Long> unasked = new LinkedHashMap<>();
+
+  private final Deque<Asked> heldBack = new ArrayDeque<>();
+  private final Rota able;
+  private @Nullable Peer keeper;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
   private long number;
-  private int turn;
 
   /** Takes what leads to a call of {@link #takeAnswers}, and may be run on any thread. */
   DropKeepers(Members members, DropLog log, DiskTier disks, Runnable answerSoon) {
-    this.members = members;
     this.log = log;
     this.disks = disks;
     this.answerSoon = answerSoon;
     this.number = members.self.run; // An answer to an earlier process must match nothing.
-    this.turn = members.self.name.hashCode();
+    this.able = new Rota(members, it -> it.hearing.standing.hasDisk() && it.health.isPrompt());
   }
 
   void made(Stream stream, long nowNanos) {
     if (disks.hasDisk()) {
       grownNanos.put(stream, nowNanos);
+      unasked.putIfAbsent(stream, stream.newest - 1);
     }
   }
 
   /** Returns the peer to ask, which is another if the last has not answered. */
   @Nullable Peer choose() {
-    List<Peer> able =
-        members.peers().stream()
-            .filter(it -> it.hearing.standing.hasDisk() && it.health.isPrompt())
-            .toList();
-    turn += requests.containsKey(number) ? 1 : 0;
-    return able.isEmpty() ? null : able.get(Math.floorMod(turn, able.size()));
+    if (keeper == null || !able.admits(keeper) || requests.containsKey(number)) {
+      keeper = able.next();
+    }
+    return keeper;
+  }
+
+  /** Returns the drops that should go ahead of the next request. The tree brings a longer run. */
+  List<DropRun> takeUnasked() {
+    List<DropRun> runs = new ArrayList<>();
+    unasked.forEach(
+        (stream, after) -> {
+          if (stream.newest - after <= Frame.MAX_KEYS) {
+            runs.add(stream.after(after).since(after));
+          }
+        });
+    unasked.clear();
+    return runs;
   }
 
   void writeRequest(Frame frame, Runnable done, long nowNanos) {
@@ -89,23 +113,36 @@ final class DropKeepers {
     }
   }
 
-  void onRequest(String from, ByteBuffer in) {
-    if (!disks.isInFleet()) {
-      return;
-    }
-    Answer answer = new Answer(from, in.getLong());
+  void onRequest(String from, ByteBuffer in, long nowNanos) {
+    Asked asked = new Asked(new Answer(from, in.getLong()), new HashMap<>(), nowNanos);
     while (in.hasRemaining()) {
-      Stream stream = log.stream(in.getLong());
-      long newest = in.getLong();
-      if (stream == null || stream.newest < newest) {
-        return;
-      }
+      asked.streams.put(in.getLong(), in.getLong());
     }
-    disks.sync(
-        () -> {
-          answers.add(answer);
-          answerSoon.run();
-        });
+    heldBack.add(asked);
+    if (heldBack.size() > MOST_HELD_BACK) {
+      heldBack.remove();
+    }
+    review(nowNanos);
+  }
+
+  /** Starts to answer each request whose drops are now in the log. */
+  void review(long nowNanos) {
+    if (!heldBack.isEmpty()) {
+      heldBack.removeIf(
+          asked -> nowNanos - asked.nanos > LATELY_NANOS || !disks.isInFleet() || keep(asked));
+    }
+  }
+
+  private boolean keep(Asked asked) {
+    asked.streams.entrySet().removeIf(it -> log.heard(it.getKey()) >= it.getValue());
+    if (asked.streams.isEmpty()) {
+      disks.sync(
+          () -> {
+            answers.add(asked.answer);
+            answerSoon.run();
+          });
+    }
+    return asked.streams.isEmpty();
   }
 
   /** Gives the peer and number of each request that may now be answered. */

@@ -1,9 +1,9 @@
 package io.tailblame.internal.peer;
 
 import static java.util.Comparator.comparingInt;
-import static java.util.Comparator.comparingLong;
 
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.source.Wildcards;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,15 +12,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +41,20 @@ final class DropLog {
   static final int MAX_STREAMS = 8192;
 
   /** A drop in the log. */
-  record Entry(Stream stream, long number, long position, Drop drop) {}
+  private static final class Entry {
+    final Stream stream;
+    final long number;
+    final long position;
+    final Drop drop;
+    final Chain.Link<Entry> inLog = new Chain.Link<>(this);
+
+    Entry(Stream stream, Drop drop) {
+      this.stream = stream;
+      this.number = stream.newest;
+      this.position = stream.position;
+      this.drop = drop;
+    }
+  }
 
   /** How far a stream had been heard when it was no longer passed on. */
   record Retired(long backendId, long streamId, long newest) {}
@@ -55,16 +62,17 @@ final class DropLog {
   /** One backend's streams. */
   static final class Section {
     final long backendId;
-    final DropDates dates = new DropDates();
+    final DropDates dates;
 
     /** The one that grew last comes last. */
-    final Set<Stream> streams = new LinkedHashSet<>();
+    final Chain<Stream> streams = new Chain<>();
 
     /** The stream to which this server adds. */
     @Nullable Stream own;
 
-    private Section(long backendId) {
+    private Section(long backendId, DropIndex index) {
       this.backendId = backendId;
+      this.dates = new DropDates(backendId, index);
     }
 
     /**
@@ -72,8 +80,8 @@ final class DropLog {
      * are written, and give the others as lost.
      */
     List<DropRun> latest(int mostBytes) {
-      Map<Stream, DropRun> runs = new HashMap<>();
-      List<Stream> newestFirst = new ArrayList<>(streams);
+      List<DropRun> runs = new ArrayList<>();
+      List<Stream> newestFirst = streams.all();
       Collections.reverse(newestFirst);
       int leftBytes = mostBytes;
       for (Stream stream : newestFirst) {
@@ -90,9 +98,10 @@ final class DropLog {
         }
         Collections.reverse(drops);
         long after = stream.newest - drops.size();
-        runs.put(stream, new DropRun(backendId, stream.id, after, after > 0, lostNanos, drops));
+        runs.add(new DropRun(backendId, stream.id, after, after > 0, lostNanos, drops));
       }
-      return streams.stream().map(runs::get).toList();
+      Collections.reverse(runs);
+      return runs;
     }
   }
 
@@ -113,6 +122,8 @@ final class DropLog {
 
     private Deque<Entry> entries = new ArrayDeque<>(0);
     private int bytes;
+    private final Chain.Link<Stream> inLog = new Chain.Link<>(this);
+    private final Chain.Link<Stream> inSection = new Chain.Link<>(this);
 
     private Stream(long id, Section section) {
       this.id = id;
@@ -121,7 +132,8 @@ final class DropLog {
 
     /** Returns the drops that are here after this number. */
     DropRun after(long number) {
-      List<Drop> drops = tail(entries, it -> it.number > number).stream().map(Entry::drop).toList();
+      List<Drop> drops = new ArrayList<>();
+      tail(entries, it -> it.number > number).forEach(it -> drops.add(it.drop));
       return new DropRun(
           section.backendId, id, newest - drops.size(), number < lost, lostNanos, drops);
     }
@@ -136,23 +148,28 @@ final class DropLog {
     }
   }
 
+  /** Tells it from every other log, of this server's earlier processes too. It is never 0. */
+  final long id;
+
   private final SplittableRandom ids;
   private final Map<Long, Section> sections = new LinkedHashMap<>();
   private final Map<Long, Stream> streams = new HashMap<>();
-  private final NavigableMap<Long, Stream> byPosition = new TreeMap<>();
+  private final Chain<Stream> byPosition = new Chain<>();
+  private final DropIndex index = new DropIndex();
 
   /** Oldest first. */
   private final Map<Long, Retired> retired = new LinkedHashMap<>();
 
-  /** Each stream's oldest drop, oldest first. */
-  private final NavigableSet<Entry> oldest = new TreeSet<>(comparingLong(Entry::position));
+  /** Every drop that is here, oldest first. */
+  private final Chain<Entry> entries = new Chain<>();
 
   private long position;
   private int bytes;
 
-  /** Takes a random seed for the ids of its own streams. */
+  /** Takes a random seed for its id, and those of its own streams. */
   DropLog(long seed) {
     this.ids = new SplittableRandom(seed);
+    this.id = ids.nextLong() | 1;
   }
 
   long position() {
@@ -160,7 +177,7 @@ final class DropLog {
   }
 
   Section section(long backendId) {
-    return sections.computeIfAbsent(backendId, Section::new);
+    return sections.computeIfAbsent(backendId, unused -> new Section(backendId, index));
   }
 
   Collection<Section> sections() {
@@ -174,12 +191,20 @@ final class DropLog {
   /** Returns the number up to which it has heard a stream. */
   long heard(long streamId) {
     Stream stream = streams.get(streamId);
+    if (stream != null) {
+      return stream.newest;
+    }
     Retired ended = retired.get(streamId);
-    return stream != null ? stream.newest : ended != null ? ended.newest : 0;
+    return ended == null ? 0 : ended.newest;
   }
 
   Collection<Stream> grownAfter(long earlierPosition) {
-    return byPosition.tailMap(earlierPosition, false).values();
+    return byPosition.tail(it -> it.position > earlierPosition, MAX_STREAMS);
+  }
+
+  /** Returns whether more than so many streams have grown after a position. */
+  boolean manyGrewAfter(long earlierPosition, int count) {
+    return byPosition.tail(it -> it.position > earlierPosition, count + 1).size() > count;
   }
 
   private static List<Entry> tail(Deque<Entry> entries, Predicate<Entry> wanted) {
@@ -216,7 +241,10 @@ final class DropLog {
     }
     long before = Math.max(heard, run.after());
     if (before > stream.newest) {
-      grow(stream, before, Lease.NO_EVIDENCE);
+      grow(stream, before);
+      if (before > heard) {
+        stream.section.dates.add(position, Wildcards.EVERYTHING, Lease.NO_EVIDENCE);
+      }
       loseUpTo(stream, before, before > heard ? run.lostNanos() : nowNanos);
     }
     for (Drop drop : run.dropsAfter(heard)) {
@@ -235,18 +263,17 @@ final class DropLog {
   }
 
   private void append(Stream stream, Drop drop) {
-    grow(stream, stream.newest + 1, drop.earliestNanos());
-    Entry entry = new Entry(stream, stream.newest, position, drop);
-    if (stream.entries.isEmpty()) {
-      oldest.add(entry);
-    }
+    grow(stream, stream.newest + 1);
+    stream.section.dates.add(position, drop.key(), drop.earliestNanos());
+    Entry entry = new Entry(stream, drop);
+    entries.moveLast(entry.inLog);
     stream.entries.add(entry);
     count(entry, 1);
     while (stream.bytes > STREAM_BYTES) {
       lose(stream.entries.getFirst());
     }
     while (bytes > MAX_BYTES) {
-      lose(oldest.first());
+      lose(entries.first());
     }
   }
 
@@ -260,14 +287,11 @@ final class DropLog {
     bytes += moreBytes;
   }
 
-  private void grow(Stream stream, long newest, long earliestNanos) {
-    byPosition.remove(stream.position);
+  private void grow(Stream stream, long newest) {
     stream.newest = newest;
     stream.position = ++position;
-    byPosition.put(position, stream);
-    stream.section.streams.remove(stream);
-    stream.section.streams.add(stream);
-    stream.section.dates.add(position, earliestNanos);
+    byPosition.moveLast(stream.inLog);
+    stream.section.streams.moveLast(stream.inSection);
   }
 
   private void lose(Entry entry) {
@@ -283,14 +307,12 @@ final class DropLog {
     stream.lostNanos = Math.max(stream.lostNanos, madeNanos);
     while (!stream.entries.isEmpty() && stream.entries.getFirst().number <= number) {
       Entry gone = stream.entries.removeFirst();
-      oldest.remove(gone);
+      entries.remove(gone.inLog);
       count(gone, -1);
       stream.lostNanos = Math.max(stream.lostNanos, gone.drop.madeNanos());
     }
     if (stream.entries.isEmpty()) {
       stream.entries = new ArrayDeque<>(0); // A deque never shrinks its own array.
-    } else {
-      oldest.add(stream.entries.getFirst());
     }
   }
 
@@ -301,14 +323,13 @@ final class DropLog {
    */
   private void retireOne() {
     Section largest = Collections.max(sections.values(), comparingInt(it -> it.streams.size()));
-    Iterator<Stream> eldest = largest.streams.iterator();
-    Stream gone = eldest.next();
-    eldest.remove();
+    Stream gone = largest.streams.first();
+    largest.streams.remove(gone.inSection);
     streams.remove(gone.id);
-    byPosition.remove(gone.position);
+    byPosition.remove(gone.inLog);
     loseUpTo(gone, gone.newest, gone.lostNanos);
-    if (eldest.hasNext()) {
-      Stream next = eldest.next();
+    if (largest.streams.size() > 0) {
+      Stream next = largest.streams.first();
       next.lostNanos = Math.max(next.lostNanos, gone.lostNanos);
       loseUpTo(next, next.newest, gone.lostNanos);
     }

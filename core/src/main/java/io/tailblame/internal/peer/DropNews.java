@@ -1,104 +1,67 @@
 package io.tailblame.internal.peer;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.tailblame.data.Key;
 import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.disk.DropConfirmer;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.peer.DropBatches.Batch;
+import io.tailblame.internal.peer.DropFrames.Heading;
+import io.tailblame.internal.peer.DropIntake.Logged;
 import io.tailblame.internal.peer.DropLog.Stream;
 import io.tailblame.source.Wildcards;
+import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads drops through the fleet. If the feed does not name a dropped key, any server that holds
  * the key would otherwise go on serving the old value, or hand it back. Guarded by the pool's lock.
  *
- * <p>Every server keeps every drop in its {@link DropLog}, whether or not it has the backend. A new
- * drop goes at once to every other server. That is only for speed. Two rules make it certain:
+ * <p>Every server keeps every drop in its {@link DropLog}, whether or not it has the backend. New
+ * drops travel in {@link DropBatches} along a tree, so a server sends as few frames in a large
+ * fleet as in a small one. That is only for speed. Two rules make it certain:
  *
  * <ol>
- *   <li>On each of its {@linkplain Members#hasTurn turns}, a server is <em>offered</em> the log if
- *       it has not shown that it has heard it all. The answer says what is missing, and that is
- *       sent. So a drop crosses any chain of servers that can reach each other, whoever made it.
+ *   <li>A peer that has not shown that it has heard the log is {@linkplain DropOffers offered} it,
+ *       and is sent what it lacks. So a drop crosses any chain of servers that can reach each
+ *       other, whoever made it.
  *   <li>A server trusts another's value only as far as that one has shown that it has heard the
- *       key's drops: see {@link PooledBackend#trustedUntilNanos}. So a server that has heard a drop
- *       never gets the old value back, and no drop needs to be made twice.
+ *       key's drops: see {@link PooledBackend#trustedUntilNanos}. Each reply shows that by its
+ *       {@link Marks}. So a server that has heard a drop never gets the old value back, and no drop
+ *       needs to be made twice.
  * </ol>
  *
- * <p>A drop's 2 s allow {@link Drop#HOP_NANOS} for each wire. If a frame's answer shows that the
- * frame may have taken longer, its drops are sent again as overdue, and then end their values at
- * once. The receiver does as much for {@link UntimedRuns}. See journal/drop-log.md.
+ * <p>A dropped value serves out its 2 s only as far as {@link DropFrames} prove the drop's age. See
+ * journal/drop-tree.md.
  */
 final class DropNews {
-  // What a frame is, which comes after 8 unused bytes. The time at which it was sent (8 bytes)
-  // follows, and an answer echoes both.
+  /** In a reply, this comes in the place of an {@link Outcome}'s index, before marks. */
+  private static final short MARKS_FOLLOW = -1;
 
-  /**
-   * Has a position (8), and for each stream that has grown its id, its newest number and its last
-   * lost number (8 each). The answer has the position, and for each stream that has not been heard
-   * so far its id, the number heard (8 each) and whether to send the rest (1).
-   */
-  private static final byte OFFER = 0;
+  private static final long NOT_DUE = Long.MAX_VALUE;
 
-  /**
-   * Has a {@link DropRun}. The answer has its stream, the numbers that bound it, and the number up
-   * to which the stream has been heard (8 each). Release 0.9.0 leaves the last out.
-   */
-  private static final byte NEW = 1;
-
-  /** Is the same, for drops that the receiver asked for. */
-  private static final byte MISSED = 2;
-
-  /** Has a run that was slow to arrive. There is no answer. */
-  private static final byte OVERDUE = 3;
-
-  // Form 4 is the roll call's.
-
-  /** See {@link DropKeepers}. */
-  private static final byte KEEP = 5;
-
-  /** Drops that come closer together than this share frames. */
-  private static final long FLUSH_EVERY_NANOS = MILLISECONDS.toNanos(10);
-
-  /** In a large fleet more of them do, so that new drops take at most one frame in this time. */
-  private static final long NANOS_A_FRAME = MICROSECONDS.toNanos(100);
-
-  /**
-   * A server is not told that drops are lost while they are younger than this, since they may be on
-   * their way to it. With a tick and the usual deadline, that is still within their 2 s.
-   */
-  private static final long IN_FLIGHT_NANOS = MILLISECONDS.toNanos(1200);
+  final DropLog log;
+  final DropReceipts receipts;
 
   private final Members members;
   private final PeerNetwork network;
-  private final Frame frame;
   private final LongConsumer flushIn;
-  final DropLog log;
-  private final DropIntake intake;
-
+  private final Clock clock;
+  private final Marks marks = new Marks();
+  private final DropFrames frames;
   private final KeptDrops kept;
+  private final DropIntake intake;
+  private final DropBatches batches;
+  private final DropOffers offers;
   private final DropKeepers keepers;
-  private final UntimedRuns untimed = new UntimedRuns();
-  final DropReceipts receipts;
-
-  /** For each of its own streams that has drops yet to be sent, the number before them. */
-  private final Map<Stream, Long> unsent = new LinkedHashMap<>();
-
-  /** The same for the drops that no other server has been sent at all. */
-  private final Map<Stream, Long> onlyHere = new LinkedHashMap<>();
+  private final PlainDrops plain;
 
   private BackendTable backends = new BackendTable(List.of());
-  private long flushedPosition;
-  private boolean flushDue;
-  private boolean offersDue;
+  private long flushDueNanos = NOT_DUE;
+  private long nextBatchNanos;
   private boolean closed;
-  private long nextFlushNanos;
 
   /**
    * Starts with the drops that the last process kept for backends that are not open yet.
@@ -111,16 +74,20 @@ final class DropNews {
       Frame frame,
       LongConsumer flushIn,
       DiskTier disks,
-      long nowNanos) {
+      Clock clock) {
     this.members = members;
     this.network = network;
-    this.frame = frame;
     this.flushIn = flushIn;
+    this.clock = clock;
     this.log = new DropLog(members.self.run ^ Key.of(members.self.name).hash());
-    this.kept = new KeptDrops(log, disks, nowNanos);
+    this.frames = new DropFrames(frame, network, log, marks, clock);
+    this.kept = new KeptDrops(log, disks, clock.nanos());
     this.intake = new DropIntake(log, kept);
-    this.receipts = new DropReceipts(members);
+    this.batches = new DropBatches(members, frames, log, marks);
+    this.offers = new DropOffers(members, frames, log, intake, batches);
+    this.receipts = new DropReceipts(members, frames, batches);
     this.keepers = new DropKeepers(members, log, disks, () -> flushIn.accept(0));
+    this.plain = new PlainDrops(members, frames, log, offers);
   }
 
   /** Names all this server's backends, pooled or not. */
@@ -135,103 +102,157 @@ final class DropNews {
     boolean untold = backend.hasUntoldDrops();
     kept.load(backend, backend.keptDrops(), nowNanos);
     if (untold) {
-      announce(backend.nameId, new Drop(Wildcards.EVERYTHING, nowNanos, Drop.MAX_HOPS), nowNanos);
+      announce(backend.nameId, Drop.untimed(Wildcards.EVERYTHING, nowNanos), nowNanos);
     }
     kept.begin(backend, nowNanos);
-    offerSoon();
+    planFlush(nowNanos);
   }
 
   /** Adds a drop that has been applied here. */
   void announce(long backendId, Drop drop, long nowNanos) {
     Stream stream = log.addOwn(backendId, drop);
-    kept.add(stream.after(stream.newest - 1), nowNanos);
+    DropRun run =
+        new DropRun(
+            backendId, stream.id, stream.newest - 1, false, stream.lostNanos, List.of(drop));
+    kept.add(List.of(run), nowNanos);
     if (closed) {
       return;
     }
     keepers.made(stream, nowNanos);
-    receipts.made(stream);
-    unsent.putIfAbsent(stream, stream.newest - 1);
-    onlyHere.putIfAbsent(stream, stream.newest - 1);
-    if (hasFullFrame() || nowNanos >= nextFlushNanos) {
-      sendNew(nowNanos);
-    } else {
-      flushAfter(nextFlushNanos - nowNanos);
+    batches.add(run, log.id, log.position() - 1, log.position(), nowNanos);
+    receipts.made(stream, nowNanos);
+    plain.made(stream, nowNanos);
+    sendOrPlan(nowNanos);
+  }
+
+  /** A batch leaves at once if a period has passed since the last. */
+  private void sendOrPlan(long nowNanos) {
+    if (nowNanos >= nextBatchNanos && batches.isDue()) {
+      sendBatches(nowNanos);
     }
+    planFlush(nowNanos);
   }
 
-  /** Others' drops count too, since they could push unsent drops out of the log. */
-  private boolean hasFullFrame() {
-    return log.position() - flushedPosition >= Frame.MAX_KEYS;
+  private void sendBatches(long nowNanos) {
+    nextBatchNanos = nowNanos + batches.periodNanos();
+    batches.flush(nowNanos);
+    plain.flush(nowNanos);
   }
 
-  /** Makes the next offers ahead of the tick, since values are refused until they are answered. */
-  void offerSoon() {
-    if (log.position() > 0) {
-      offersDue = true;
-      flushAfter(FLUSH_EVERY_NANOS);
+  private void planFlush(long nowNanos) {
+    long dueNanos = batches.isDue() ? Math.max(nowNanos, nextBatchNanos) : NOT_DUE;
+    if (offers.isDue()) {
+      dueNanos = Math.min(dueNanos, nowNanos + DropBatches.SHORTEST_PERIOD_NANOS);
     }
-  }
-
-  private void flushAfter(long delayNanos) {
-    if (!flushDue) {
-      flushDue = true;
-      flushIn.accept(delayNanos);
+    if (receipts.isAwaited()) {
+      dueNanos = Math.min(dueNanos, nowNanos + DropWitnesses.PATIENCE_NANOS);
+    }
+    if (dueNanos < flushDueNanos && !closed) {
+      flushDueNanos = dueNanos;
+      flushIn.accept(dueNanos - nowNanos);
     }
   }
 
   void flush(long nowNanos) {
-    flushDue = false;
     keepers.takeAnswers(
         (peer, number) -> {
-          begin(MessageKind.DROPS_HEARD, KEEP, nowNanos).putLong(number);
-          network.send(peer, frame);
+          frames.beginPlain(MessageKind.DROPS_HEARD, DropFrames.KEEP, nowNanos).putLong(number);
+          network.send(peer, frames.frame);
         });
-    sendNew(nowNanos);
-    if (offersDue) {
-      tick(nowNanos);
+    if (closed) {
+      return;
     }
-  }
-
-  private void sendNew(long nowNanos) {
-    nextFlushNanos = nowNanos + flushEveryNanos();
-    unsent.forEach(
-        (stream, after) -> {
-          write(NEW, stream.after(after), nowNanos);
-          members.peers().forEach(peer -> network.send(peer.name, frame));
-        });
-    unsent.clear();
-    onlyHere.clear();
-    flushedPosition = log.position();
-  }
-
-  private long flushEveryNanos() {
-    return Math.max(FLUSH_EVERY_NANOS, members.peers().size() * NANOS_A_FRAME);
+    // A timer may fire a little early.
+    if (flushDueNanos - nowNanos < DropBatches.SHORTEST_PERIOD_NANOS / 2) {
+      flushDueNanos = NOT_DUE;
+    }
+    offers.flush(nowNanos);
+    receipts.chase(nowNanos);
+    sendOrPlan(nowNanos);
   }
 
   long position() {
     return log.position();
   }
 
-  boolean hasDropsOnlyHere() {
-    return !onlyHere.isEmpty();
+  /**
+   * Returns whether a peer has shown that it has heard every drop up to a position. If it has not,
+   * this server keeps at it for a few seconds, and sends it what it lacks.
+   */
+  boolean hasHeard(Peer peer, long position) {
+    long nowNanos = clock.nanos();
+    offers.insist(peer, position, nowNanos);
+    planFlush(nowNanos);
+    return peer.hearing.through() >= position;
+  }
+
+  /** Sends a peer that is known to be behind what it lacks, without leaving that to the tree. */
+  void bringUpToDate(Peer peer) {
+    offers.repair(peer);
+    planFlush(clock.nanos());
+  }
+
+  /** Takes a peer that is new, or is back. */
+  void met(Peer peer) {
+    plain.met(peer);
+    boolean unused = hasHeard(peer, log.position());
+  }
+
+  /** Returns what a reply to an ask that arrives now should show, if the asker can read that. */
+  Marks.Held proofFor(String asker) {
+    Marks.Held held = marks.held();
+    Peer peer = held.marks().isEmpty() ? null : members.get(asker);
+    return peer != null && peer.isCurrent() ? held : Marks.Held.NONE;
+  }
+
+  /** Adds a proof to a reply, ahead of its outcomes. */
+  static void writeProof(Marks.Held held, Frame reply) {
+    if (!held.marks().isEmpty()) {
+      reply.room(Short.BYTES).putShort(MARKS_FOLLOW);
+      held.writeTo(reply);
+    }
   }
 
   /**
-   * Sends the drops that await the next frames to a server in each of two zones, so that they
+   * Reads a reply's proof, if it has one. Returns how far the peer had heard as the ask arrived.
+   */
+  long readProof(Peer peer, long askedNanos, ByteBuffer reply, long nowNanos) {
+    long through = 0;
+    if (reply.remaining() > Short.BYTES && reply.getShort(reply.position()) == MARKS_FOLLOW) {
+      short unused = reply.getShort();
+      through = marks.reach(Marks.Held.read(reply));
+    }
+    Exchange exchange = peer.hearing.exchange;
+    if (askedNanos >= exchange.sinceNanos) {
+      exchange.through = Math.max(exchange.through, through);
+    }
+    if (offers.review(peer, nowNanos)) {
+      planFlush(nowNanos);
+    }
+    return through;
+  }
+
+  boolean hasDropsOnlyHere() {
+    return receipts.anyIsUnsent();
+  }
+
+  /**
+   * Sends the drops that may await the next batch to two servers, one of another zone, so that they
    * outlive a crash of this server or of its zone.
    */
   void sendAhead(long nowNanos) {
-    List<Peer> first = members.oneOfEachZone(2);
-    if (first.isEmpty()) {
-      sendNew(nowNanos);
-      return;
+    if (!closed && receipts.anyIsUnsent()) {
+      if (!receipts.sendAhead(nowNanos)) {
+        sendBatches(nowNanos);
+      }
+      planFlush(nowNanos);
     }
-    onlyHere.forEach(
-        (stream, after) -> {
-          write(NEW, stream.after(after), nowNanos);
-          first.forEach(peer -> network.send(peer.name, frame));
-        });
-    onlyHere.clear();
+  }
+
+  /** See {@link DropReceipts#await}. */
+  void awaitReceipts(Consumer<Boolean> done, long nowNanos) {
+    receipts.await(done);
+    planFlush(nowNanos);
   }
 
   /** See {@link DropConfirmer.Peers#askToKeepDrops}. */
@@ -240,14 +261,10 @@ final class DropNews {
     if (keeper == null) {
       return false;
     }
-    unsent.forEach(
-        (stream, after) -> {
-          write(NEW, stream.after(after), nowNanos);
-          network.send(keeper.name, frame);
-        });
-    begin(MessageKind.DROP, KEEP, nowNanos);
-    keepers.writeRequest(frame, done, nowNanos);
-    network.send(keeper.name, frame);
+    frames.sendRuns(keeper, keepers.takeUnasked(), DropFrames.PLAIN_NEW, nowNanos);
+    frames.beginPlain(MessageKind.DROP, DropFrames.KEEP, nowNanos);
+    keepers.writeRequest(frames.frame, done, nowNanos);
+    frames.send(keeper);
     return true;
   }
 
@@ -258,39 +275,21 @@ final class DropNews {
 
   /** Sends what is unsent. Later drops are only logged, for the next process to tell. */
   void close(long nowNanos) {
-    sendNew(nowNanos);
+    sendAhead(nowNanos);
+    sendBatches(nowNanos);
     kept.mark(nowNanos);
     backends = new BackendTable(List.of());
-    offersDue = false;
     closed = true;
   }
 
   void tick(long nowNanos) {
-    offersDue = false;
     intake.tick(nowNanos);
-    untimed.tick(nowNanos);
     kept.tick(nowNanos);
-    for (Peer peer : members.peers()) {
-      Hearing hearing = peer.hearing;
-      if (members.hasTurn(peer) || (hearing.through == 0 && hearing.unanswered == 0)) {
-        offer(peer.name, hearing, nowNanos);
-      }
-    }
-  }
-
-  /** A server that owes an answer is offered nothing new, until it answers such a probe. */
-  private void offer(String to, Hearing hearing, long nowNanos) {
-    if (hearing.through == log.position()) {
-      return;
-    }
-    boolean probe = hearing.unanswered++ > 0;
-    begin(MessageKind.DROP, OFFER, nowNanos).putLong(probe ? 0 : log.position());
-    if (!probe) {
-      for (Stream stream : log.grownAfter(hearing.through)) {
-        frame.room(3 * Long.BYTES).putLong(stream.id).putLong(stream.newest).putLong(stream.lost);
-      }
-    }
-    network.send(to, frame);
+    batches.tick(nowNanos);
+    receipts.tick(nowNanos);
+    offers.tick(nowNanos);
+    plain.tick(nowNanos);
+    sendOrPlan(nowNanos);
   }
 
   /** Takes a frame of any kind that is about drops. */
@@ -298,164 +297,123 @@ final class DropNews {
     if (closed) {
       return; // Its entries would not hear.
     }
-    Peer peer = members.get(from);
-    long unused = in.getLong();
-    if (kind == MessageKind.DROP) {
-      onFrame(from, peer != null && !peer.inCell, in, nowNanos);
-    } else {
-      onAnswer(from, peer, in, nowNanos);
-    }
-  }
-
-  private void onFrame(String from, boolean otherCell, ByteBuffer in, long nowNanos) {
+    Peer member = members.get(from);
+    Peer peer = member == null ? new Peer(from) : member;
+    long logId = in.getLong();
     byte form = in.get();
-    long sentNanos = in.getLong();
-    if (form == OFFER) {
-      begin(MessageKind.DROPS_HEARD, OFFER, sentNanos).putLong(in.getLong());
-      listMissing(in, nowNanos);
-      network.send(from, frame);
-      return;
+    if (logId == 0) {
+      onPlain(peer, kind, form, in.getLong(), in, nowNanos);
+    } else if (kind == MessageKind.DROP) {
+      onFrame(peer, form, frames.read(peer, logId, in, nowNanos), in, nowNanos);
+    } else {
+      onAnswer(peer, form, frames.read(peer, logId, in, nowNanos), in, nowNanos);
     }
-    if (form == KEEP) {
-      keepers.onRequest(from, in);
-      return;
+    if (member != null) {
+      receipts.heardLog(member, nowNanos);
+      boolean unused = offers.review(member, nowNanos);
     }
-    DropRun run = DropRun.read(in, form == OVERDUE ? Drop.MAX_HOPS : 1, nowNanos);
-    boolean news = run.through() > log.heard(run.streamId());
-    intake.take(run, backends, nowNanos);
-    if (hasFullFrame()) {
-      sendNew(nowNanos);
-    }
-    boolean forCell = otherCell && form != MISSED;
-    if (news && form == MISSED && isOld(run, nowNanos)) {
-      offerSoon();
-    }
-    if (form == OVERDUE || (news && untimed.isCatchingUp(nowNanos))) {
-      endAtOnce(run, forCell, nowNanos);
-    } else if (news) {
-      untimed.add(new UntimedRuns.Arrival(from, forCell, run, nowNanos));
-    }
-    if (form != OVERDUE) {
-      begin(MessageKind.DROPS_HEARD, form, sentNanos)
-          .putLong(run.streamId())
-          .putLong(run.after())
-          .putLong(run.through())
-          .putLong(log.heard(run.streamId()));
-      network.send(from, frame);
+    sendOrPlan(nowNanos);
+  }
+
+  private void onFrame(Peer peer, byte form, Heading heading, ByteBuffer in, long nowNanos) {
+    switch (form) {
+      case DropFrames.BATCH -> onBatch(peer, heading, in, nowNanos);
+      case DropFrames.OFFER -> {
+        frames.begin(MessageKind.DROPS_HEARD, form, peer, nowNanos);
+        offers.answer(peer, in, nowNanos);
+      }
+      case DropFrames.RUNS -> {
+        List<DropRun> runs = PackedRuns.readAll(in, heading.wayNanos(), nowNanos);
+        take(runs, heading.logId(), false, nowNanos);
+        frames.begin(MessageKind.DROPS_HEARD, form, peer, nowNanos);
+        for (DropRun run : runs) {
+          ByteBuffer out = frames.frame.room(2 * Long.BYTES);
+          out.putLong(run.streamId()).putLong(log.heard(run.streamId()));
+        }
+        frames.send(peer);
+      }
+      default -> throw new IllegalArgumentException("there is no frame of drops of form " + form);
     }
   }
 
-  /** Notes that a link has closed, so that its server cannot say whether its frames were slow. */
-  void lostLinkTo(String server, long nowNanos) {
-    untimed.takeFrom(server).forEach(each -> endAtOnce(each.run(), each.forCell(), nowNanos));
-  }
-
-  /** Its cell is told too, since the cell may have heard those drops only from this server. */
-  private void endAtOnce(DropRun run, boolean forCell, long nowNanos) {
-    PooledBackend backend = backends.forDrops(run.backendId());
-    if (backend != null) {
-      run.overdue().applyTo(backend.freshness, run.after());
-    }
-    if (forCell) {
-      write(OVERDUE, run, nowNanos);
-      members.cellPeers().forEach(peer -> network.send(peer.name, frame));
-    }
-  }
-
-  /** A younger run may only have overtaken the frames that bring it to everyone. */
-  private boolean isOld(DropRun run, long nowNanos) {
-    return run.drops().isEmpty()
-        || nowNanos - run.drops().get(0).madeNanos() > 5 * flushEveryNanos();
-  }
-
-  private void listMissing(ByteBuffer offered, long nowNanos) {
-    while (offered.hasRemaining()) {
-      long streamId = offered.getLong();
-      long newest = offered.getLong();
-      long lost = offered.getLong();
-      long heard = log.heard(streamId);
-      if (heard < newest) {
-        boolean asks = intake.asksFor(streamId, lost, nowNanos);
-        frame.room(2 * Long.BYTES + 1).putLong(streamId).putLong(heard).put((byte) (asks ? 1 : 0));
+  private void onBatch(Peer peer, Heading heading, ByteBuffer in, long nowNanos) {
+    Batch batch = Batch.read(heading, in);
+    List<DropRun> runs = PackedRuns.readAll(in, heading.wayNanos(), nowNanos);
+    boolean whole = take(runs, heading.logId(), true, nowNanos);
+    if (isMember(peer)) {
+      batches.onBatch(peer, heading, batch, whole, nowNanos);
+      if (batch.reportsGap()) {
+        offers.repair(peer);
       }
     }
   }
 
-  private void onAnswer(String from, @Nullable Peer peer, ByteBuffer in, long nowNanos) {
-    byte form = in.get();
-    long sentNanos = in.getLong();
-    if (form == KEEP) {
-      keepers.onAnswer(in.getLong());
-    } else if (form == OFFER) {
-      if (peer != null && sentNanos >= peer.hearing.sinceNanos) {
-        onMissing(from, peer.hearing, in, nowNanos);
-        receipts.heardLog(peer);
-      }
-    } else {
-      onRunHeard(from, peer, nowNanos - sentNanos, in, nowNanos);
-    }
+  private boolean isMember(Peer peer) {
+    return members.get(peer.name) == peer;
   }
 
-  private void onRunHeard(
-      String from, @Nullable Peer peer, long tookNanos, ByteBuffer in, long nowNanos) {
-    Stream stream = log.stream(in.getLong());
-    long after = in.getLong();
-    long through = in.getLong();
-    if (stream == null) {
+  /**
+   * Returns whether the log now has all the runs. Old drops that were sent directly are not passed
+   * on, since they may be many and most neighbours have them. The rest find a gap.
+   */
+  private boolean take(List<DropRun> runs, long source, boolean ofBatch, long nowNanos) {
+    if (runs.isEmpty()) {
+      return true;
+    }
+    for (Logged each : intake.take(runs, backends, nowNanos)) {
+      List<Drop> drops = each.run().drops();
+      if (ofBatch || (!drops.isEmpty() && drops.get(0).madeNanos() > nowNanos - Lease.NANOS)) {
+        long from = each.cameEarly() ? 0 : source;
+        batches.add(each.run(), from, each.before(), each.after(), nowNanos);
+      }
+    }
+    keepers.review(nowNanos);
+    for (DropRun run : runs) {
+      if (log.heard(run.streamId()) < run.through()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void onAnswer(Peer peer, byte form, Heading heading, ByteBuffer in, long nowNanos) {
+    if (!heading.isCurrent() || !isMember(peer)) {
       return;
     }
-    if (peer != null) {
-      receipts.heard(peer, stream, in.hasRemaining() ? in.getLong() : through);
+    if (form == DropFrames.OFFER) {
+      offers.onAnswer(peer, in, nowNanos);
+      return;
     }
-    if (tookNanos > Drop.HOP_NANOS && after >= stream.lost) {
-      int count = (int) Math.max(0, Math.min(through - after, Frame.MAX_KEYS));
-      write(OVERDUE, stream.after(after).part(0, count), nowNanos);
-      network.send(from, frame);
-    }
-  }
-
-  private void onMissing(String from, Hearing hearing, ByteBuffer in, long nowNanos) {
-    long through = Math.min(in.getLong(), log.position());
-    if (through == 0 && hearing.unanswered <= 1) {
-      return; // Another probe's answer has already led to an offer.
-    }
-    boolean offerAgain = through == 0;
-    hearing.unanswered = 0;
     while (in.hasRemaining()) {
       Stream stream = log.stream(in.getLong());
       long heard = in.getLong();
-      boolean asked = in.get() != 0;
-      through = Math.min(through, stream == null ? 0 : stream.positionBefore(heard));
-      if (asked
-          && stream != null
-          && network.dropBacklogBytes(from) < DropLog.STREAM_BYTES
-          && !mayBeInFlight(stream, heard, hearing, nowNanos)) {
-        DropRun rest = stream.after(heard);
-        for (int sent = 0; sent == 0 || sent < rest.drops().size(); sent += Frame.MAX_KEYS) {
-          write(MISSED, rest.part(sent, Frame.MAX_KEYS), nowNanos);
-          network.send(from, frame);
-        }
-        offerAgain = true;
+      if (stream != null) {
+        receipts.heard(peer, stream, heard, nowNanos);
       }
     }
-    hearing.through = Math.max(hearing.through, through);
-    if (offerAgain) {
-      offer(from, hearing, nowNanos);
+  }
+
+  private void onPlain(
+      Peer peer, MessageKind kind, byte form, long sentNanos, ByteBuffer in, long nowNanos) {
+    if (kind == MessageKind.DROPS_HEARD) {
+      if (form == DropFrames.KEEP) {
+        keepers.onAnswer(in.getLong());
+      } else if (form != DropFrames.PLAIN_OFFER) {
+        plain.onAnswer(peer, nowNanos - sentNanos, in, receipts, nowNanos);
+      } else if (isMember(peer) && sentNanos >= peer.hearing.exchange.sinceNanos) {
+        offers.onAnswer(peer, in, nowNanos);
+      }
+    } else if (form == DropFrames.KEEP) {
+      keepers.onRequest(peer.name, in, nowNanos);
+    } else if (form == DropFrames.PLAIN_OFFER) {
+      frames.beginPlain(MessageKind.DROPS_HEARD, form, sentNanos);
+      offers.answer(peer, in, nowNanos);
+    } else {
+      DropRun run = DropRun.read(in, nowNanos);
+      take(List.of(run), 0, false, nowNanos);
+      if (form != DropFrames.PLAIN_OVERDUE) {
+        plain.acknowledge(peer, form, sentNanos, run);
+      }
     }
-  }
-
-  private static boolean mayBeInFlight(Stream stream, long heard, Hearing hearing, long nowNanos) {
-    return heard < stream.lost
-        && stream.section.dates.earliestAfter(hearing.through)
-            > nowNanos - IN_FLIGHT_NANOS - Drop.HOP_NANOS;
-  }
-
-  private void write(byte form, DropRun run, long nowNanos) {
-    begin(MessageKind.DROP, form, nowNanos);
-    run.write(frame, nowNanos);
-  }
-
-  private ByteBuffer begin(MessageKind kind, byte form, long sentNanos) {
-    return frame.begin(kind).putLong(0).put(form).putLong(sentNanos);
   }
 }

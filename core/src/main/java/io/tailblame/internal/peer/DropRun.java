@@ -7,7 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Consecutive drops of one {@link DropLog.Stream}. It is written as
+ * Consecutive drops of one {@link DropLog.Stream}. In notes, and for release 0.9.0, it is written
+ * as
  *
  * <pre>
  * backend 8 | stream 8 | after 8 | follows a loss 1 | age of the loss 8 | count 4 | drops
@@ -25,19 +26,21 @@ record DropRun(
     long lostNanos,
     List<Drop> drops) {
 
-  /** Reads a run that has crossed so many more wires. */
-  static DropRun read(ByteBuffer in, int moreHops, long nowNanos) {
+  DropRun {
+    if (after < 0 || after > Long.MAX_VALUE / 2) {
+      throw new IllegalArgumentException("a run of drops is damaged");
+    }
+  }
+
+  static DropRun read(ByteBuffer in, long nowNanos) {
     long backendId = in.getLong();
     long streamId = in.getLong();
     long after = in.getLong();
     boolean followsLoss = in.get() != 0;
     long lostNanos = Drop.readLatest(in, nowNanos);
-    if (after < 0 || after > Long.MAX_VALUE / 2) {
-      throw new IllegalArgumentException("a run of drops is damaged");
-    }
     List<Drop> drops = new ArrayList<>();
     for (int count = in.getInt(); count > 0; count--) {
-      drops.add(Drop.read(in, moreHops, nowNanos));
+      drops.add(Drop.read(in, nowNanos));
     }
     return new DropRun(backendId, streamId, after, followsLoss, lostNanos, drops);
   }
@@ -59,7 +62,9 @@ record DropRun(
   }
 
   List<Drop> dropsAfter(long number) {
-    return drops.subList((int) Math.max(0, Math.min(number - after, drops.size())), drops.size());
+    return number <= after
+        ? drops
+        : drops.subList((int) Math.min(number - after, drops.size()), drops.size());
   }
 
   /** Returns at most so many of its drops, from an index on. */
@@ -69,11 +74,13 @@ record DropRun(
         backendId, streamId, after + from, followsLoss && from == 0, lostNanos, some);
   }
 
-  /** Returns it as one whose drops end their values at once. */
-  DropRun overdue() {
-    List<Drop> late =
-        drops.stream().map(drop -> new Drop(drop.key(), drop.madeNanos(), Drop.MAX_HOPS)).toList();
-    return new DropRun(backendId, streamId, after, followsLoss, lostNanos, late);
+  /** Returns its drops after a number, with no word of any loss before them. */
+  DropRun since(long number) {
+    if (number <= after && !followsLoss) {
+      return this;
+    }
+    List<Drop> rest = dropsAfter(number);
+    return new DropRun(backendId, streamId, through() - rest.size(), false, lostNanos, rest);
   }
 
   /** Applies it to entries that have heard its stream up to a number. */

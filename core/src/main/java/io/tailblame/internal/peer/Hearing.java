@@ -5,11 +5,7 @@ package io.tailblame.internal.peer;
  * the pool's lock.
  */
 final class Hearing {
-  /** It has heard every drop up to this position. */
-  long through;
-
-  /** How many offers it has been sent since its last answer. */
-  int unanswered;
+  Exchange exchange = new Exchange(0, Long.MIN_VALUE);
 
   /** An answer to an offer from before this may be another process's. */
   long sinceNanos = Long.MIN_VALUE;
@@ -33,6 +29,19 @@ final class Hearing {
 
   private long run;
 
+  /** Returns the position up to which it has heard every drop. */
+  long through() {
+    return exchange.through;
+  }
+
+  /** Returns the exchange with the log that a frame has come from, which may be a new one. */
+  Exchange exchangeWith(long logId, long nowNanos) {
+    if (exchange.logId != logId) {
+      exchange = new Exchange(logId, nowNanos);
+    }
+    return exchange;
+  }
+
   /**
    * Takes the run that the server gives, and starts again if that is new. Returns whether it is.
    */
@@ -50,7 +59,7 @@ final class Hearing {
   /** Starts again, since whoever is next reached by its name may have older entries. */
   void part(long nowNanos) {
     run = 0;
-    through = 0;
+    exchange = new Exchange(0, nowNanos);
     standing = Standing.UNKNOWN;
     askedNanos = Long.MIN_VALUE;
     owesAnswer = false;

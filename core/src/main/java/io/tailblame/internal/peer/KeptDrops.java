@@ -11,6 +11,7 @@ import io.tailblame.internal.store.Note;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -80,9 +81,16 @@ final class KeptDrops {
     return log.sections().stream().filter(it -> !byBackend.containsKey(it.backendId)).toList();
   }
 
-  /** Keeps a run that is in the log, and that its backend's entries have heard if it is open. */
-  void add(DropRun run, long nowNanos) {
-    append(byBackend.getOrDefault(run.backendId(), strays), List.of(run), nowNanos);
+  /** Keeps runs that are in the log, and that their backends' entries have heard if open. */
+  void add(List<DropRun> runs, long nowNanos) {
+    Map<Kept, List<DropRun>> byNote = new LinkedHashMap<>();
+    for (DropRun run : runs) {
+      Kept kept = byBackend.getOrDefault(run.backendId(), strays);
+      if (kept.note != Note.NONE) {
+        byNote.computeIfAbsent(kept, unused -> new ArrayList<>()).add(run);
+      }
+    }
+    byNote.forEach((kept, its) -> append(kept, its, nowNanos));
   }
 
   void tick(long nowNanos) {
@@ -188,10 +196,8 @@ final class KeptDrops {
     Map<Long, Long> heard = new HashMap<>();
     kept.retired.forEach(each -> heard.put(each.streamId(), each.newest()));
     kept.runs.forEach(each -> heard.merge(each.streamId(), each.through(), Math::max));
-    for (Stream stream : log.grownAfter(0)) {
-      if (stream.section.backendId == backend.nameId) {
-        stream.after(0).applyTo(backend.freshness, heard.getOrDefault(stream.id, 0L));
-      }
+    for (Stream stream : log.section(backend.nameId).streams.all()) {
+      stream.after(0).applyTo(backend.freshness, heard.getOrDefault(stream.id, 0L));
     }
     kept.runs.forEach(each -> each.barOldValues(backend.freshness));
   }
@@ -239,8 +245,7 @@ final class KeptDrops {
 
     private void readRecord(ByteBuffer in, long backendId, long writtenNanos) {
       for (int count = in.getInt(); count > 0; count--) {
-        // The downtime is not measured, so each drop counts as overdue.
-        runs.add(DropRun.read(in, Drop.MAX_HOPS, writtenNanos));
+        runs.add(DropRun.read(in, writtenNanos));
       }
       for (int count = in.getInt(); count > 0; count--) {
         retired.add(new Retired(backendId, in.getLong(), in.getLong()));

@@ -27,14 +27,15 @@ public enum MessageKind {
   PULL,
 
   /**
-   * Has an ask's id (8), and then {@link Outcome}s. It is sent at once, even if it is empty, and
-   * says that the keys which it leaves out are being fetched.
+   * Has an ask's id (8), perhaps {@linkplain DropNews#writeProof a proof}, and then {@link
+   * Outcome}s. It is sent at once, even if it is empty, and says that the keys which it leaves out
+   * are being fetched.
    */
   REPLY,
 
   /**
-   * Has an ask's id (8), how much of the sender's wait was for the backend (8), and the outcome of
-   * one key that was fetched. It may overtake the reply.
+   * Has an ask's id (8), how much of the sender's wait was for the backend (8), perhaps a proof,
+   * and the outcome of one key that was fetched. It may overtake the reply.
    */
   FETCHED,
 

@@ -36,6 +36,7 @@ final class PeerClient {
   private static final int TICKS_SMOOTHED = 8;
 
   private final Members members;
+  private final DropNews drops;
   private final PeerNetwork network;
   private final Frame frame;
   private final LongConsumer watchIn;
@@ -55,12 +56,14 @@ final class PeerClient {
   /** Takes, as {@code watchIn}, what calls {@link #watch} after a delay. */
   PeerClient(
       Members members,
+      DropNews drops,
       PeerNetwork network,
       Frame frame,
       LongConsumer watchIn,
       Setback.Listener setbacks) {
     this.setbacks = setbacks;
     this.members = members;
+    this.drops = drops;
     this.network = network;
     this.frame = frame;
     this.watchIn = watchIn;
@@ -146,6 +149,8 @@ final class PeerClient {
         overtakenNanos = Math.max(overtakenNanos, ask.sentNanos);
       }
     }
+    ask.heardThrough =
+        Math.max(ask.heardThrough, drops.readProof(ask.peer, ask.sentNanos, in, nowNanos));
     while (in.hasRemaining()) {
       Outcome outcome = Outcome.read(in);
       Search search = ask.take(outcome.index());

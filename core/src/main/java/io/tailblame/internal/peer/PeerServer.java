@@ -34,7 +34,13 @@ final class PeerServer {
 
   /** The ask that is being answered. */
   private record Request(
-      String from, long id, MessageKind kind, long arrivedNanos, long wokeNanos, long sleptNanos) {
+      String from,
+      long id,
+      MessageKind kind,
+      long arrivedNanos,
+      long wokeNanos,
+      long sleptNanos,
+      Marks.Held proof) {
     /**
      * Lets a fetch from before a brief suspend serve it, if that is still within the usual lease.
      */
@@ -50,6 +56,7 @@ final class PeerServer {
   }
 
   private final Object lock;
+  private final DropNews drops;
   private final Clock clock;
   private final PeerNetwork network;
   private final Frame frame;
@@ -65,6 +72,7 @@ final class PeerServer {
 
   PeerServer(
       Object lock,
+      DropNews drops,
       Clock clock,
       PeerNetwork network,
       Frame frame,
@@ -72,6 +80,7 @@ final class PeerServer {
       Members members,
       Route route) {
     this.lock = lock;
+    this.drops = drops;
     this.clock = clock;
     this.network = network;
     this.frame = frame;
@@ -96,7 +105,14 @@ final class PeerServer {
       Dispatch dispatch) {
     long wokeNanos = clock.wokeNanos();
     Request request =
-        new Request(from, in.getLong(), kind, nowNanos, wokeNanos, clock.sleptNanos());
+        new Request(
+            from,
+            in.getLong(),
+            kind,
+            nowNanos,
+            wokeNanos,
+            clock.sleptNanos(),
+            drops.proofFor(from));
     long mostAgeNanos = nowNanos - Math.max(nowNanos - Lease.LONGEST_BOUND_NANOS, wokeNanos);
     beginReply(request);
     for (int index = 0; in.hasRemaining(); index++) {
@@ -212,6 +228,7 @@ final class PeerServer {
 
   private void beginReply(Request request) {
     frame.begin(MessageKind.REPLY).putLong(request.id());
+    DropNews.writeProof(request.proof(), frame);
   }
 
   private void found(Request request, PooledBackend backend, Key key, Reading entry) {
@@ -386,6 +403,7 @@ final class PeerServer {
           .begin(MessageKind.FETCHED)
           .putLong(request.id())
           .putLong(Math.max(0, waitedNanos - peerNanos));
+      DropNews.writeProof(request.proof(), frame);
       frame.setLastChance(waitedNanos > pooled.deadlineNanos() / 5);
       out.start(index, need);
     }

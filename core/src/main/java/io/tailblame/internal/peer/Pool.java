@@ -94,11 +94,6 @@ public final class Pool implements Pooling {
     members = new Members(self, run, store.capacityBytes(), network, frame, lateNanos);
     intake = new Intake(members, delay -> scheduler.schedule(delay, this::probeLoop));
     LongConsumer watchIn = delay -> scheduler.schedule(delay, this::watch);
-    route =
-        new Route(members, setbacks -> new PeerClient(members, network, frame, watchIn, setbacks));
-    client = route.client;
-    spares = new Spares(members, network);
-    news = new SpotCheckNews(members, network, frame, new KnownVerdicts(disks, scheduler.nanos()));
     drops =
         new DropNews(
             members,
@@ -106,7 +101,13 @@ public final class Pool implements Pooling {
             frame,
             delay -> scheduler.schedule(delay, this::flushDrops),
             disks,
-            scheduler.nanos());
+            scheduler);
+    route =
+        new Route(
+            members, setbacks -> new PeerClient(members, drops, network, frame, watchIn, setbacks));
+    client = route.client;
+    spares = new Spares(members, network);
+    news = new SpotCheckNews(members, network, frame, new KnownVerdicts(disks, scheduler.nanos()));
     rollCall =
         new RollCall(
             members,
@@ -117,7 +118,7 @@ public final class Pool implements Pooling {
             disks,
             delay -> scheduler.schedule(delay, this::flushRollCall),
             scheduler);
-    server = new PeerServer(lock, scheduler, network, frame, spares, members, route);
+    server = new PeerServer(lock, drops, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);
     warming = new Warming(lock, members, intake);
     lifecycle = new Lifecycle(members, rebalancer, warming, scheduler.nanos());
@@ -326,7 +327,7 @@ public final class Pool implements Pooling {
     peer.cold = status.cold();
     intake.heard(peer, status.cut(), nowNanos);
     if (peer.hearing.meet(status.run(), nowNanos)) {
-      drops.offerSoon();
+      drops.met(peer);
       SpotCheckNews.remindSoon(allBackends);
     }
   }
@@ -335,7 +336,6 @@ public final class Pool implements Pooling {
   public void unreachable(String name) {
     owned(
         (nowNanos, dispatch) -> {
-          drops.lostLinkTo(name, nowNanos);
           rollCall.lostLinkTo(name);
           Peer peer = members.get(name);
           if (peer != null && peer.health.isPrompt()) {
@@ -349,7 +349,6 @@ public final class Pool implements Pooling {
   public void lostDropsLinkTo(String name) {
     owned(
         (nowNanos, dispatch) -> {
-          drops.lostLinkTo(name, nowNanos);
           rollCall.lostLinkTo(name);
         });
   }
@@ -427,7 +426,7 @@ public final class Pool implements Pooling {
             backend.name);
       }
       boolean due = drops.hasDropsOnlyHere();
-      drops.announce(backend.nameId, new Drop(told, nowNanos, 0), nowNanos);
+      drops.announce(backend.nameId, new Drop(told, nowNanos, nowNanos), nowNanos);
       if (!due && drops.hasDropsOnlyHere()) {
         afterDropsLeave(() -> {});
       }
@@ -457,7 +456,7 @@ public final class Pool implements Pooling {
   public void confirmDrops(Consumer<Boolean> done) {
     owned(
         (nowNanos, dispatch) -> {
-          drops.receipts.await(done);
+          drops.awaitReceipts(done, nowNanos);
           if (closed) {
             drops.receipts.close(nowNanos, dispatch);
           }
@@ -473,9 +472,7 @@ public final class Pool implements Pooling {
     CompletableFuture<Boolean> passed = new CompletableFuture<>();
     owned(
         (nowNanos, dispatch) -> {
-          drops.offerSoon();
-          var farewell =
-              new DropFarewell(members, drops.receipts, drops.position(), expectsPeers, nowNanos);
+          var farewell = new DropFarewell(members, drops, drops.position(), expectsPeers, nowNanos);
           follow(farewell, passed, nowNanos, dispatch);
         });
     return passed;
@@ -530,7 +527,7 @@ public final class Pool implements Pooling {
   public Map<String, Boolean> haveHeardDrops(long position) {
     synchronized (lock) {
       return members.peers().stream()
-          .collect(toMap(peer -> peer.name, peer -> peer.hearing.through >= position));
+          .collect(toMap(peer -> peer.name, peer -> drops.hasHeard(peer, position)));
     }
   }
 
@@ -601,7 +598,11 @@ public final class Pool implements Pooling {
   }
 
   private void flushDrops() {
-    owned((nowNanos, dispatch) -> drops.flush(nowNanos));
+    owned(
+        (nowNanos, dispatch) -> {
+          drops.flush(nowNanos);
+          drops.receipts.settle(nowNanos, dispatch);
+        });
   }
 
   private void flushRollCall() {

@@ -66,7 +66,7 @@ public final class PooledBackend implements KeyHomes {
   boolean shared;
 
   /** When the drops in the pool's log were made. Guarded likewise. */
-  DropDates dropDates = new DropDates();
+  DropDates dropDates = new DropDates(0, new DropIndex());
 
   /** Races on it are harmless. */
   private int cellCopyUses;
@@ -226,18 +226,13 @@ public final class PooledBackend implements KeyHomes {
   /**
    * Returns the instant up to which another server's word for a key counts, under the pool's lock.
    * That is {@link DropDates#NONE} if the server has heard all the key's drops that this one has,
-   * and {@link Lease#NO_EVIDENCE} if it is so far behind that their keys are not known.
+   * and {@link Lease#NO_EVIDENCE} if its word is good for nothing.
    *
    * @param heard the position in the log up to which that server had heard when it was asked
    */
   long trustedUntilNanos(Key key, long heard, long askedNanos) {
-    long unheardNanos = dropDates.earliestAfter(heard);
-    if (unheardNanos <= askedNanos - Lease.NANOS) {
-      return Lease.NO_EVIDENCE;
-    }
-    return unheardNanos != DropDates.NONE && freshness.heardOfDropSince(key, unheardNanos)
-        ? unheardNanos
-        : DropDates.NONE;
+    long unheardNanos = dropDates.earliestAfter(heard, key);
+    return unheardNanos <= askedNanos - Lease.NANOS ? Lease.NO_EVIDENCE : unheardNanos;
   }
 
   /** Returns the drops of the pool that it has left, or else those that an earlier process kept. */

@@ -186,7 +186,7 @@ final class Roll {
         entry.claimedLineage = standing.lineage();
         entry.claimedPosition = log.position();
       }
-      if (standing.listsYou() && peer.hearing.through >= entry.claimedPosition) {
+      if (standing.listsYou() && peer.hearing.through() >= entry.claimedPosition) {
         entry.lineage = standing.lineage();
       }
       entry.hasDisk = standing.hasDisk();

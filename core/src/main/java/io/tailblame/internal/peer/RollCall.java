@@ -281,7 +281,7 @@ final class RollCall {
     if (in.get() != 0) {
       ByteBuffer passedOn = own.vouches() ? ByteBuffer.allocate(0) : disks.lineage.roll();
       frame.room(Integer.BYTES + passedOn.remaining()).putInt(passedOn.remaining()).put(passedOn);
-      long heard = peer != null && peer.hearing.process == process ? peer.hearing.through : 0;
+      long heard = peer != null && peer.hearing.process == process ? peer.hearing.through() : 0;
       Collection<Stream> streams = log.grownAfter(heard);
       frame.room(Integer.BYTES).putInt(streams.size());
       streams.forEach(it -> frame.room(2 * Long.BYTES).putLong(it.id).putLong(it.newest));

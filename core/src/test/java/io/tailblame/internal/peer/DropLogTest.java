@@ -61,7 +61,7 @@ class DropLogTest {
   }
 
   private void hear(long backend, long stream, long after) {
-    Drop drop = new Drop(Key.of("k"), 0, 1);
+    Drop drop = new Drop(Key.of("k"), 0, 0);
     log.add(new DropRun(backend, stream, after, false, 0, List.of(drop)), 0);
   }
 }
