@@ -54,6 +54,10 @@ public final class LookupException extends RuntimeException {
         Kind.OVERLOADED, backend, "this server is too far behind to fetch in time");
   }
 
+  static LookupException linkIsFull(String backend) {
+    return new LookupException(Kind.OVERLOADED, backend, "this server's link to its peers is full");
+  }
+
   /** Returns it as the end of a lookup that its page can do without. */
   LookupException leftOut() {
     return new LookupException(Kind.LEFT_OUT, String.valueOf(getMessage()), getCause());

@@ -59,6 +59,7 @@ public final class Page implements AutoCloseable {
   public Round round(long longestDeadlineNanos) {
     checkOpen();
     settle();
+    boolean continues = hasRound;
     noteRound();
     Round round =
         new Round(
@@ -69,6 +70,7 @@ public final class Page implements AutoCloseable {
             Standing.of(rank, startedNanos),
             engine.scheduler().nanos(),
             longestDeadlineNanos);
+    round.continuesPage = continues;
     unattributed.add(round);
     return round;
   }

@@ -11,6 +11,7 @@ import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.lookup.MissRouter;
+import io.tailblame.internal.peer.Pooling;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.PageTrace;
 import io.tailblame.internal.store.Tier;
@@ -20,6 +21,7 @@ import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +52,15 @@ public final class Round {
   /** How many rounds it stands for in the sample of keys, or 0, as it is for nearly all. */
   final int weight;
 
+  /** Whether its page has had an earlier round. */
+  boolean continuesPage;
+
   private final List<OpenMiss> misses = new ArrayList<>();
   private @Nullable HitSink lastSink;
   private long hitsFreshUntilNanos = Long.MAX_VALUE;
   private long lostNanos;
   private boolean shed;
+  private Function<String, LookupException> refusal = LookupException::shed;
   private boolean needsAll;
   private volatile long cutOffNanos = Long.MAX_VALUE;
   private volatile long retriedUpToNanos = Long.MIN_VALUE;
@@ -275,6 +281,10 @@ public final class Round {
 
   /** Is the second half of {@link #send}, which may wait for the locks of the pool and backends. */
   public void seek() {
+    if (!shed && lacksLink()) {
+      shed = true;
+      refusal = LookupException::linkIsFull;
+    }
     MissRouter router = new MissRouter();
     try {
       for (int i = 0; i < misses.size(); i++) {
@@ -287,12 +297,25 @@ public final class Round {
     }
   }
 
+  /** A page whose earlier round has been served has more room, so that few end half way. */
+  private boolean lacksLink() {
+    int rank = Standing.rankOf(standing) + (continuesPage ? 1 : 0);
+    for (int i = 0; i < misses.size(); i++) {
+      OpenMiss miss = misses.get(i);
+      Pooling pool = miss.skipsCaches() ? null : miss.backend.pooled.poolFor(miss.key);
+      if (pool != null) {
+        return !pool.hasRoomFor(rank);
+      }
+    }
+    return false;
+  }
+
   void route(OpenMiss miss, MissRouter router) {
     if (miss.key.length() > Key.MAX_BYTES) {
       String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
       router.dispatch().fail(miss, new Failure(Failure.Kind.REFUSED, reason));
     } else if (shed || miss.expiresNanos <= beganNanos) {
-      router.dispatch().later(() -> miss.fail(LookupException.shed(miss.backend.name())));
+      router.dispatch().later(() -> miss.fail(refusal.apply(miss.backend.name())));
     } else if (miss.skipsCaches()) {
       miss.stuck = router.direct(miss.backend.pooled, miss);
     } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {

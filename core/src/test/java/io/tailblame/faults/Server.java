@@ -15,6 +15,7 @@ import io.tailblame.engine.Round;
 import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
+import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.policy.Allocation;
@@ -99,6 +100,11 @@ final class Server {
   final Wire fetchReplies;
   final Wire feedRequests;
   final Wire feedReplies;
+
+  // Its link to its peers, each way.
+  final Nic sending;
+  final Nic receiving;
+
   Function<Origin, ChangeFeed> feeds = Origin::log;
 
   /** The shares of fetches that the backend refuses, and whose connection breaks. */
@@ -144,6 +150,7 @@ final class Server {
   private Set<String> otherCells = Set.of();
   private final Map<String, Fetch> outstanding = new HashMap<>();
   private final Map<String, Long> droppedNanos = new HashMap<>();
+  private final Map<String, Long> backlogs = new HashMap<>();
   private final Map<String, String> aliases = new HashMap<>();
   private final Map<String, String> trueNames = new HashMap<>();
 
@@ -157,6 +164,8 @@ final class Server {
     this.cell = cell;
     this.name = name;
     this.host = host;
+    sending = new Nic(cell.time);
+    receiving = new Nic(cell.time);
     fetchRequests = cell.wire();
     fetchReplies = cell.wire();
     feedRequests = cell.wire();
@@ -164,7 +173,7 @@ final class Server {
     engine =
         new Engine(
             store, disk, new ZstdCompressor(Runnable::run), host, host, cell.random.nextLong());
-    pool = cell.pools ? engine.joinCell(name, this::sendToPeer, host) : null;
+    pool = cell.pools ? engine.joinCell(name, new Network(), host) : null;
 
     cell.origins.values().forEach(origin -> add(origin, settings));
   }
@@ -486,17 +495,43 @@ final class Server {
       lastPingNanos = cell.time.now();
     }
     String trueName = trueNames.getOrDefault(peer, peer);
-    cell.peerWire(name, trueName)
-        .carry(
-            () -> {
-              Server to = cell.servers.get(trueName);
-              if (to == null || to.pool == null) {
-                return;
-              }
-              to.host.run(
-                  () ->
-                      to.pool.receive(
-                          to.aliases.getOrDefault(name, name), ByteBuffer.wrap(message)));
-            });
+    backlogs.merge(peer, (long) message.length, Long::sum);
+    sending.carry(
+        message.length,
+        () -> {
+          backlogs.merge(peer, (long) -message.length, Long::sum);
+          cell.peerWire(name, trueName).carry(() -> deliver(trueName, message));
+        });
+  }
+
+  private void deliver(String receiver, byte[] message) {
+    Server to = cell.servers.get(receiver);
+    if (to != null && to.pool != null) {
+      Runnable receive =
+          () -> to.pool.receive(to.aliases.getOrDefault(name, name), ByteBuffer.wrap(message));
+      to.receiving.carry(message.length, () -> to.host.run(receive));
+    }
+  }
+
+  private final class Network implements PeerNetwork {
+    @Override
+    public void send(String peer, Frame frame) {
+      sendToPeer(peer, frame);
+    }
+
+    @Override
+    public long receivedBytes() {
+      return receiving.carriedBytes();
+    }
+
+    @Override
+    public long backlogBytes() {
+      return sending.backlogBytes();
+    }
+
+    @Override
+    public long backlogBytes(String peer) {
+      return backlogs.getOrDefault(peer, 0L);
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.security.cert.CertificateEncodingException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSession;
@@ -47,6 +48,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
   private final Pulse pulse = new Pulse();
   private volatile @Nullable String failure;
   private Runnable whenOpened = () -> {};
+  private volatile @Nullable LongAdder reads;
   private boolean opened;
   private boolean broken;
   private int handshakeBeats;
@@ -118,7 +120,24 @@ final class Connection extends ByteToMessageDecoder implements Link {
 
   @Override
   public long backlogBytes() {
-    return channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable();
+    long roomBytes = channel.bytesBeforeUnwritable();
+    return channel.isActive()
+        ? Math.max(0, channel.config().getWriteBufferHighWaterMark() - roomBytes)
+        : 0;
+  }
+
+  @Override
+  public void countReadsIn(LongAdder total) {
+    reads = total;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    LongAdder total = reads;
+    if (total != null && message instanceof ByteBuf bytes) {
+      total.add(bytes.readableBytes());
+    }
+    super.channelRead(context, message);
   }
 
   private void sendHandshake(byte[] body) {

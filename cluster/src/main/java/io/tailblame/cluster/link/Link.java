@@ -1,6 +1,7 @@
 package io.tailblame.cluster.link;
 
 import io.netty.buffer.ByteBuf;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,9 @@ public interface Link {
 
   /** Returns how much has been sent that the socket has yet to take. */
   long backlogBytes();
+
+  /** Has the count of the bytes that arrive from now on added to a total, as each is read. */
+  default void countReadsIn(LongAdder total) {}
 
   void close();
 }

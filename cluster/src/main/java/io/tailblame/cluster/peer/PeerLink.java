@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class PeerLink {
   private static final int FIRST_BYTES = 4 << 10;
 
+  /** A socket that is being read takes this much at the end of a turn. */
+  private static final int SOCKET_BYTES = 256 << 10;
+
   final Link link;
   final Neighbour peer;
 
@@ -31,6 +34,9 @@ final class PeerLink {
 
   /** Whether it is lined up for the end of this turn. */
   boolean unflushed;
+
+  /** Whether {@link Backlogs} is keeping an eye on it. */
+  boolean behind;
 
   /** Frames that have filled on another thread. If that sent them, the loop's could overtake. */
   private final List<ByteBuf> full = new ArrayList<>(0);
@@ -56,9 +62,20 @@ final class PeerLink {
       }
     }
     if (waiting == null) {
-      waiting = link.newFrame(Math.max(usualBytes, bytes));
+      // Behind a backlog, a frame's unused room would be held for long, and counted nowhere.
+      boolean backedUp = usualBytes > FIRST_BYTES && link.backlogBytes() > SOCKET_BYTES;
+      waiting = link.newFrame(Math.max(backedUp ? FIRST_BYTES : usualBytes, bytes));
     }
     return waiting.writeByte(kind).writeLong(number).writeInt(length);
+  }
+
+  /** Returns how much has been appended that the socket has yet to take. */
+  long backlogBytes() {
+    long bytes = link.backlogBytes() + (waiting == null ? 0 : waiting.readableBytes());
+    for (int i = 0; i < full.size(); i++) {
+      bytes += full.get(i).readableBytes();
+    }
+    return bytes;
   }
 
   /** Only the link's loop may call it. */

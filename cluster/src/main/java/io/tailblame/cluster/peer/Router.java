@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,8 @@ final class Router implements PeerNetwork {
   private final Map<String, Neighbour> byName = new HashMap<>();
   private final LongObjectHashMap<Neighbour> byId = new LongObjectHashMap<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
+  private final Backlogs backlogs = new Backlogs();
+  private final LongAdder receivedBytes = new LongAdder();
   private final Runnable flush = this::flush;
   private @Nullable Function<Link, Transport.Endpoint> laneDialling;
   private Seat seat;
@@ -79,6 +82,7 @@ final class Router implements PeerNetwork {
   synchronized PeerLink opened(Link link, boolean dialled) {
     Neighbour peer = byName.computeIfAbsent(link.remoteName(), Neighbour::new);
     byId.put(peer.id, peer);
+    link.countReadsIn(receivedBytes);
     PeerLink opened = new PeerLink(link, peer);
     (dialled ? peer.dialled : peer.accepted).add(opened);
     return opened;
@@ -302,7 +306,8 @@ final class Router implements PeerNetwork {
       PeerLink link, byte kind, long id, ByteBuf in, int length) {
     if (kind == Records.TO && id != self.id) {
       Neighbour to = byId.get(id);
-      ByteBuf out = to == null ? null : forward(link.peer, to, length);
+      ByteBuf out =
+          to == null || !hasRoomFor(to.name, false) ? null : forward(link.peer, to, length);
       if (out != null) {
         out.writeBytes(in, in.readerIndex(), length);
         sentBytes += length;
@@ -343,6 +348,7 @@ final class Router implements PeerNetwork {
       ticker.atEndOfTurn(flush);
     }
     carried(link, length);
+    backlogs.add(link, length);
     if (!link.unflushed) {
       link.unflushed = true;
       unflushed.add(link);
@@ -372,6 +378,21 @@ final class Router implements PeerNetwork {
   }
 
   @Override
+  public long receivedBytes() {
+    return receivedBytes.sum();
+  }
+
+  @Override
+  public boolean hasRoomFor(String name, boolean background) {
+    return backlogs.areSmall() || PeerNetwork.super.hasRoomFor(name, background);
+  }
+
+  @Override
+  public synchronized long backlogBytes() {
+    return backlogs.totalBytes(clock.nanos());
+  }
+
+  @Override
   public synchronized long backlogBytes(String name) {
     Neighbour peer = byName.get(name);
     return peer == null ? 0 : backlogOf(peer.newestDialled()) + backlogOf(peer.newestAccepted());
@@ -385,7 +406,7 @@ final class Router implements PeerNetwork {
   }
 
   private static long backlogOf(@Nullable PeerLink link) {
-    return link == null ? 0 : link.link.backlogBytes();
+    return link == null ? 0 : link.backlogBytes();
   }
 
   @Override
@@ -413,6 +434,7 @@ final class Router implements PeerNetwork {
 
   private synchronized void review() {
     reviewing = false;
+    backlogs.count(clock.nanos());
     Tasks.runLogged(this::chooseHubAndTicks);
     if (requests + forwards > 0) {
       keepReviewing();

@@ -45,6 +45,9 @@ final class Ask {
 
   int size;
 
+  /** How much of an answer is still expected, if it is awaited. See {@link Inflow}. */
+  long owedBytes;
+
   /** When one of its searches next needs a look. */
   long dueNanos = Long.MAX_VALUE;
 
@@ -68,6 +71,7 @@ final class Ask {
     }
     searches[size++] = search;
     unanswered++;
+    owedBytes += awaited ? search.pooled.meanAnswerBytes() : 0;
     repeat &= search.asked;
     hold(search);
   }

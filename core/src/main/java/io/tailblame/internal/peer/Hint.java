@@ -64,7 +64,12 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
       if (uses < 0 ? hint.isWantedOnDisk(Reason.RESERVE) : hint.isWanted(members, nowNanos)) {
         Purpose usual = kind == MessageKind.TRANSFER ? Purpose.HANDOVER : Purpose.SPARE;
         Pull pull = new Pull(backend, key, uses < 0 ? Purpose.RESERVE : usual, nowNanos);
-        client.ask(MessageKind.PULL, from, pull, nowNanos);
+        // A transfer's sender sets the pace, and may be about to stop.
+        if (kind == MessageKind.TRANSFER && !client.inflow.isLimited(nowNanos)) {
+          client.ask(MessageKind.PULL, from, pull, nowNanos);
+        } else {
+          client.pulls.add(from, pull, sizeBytes);
+        }
       }
     }
   }

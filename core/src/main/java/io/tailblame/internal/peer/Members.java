@@ -178,6 +178,12 @@ final class Members implements Pings.Pinger {
     return homes.cell != homes;
   }
 
+  /** See {@link RoundTrips#allowForQueue}. */
+  void allowForQueue(long nanos) {
+    withinCell.allowForQueue(nanos);
+    betweenCells.allowForQueue(nanos);
+  }
+
   /** Returns how long servers at this one's distance take to answer. */
   RoundTrips roundTripsTo(Peer peer) {
     return peer.inCell ? withinCell : betweenCells;

@@ -35,6 +35,12 @@ final class PeerClient {
 
   private static final int TICKS_SMOOTHED = 8;
 
+  /** With no {@link RepeatBudget} left, a peer must be silent for this long to be gone past. */
+  private static final long LONG_PATIENCE_NANOS = MILLISECONDS.toNanos(150);
+
+  final Inflow inflow;
+  final Pulls pulls = new Pulls((peer, nowNanos) -> form(MessageKind.PULL, peer, nowNanos));
+
   private final Members members;
   private final DropNews drops;
   private final PeerNetwork network;
@@ -42,6 +48,7 @@ final class PeerClient {
   private final LongConsumer watchIn;
   private final Setback.Listener setbacks;
   private final AskTable asks;
+  private final RepeatBudget repeats = new RepeatBudget();
   private final List<Ask> forming = new ArrayList<>();
   private final List<Ask> awaited = new ArrayList<>();
   private boolean watching;
@@ -50,15 +57,13 @@ final class PeerClient {
   private int keysSinceTick;
   private double keysASecond;
 
-  /** When the latest ask that any peer has acknowledged was sent. */
-  private long overtakenNanos;
-
   /** Takes, as {@code watchIn}, what calls {@link #watch} after a delay. */
   PeerClient(
       Members members,
       DropNews drops,
       PeerNetwork network,
       Frame frame,
+      Inflow inflow,
       LongConsumer watchIn,
       Setback.Listener setbacks) {
     this.setbacks = setbacks;
@@ -66,6 +71,7 @@ final class PeerClient {
     this.drops = drops;
     this.network = network;
     this.frame = frame;
+    this.inflow = inflow;
     this.watchIn = watchIn;
     this.asks = new AskTable(members.self.run);
   }
@@ -105,6 +111,9 @@ final class PeerClient {
 
   /** Sends what has been lined up, as one frame for each peer. */
   void send(long nowNanos) {
+    if (!pulls.isEmpty()) {
+      pulls.lineUp(inflow.isLimited(nowNanos), nowNanos);
+    }
     for (int i = 0; i < forming.size(); i++) {
       Ask ask = forming.get(i);
       ask.sent = true;
@@ -118,6 +127,7 @@ final class PeerClient {
       network.send(ask.peer.name, frame);
       if (ask.awaited) {
         awaited.add(ask);
+        inflow.asked(ask.owedBytes, nowNanos);
       }
     }
     forming.clear();
@@ -126,7 +136,8 @@ final class PeerClient {
       // No ask can be overdue before the oldest has used up the peer's patience.
       long dueNanos =
           awaited.get(0).sentNanos + members.roundTripsTo(members.self).patienceNanos() + 1;
-      watchDueNanos = Math.max(dueNanos, nowNanos + WATCH_NANOS);
+      watchDueNanos =
+          nowNanos + Math.max(WATCH_NANOS, Math.min(dueNanos - nowNanos, Inflow.SAMPLE_NANOS));
       watchIn.accept(watchDueNanos - nowNanos);
     }
   }
@@ -146,15 +157,20 @@ final class PeerClient {
       ask.acknowledge(nowNanos);
       if (ask.kind == MessageKind.ASK) {
         members.roundTripsTo(ask.peer).add(nowNanos - ask.sentNanos);
-        overtakenNanos = Math.max(overtakenNanos, ask.sentNanos);
+        inflow.acknowledged(ask.sentNanos, ask.awaited, nowNanos);
       }
     }
     ask.heardThrough =
         Math.max(ask.heardThrough, drops.readProof(ask.peer, ask.sentNanos, in, nowNanos));
+    if (!fetched) {
+      // Only a full frame has another after it.
+      forgive(ask, in.limit() >= PeerServer.FULL_BYTES ? in.limit() : Long.MAX_VALUE, nowNanos);
+    }
     while (in.hasRemaining()) {
       Outcome outcome = Outcome.read(in);
       Search search = ask.take(outcome.index());
       if (search != null) {
+        account(ask, search, outcome.value());
         settle(ask, search, outcome, fetched, backendNanos, nowNanos, dispatch);
       }
       if (ask.hasFollowers()) {
@@ -168,9 +184,30 @@ final class PeerClient {
       }
     }
     if (ask.answered()) {
-      ask.awaited = false;
+      stopAwaiting(ask, nowNanos);
       asks.remove(ask);
     }
+  }
+
+  /** Takes up to so many bytes off what a peer owes for an ask. */
+  private void forgive(Ask ask, long mostBytes, long nowNanos) {
+    long bytes = Math.min(mostBytes, ask.owedBytes);
+    ask.owedBytes -= bytes;
+    inflow.settled(bytes, nowNanos);
+  }
+
+  private void account(Ask ask, Search search, @Nullable Value value) {
+    if (ask.kind == MessageKind.ASK) {
+      search.pooled.answered(value == null ? 0 : value.sizeBytes());
+      if (value != null) {
+        repeats.answered(value.sizeBytes(), search.askId != ask.id || search.retried);
+      }
+    }
+  }
+
+  private void stopAwaiting(Ask ask, long nowNanos) {
+    ask.awaited = false;
+    forgive(ask, Long.MAX_VALUE, nowNanos);
   }
 
   private static boolean isTooOldFor(Search follower, Ask ask, Outcome outcome, long nowNanos) {
@@ -290,7 +327,7 @@ final class PeerClient {
   /** Stops waiting for any peer, and turns to the backends. */
   void bypassAll(long nowNanos, Dispatch dispatch) {
     for (Ask ask : awaited) {
-      ask.awaited = false;
+      stopAwaiting(ask, nowNanos);
       for (Search search : ask.waiting(nowNanos)) {
         ask.release(search, nowNanos);
         search.fetchHere(dispatch);
@@ -300,8 +337,16 @@ final class PeerClient {
 
   void tick(long nowNanos) {
     asks.sweep(nowNanos);
+    if (!watching) {
+      members.allowForQueue(0);
+    }
     keysASecond += (keysSinceTick * 1e9 / StallHistory.TICK_NANOS - keysASecond) / TICKS_SMOOTHED;
     keysSinceTick = 0;
+  }
+
+  /** Returns whether a search may be sought elsewhere too, while a peer may yet answer it. */
+  boolean mayRepeat(long nowNanos) {
+    return repeats.hasRoom(nowNanos) && !inflow.isLimited(nowNanos);
   }
 
   boolean isBusy() {
@@ -315,6 +360,7 @@ final class PeerClient {
       // This process was held up, so the replies that it has not read prove nothing.
       stalledNanos = nowNanos;
     }
+    members.allowForQueue(inflow.sample(nowNanos));
     for (int i = 0; i < awaited.size(); i++) {
       Ask ask = awaited.get(i);
       if (!ask.awaited) {
@@ -346,7 +392,7 @@ final class PeerClient {
   }
 
   private void giveUp(Ask ask, Setback setback, long nowNanos, Dispatch dispatch) {
-    ask.awaited = false;
+    stopAwaiting(ask, nowNanos);
     ask.waiting(nowNanos).forEach(search -> leave(ask, search, setback, nowNanos, dispatch));
   }
 
@@ -361,7 +407,10 @@ final class PeerClient {
       }
     }
     List<Search> waiting = ask.waiting(nowNanos);
-    ask.awaited = !waiting.isEmpty();
+    // What is owed crosses the link even if nobody waits for it any more.
+    if (waiting.isEmpty() && (ask.acknowledged() || ask.size == 0)) {
+      stopAwaiting(ask, nowNanos);
+    }
     for (Search search : waiting) {
       if (nowNanos >= search.dueNanos()) {
         search.overdue = true;
@@ -375,12 +424,16 @@ final class PeerClient {
   /** Judges a peer by one of its asks, and pings it if there is nothing to judge by. */
   private boolean seemsSilent(Ask ask, long nowNanos) {
     PeerHealth health = ask.peer.health;
-    long patienceNanos = members.roundTripsTo(ask.peer).patienceNanos();
+    long patienceNanos =
+        Math.max(
+            members.roundTripsTo(ask.peer).patienceNanos(),
+            repeats.hasRoom(nowNanos) ? 0 : LONG_PATIENCE_NANOS);
     if (!ask.acknowledged()) {
       // Replies to later asks show how long it has waited, however often this process stalls.
       long waitedNanos =
           Math.max(
-              nowNanos - Math.max(ask.sentNanos, stalledNanos), overtakenNanos - ask.sentNanos);
+              nowNanos - Math.max(ask.sentNanos, stalledNanos),
+              inflow.overtakenNanos() - ask.sentNanos);
       return health.ignoresAsk(waitedNanos, patienceNanos, nowNanos);
     }
     if (health.needsPing(patienceNanos, nowNanos)) {

@@ -7,12 +7,39 @@ package io.tailblame.internal.peer;
  */
 @FunctionalInterface
 public interface PeerNetwork {
+  /** The most that may wait to be sent to all peers together. */
+  long MAX_BACKLOG_BYTES = 128 << 20;
+
   /** Sends a copy of a frame, or drops it. */
   void send(String peer, Frame frame);
 
   /** Runs a task once it no longer holds back any frame that it has been given so far. */
   default void afterSending(Runnable task) {
     task.run();
+  }
+
+  /** Returns how many bytes have come from peers so far, counting frames that are still coming. */
+  default long receivedBytes() {
+    return 0;
+  }
+
+  /**
+   * Returns whether a peer may be sent another value, or anything else that can be done without.
+   *
+   * <p>As in a switch whose ports share one buffer, a peer may have a part of the room that is
+   * still free. So no number of slow peers can pass the limit, or keep a quick one from being
+   * answered.
+   *
+   * @param background whether no page waits for it, which leaves it a quarter of the room
+   */
+  default boolean hasRoomFor(String peer, boolean background) {
+    long freeBytes = MAX_BACKLOG_BYTES - backlogBytes() * (background ? 4 : 1);
+    return backlogBytes(peer) * (background ? 32 : 8) < freeBytes;
+  }
+
+  /** Returns how much has been sent to all peers that the network has yet to take. */
+  default long backlogBytes() {
+    return 0;
   }
 
   /** Returns how much has been sent to a peer that the network has yet to take. */

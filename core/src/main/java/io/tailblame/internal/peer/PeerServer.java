@@ -22,12 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerServer {
   /** A reply that has grown to this is sent, and the rest follows in another. */
-  private static final int FULL_BYTES = 1 << 20;
-
-  /** Behind this much, large values are left to the asker, or they would hold up all the rest. */
-  private static final int MAX_BACKLOG_BYTES = 16 << 20;
-
-  private static final int LARGE_BYTES = 16 << 10;
+  static final int FULL_BYTES = 1 << 20;
 
   private static final Failure DECLINED =
       new Failure(Failure.Kind.UNREACHED, "this server will not fetch it");
@@ -164,8 +159,11 @@ final class PeerServer {
     Errand errand = new Errand(request, index, key, need, oldestNanos, backend);
     boolean stuck = errand.skipsCaches() && backend.fetcher().prospects().isStuck(errand);
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
+    // Its page is under way, so it has the room of a higher rank.
+    boolean hasRoom = route.client.inflow.hasRoomFor(Standing.rankOf(need.standing()) + 2);
     if (!stuck
         && !leftToPeer
+        && (hasRoom || backend.fetcher().isFetching(key))
         && (errand.stopsAtDisk()
             || route.askNextServer(errand, request.arrivedNanos())
             || errand.joinFetch(dispatch))) {
@@ -250,7 +248,7 @@ final class PeerServer {
       boolean ofFetch,
       @Nullable Position goodAt,
       boolean doubtful) {
-    if (out.sizeBytes() > LARGE_BYTES && network.backlogBytes(request.from()) > MAX_BACKLOG_BYTES) {
+    if (!network.hasRoomFor(request.from(), request.kind() == MessageKind.PULL)) {
       out.declined();
     } else {
       boolean mayRestOnFeed = !ofFetch && backend.freshness.mayRestOnFeed(evidenceNanos);

@@ -94,6 +94,7 @@ public final class Pool implements Pooling {
     members = new Members(self, run, store.capacityBytes(), network, frame, lateNanos);
     intake = new Intake(members, delay -> scheduler.schedule(delay, this::probeLoop));
     LongConsumer watchIn = delay -> scheduler.schedule(delay, this::watch);
+    Inflow inflow = new Inflow(network, lateNanos);
     drops =
         new DropNews(
             members,
@@ -104,7 +105,8 @@ public final class Pool implements Pooling {
             scheduler);
     route =
         new Route(
-            members, setbacks -> new PeerClient(members, drops, network, frame, watchIn, setbacks));
+            members,
+            setbacks -> new PeerClient(members, drops, network, frame, inflow, watchIn, setbacks));
     client = route.client;
     spares = new Spares(members, network);
     news = new SpotCheckNews(members, network, frame, new KnownVerdicts(disks, scheduler.nanos()));
@@ -205,6 +207,11 @@ public final class Pool implements Pooling {
   /** Hints that the homes of the first {@code count} keys are about to be needed. */
   public void warm(Key[] keys, int count) {
     members.homes().cell.holders.warm(keys, count);
+  }
+
+  @Override
+  public boolean hasRoomFor(int rank) {
+    return client.inflow.hasRoomFor(rank);
   }
 
   @Override

@@ -33,6 +33,11 @@ public final class PooledBackend implements KeyHomes {
   /** A copy up to this size costs far less time to store than the hop that it may save. */
   private static final int SMALL_COPY_BYTES = 512;
 
+  /** What an answer takes, besides its value. */
+  private static final int ANSWER_BYTES = 48;
+
+  private static final int ANSWERS_SMOOTHED = 32;
+
   /** Is kept in place of a log, if keys were dropped while the server was in no cell. */
   private static final ByteBuffer UNTOLD_DROPS = ByteBuffer.wrap(new byte[] {1});
 
@@ -70,6 +75,9 @@ public final class PooledBackend implements KeyHomes {
 
   /** Races on it are harmless. */
   private int cellCopyUses;
+
+  /** The mean size of the values that peers have lately given. Guarded likewise. */
+  private int meanValueBytes;
 
   private final Fetcher fetcher;
   private volatile @Nullable Pooling pool;
@@ -194,6 +202,15 @@ public final class PooledBackend implements KeyHomes {
    */
   boolean passesOverCellCopy(Key key) {
     return freshness.wouldDisplaceFor(key) && overlooksUse();
+  }
+
+  /** Returns how many bytes a peer's answer for one key will probably take. */
+  int meanAnswerBytes() {
+    return ANSWER_BYTES + meanValueBytes;
+  }
+
+  void answered(int valueBytes) {
+    meanValueBytes += (valueBytes - meanValueBytes) / (meanValueBytes == 0 ? 1 : ANSWERS_SMOOTHED);
   }
 
   /** See {@link UnreadDrops}. */

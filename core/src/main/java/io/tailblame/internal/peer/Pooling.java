@@ -15,6 +15,9 @@ public interface Pooling {
    */
   boolean isOwnedElsewhere(PooledBackend backend, Key key);
 
+  /** Returns whether the link has room for the misses of a page of this rank. It takes no lock. */
+  boolean hasRoomFor(int rank);
+
   /** Sends searches to their keys' homes, as one frame for each. */
   void ask(List<Search> searches, Dispatch dispatch);
 

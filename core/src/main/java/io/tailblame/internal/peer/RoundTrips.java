@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  * be silent. Guarded by the pool's lock.
  *
  * <pre>
- * patience = max(min(8 ms + mean + 4 × deviation, 60 ms), 4 × median)
+ * patience = max(min(8 ms + mean + 4 × deviation, 60 ms), 4 × median, own link's queue)
  * </pre>
  *
  * <p>All three figures are of the round trips to all of those, so one slow peer stands out. The
@@ -30,6 +30,7 @@ final class RoundTrips {
   private long meanNanos;
   private long deviationNanos;
   private long medianNanos;
+  private long queueNanos;
 
   /** The first trips count for more, since a peer that is not yet prompt gives few. */
   private int smoothing = SMOOTHING / 4;
@@ -53,6 +54,12 @@ final class RoundTrips {
   /** Returns how long a peer may be silent before it is bypassed. */
   long patienceNanos() {
     long jitterNanos = MIN_PATIENCE_NANOS + meanNanos + 4 * deviationNanos;
-    return Math.max(Math.min(jitterNanos, MAX_IDLE_PATIENCE_NANOS), 4 * medianNanos);
+    return Math.max(
+        Math.min(jitterNanos, MAX_IDLE_PATIENCE_NANOS), Math.max(4 * medianNanos, queueNanos));
+  }
+
+  /** Takes how long this server's own link may keep an answer: see {@link Inflow}. */
+  void allowForQueue(long nanos) {
+    queueNanos = nanos;
   }
 }

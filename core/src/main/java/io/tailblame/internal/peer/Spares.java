@@ -79,7 +79,7 @@ final class Spares {
   }
 
   private void send(Peer to, List<Hint> hints) {
-    if (to.canBeRanked()) {
+    if (to.canBeRanked() && network.hasRoomFor(to.name, /* background= */ true)) {
       Hint.write(hints, MessageKind.HINT, frame);
       network.send(to.name, frame);
     }
