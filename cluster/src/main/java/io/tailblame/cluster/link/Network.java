@@ -7,8 +7,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollEventLoopGroup;
@@ -18,16 +20,23 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorChooserFactory.EventExecutorChooser;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.nio.channels.spi.SelectorProvider;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -77,7 +86,12 @@ public final class Network implements AutoCloseable {
   /** Links have their own, so that such a crowd keeps no peer out. */
   private final ExecutorService linkHandshakes = newHandshakeThread();
 
-  /** Starts event loops on daemon threads, with epoll where there is one. */
+  /**
+   * Starts event loops on daemon threads, with epoll where there is one.
+   *
+   * @param threads how many loops sockets are dealt out to. If there are several, the {@link
+   *     #firstLoop} is one more.
+   */
   public Network(Security security, int threads) {
     this(security, threads, InetAddress::getAllByName);
   }
@@ -85,7 +99,7 @@ public final class Network implements AutoCloseable {
   Network(Security security, int threads, Dns dns) {
     this.security = security;
     this.dns = dns;
-    this.loops = newLoops("tailblame-io", threads);
+    this.loops = newLoops("tailblame-io", threads > 1 ? threads + 1 : 1);
     this.upkeep = newLoops("tailblame-upkeep", 1);
     this.ticker = new Ticker((EventLoop) loops.iterator().next());
   }
@@ -97,10 +111,18 @@ public final class Network implements AutoCloseable {
   /** Netty 4.1, which Spring Boot 3 brings, has no other way to make them. */
   @SuppressWarnings("deprecation")
   private static EventLoopGroup newLoops(String name, int threads) {
-    DefaultThreadFactory factory = new DefaultThreadFactory(name, true);
+    Executor starter = new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true));
+    SelectStrategyFactory polling = DefaultSelectStrategyFactory.INSTANCE;
     return Epoll.isAvailable()
-        ? new EpollEventLoopGroup(threads, factory)
-        : new NioEventLoopGroup(threads, factory);
+        ? new EpollEventLoopGroup(threads, starter, Network::sparingTheFirst, polling)
+        : new NioEventLoopGroup(
+            threads, starter, Network::sparingTheFirst, SelectorProvider.provider(), polling);
+  }
+
+  /** A client on the first loop would wait behind the peers' work. See journal/loops.md. */
+  private static EventExecutorChooser sparingTheFirst(EventExecutor[] all) {
+    return DefaultEventExecutorChooserFactory.INSTANCE.newChooser(
+        all.length == 1 ? all : Arrays.copyOfRange(all, 1, all.length));
   }
 
   /**
@@ -111,7 +133,10 @@ public final class Network implements AutoCloseable {
     return upkeep.next();
   }
 
-  /** Returns the one of {@link #loops()} that peers' links share, so that they can share writes. */
+  /**
+   * Returns the one of {@link #loops()} that peers' links share, so that they can share writes. If
+   * there are others, it gets only what is put on it by name.
+   */
   public EventLoop firstLoop() {
     return ticker.loop();
   }

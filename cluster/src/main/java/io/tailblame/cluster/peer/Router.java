@@ -237,6 +237,16 @@ final class Router implements PeerNetwork {
   }
 
   @Override
+  public boolean isOwnThread() {
+    return ticker.loop().inEventLoop();
+  }
+
+  @Override
+  public void onOwnThread(Runnable task) {
+    ticker.loop().execute(task);
+  }
+
+  @Override
   public void afterSending(Runnable task) {
     ticker.atEndOfTurn(task);
   }

@@ -13,6 +13,16 @@ public interface PeerNetwork {
   /** Sends a copy of a frame, or drops it. */
   void send(String peer, Frame frame);
 
+  /** Returns whether the caller is on the thread that reads and writes the frames, if any is. */
+  default boolean isOwnThread() {
+    return true;
+  }
+
+  /** Runs a task on that thread, with no lock held, and does not wait for it. */
+  default void onOwnThread(Runnable task) {
+    task.run();
+  }
+
   /** Runs a task once it no longer holds back any frame that it has been given so far. */
   default void afterSending(Runnable task) {
     task.run();

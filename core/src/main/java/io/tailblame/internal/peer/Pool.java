@@ -68,6 +68,7 @@ public final class Pool implements Pooling {
   private final Rebalancer rebalancer;
   private final Lifecycle lifecycle;
   private final Frame frame = new Frame();
+  private final SearchQueue leftToSeek = new SearchQueue();
   private BackendTable backends = new BackendTable(List.of());
 
   /** Has the unpooled backends too, which share only drops and verdicts. */
@@ -216,10 +217,26 @@ public final class Pool implements Pooling {
 
   @Override
   public void ask(List<Search> searches, Dispatch dispatch) {
+    if (network.isOwnThread()) {
+      seek(searches, dispatch);
+    } else if (leftToSeek.leave(searches)) {
+      network.onOwnThread(() -> Dispatch.after(this::seekLeft));
+    }
+  }
+
+  private void seekLeft(Dispatch dispatch) {
+    seek(leftToSeek.take(scheduler.nanos()), dispatch);
+  }
+
+  private void seek(List<Search> searches, Dispatch dispatch) {
     synchronized (lock) {
       long nowNanos = scheduler.nanos();
       for (int i = 0; i < searches.size(); i++) {
-        route.seek(searches.get(i), nowNanos, dispatch);
+        if (closed) {
+          searches.get(i).fetchHere(dispatch);
+        } else {
+          route.seek(searches.get(i), nowNanos, dispatch);
+        }
       }
       client.send(nowNanos);
     }
@@ -412,6 +429,7 @@ public final class Pool implements Pooling {
       backends = new BackendTable(List.of());
       allBackends = backends;
       client.bypassAll(scheduler.nanos(), dispatch);
+      seekLeft(dispatch);
     }
     dispatch.later(() -> lifecycle.handedOver.complete(null));
   }

@@ -18,7 +18,10 @@ public interface Pooling {
   /** Returns whether the link has room for the misses of a page of this rank. It takes no lock. */
   boolean hasRoomFor(int rank);
 
-  /** Sends searches to their keys' homes, as one frame for each. */
+  /**
+   * Sends searches to their keys' homes, as one frame for each. It may return first, so the caller
+   * must leave the list alone.
+   */
   void ask(List<Search> searches, Dispatch dispatch);
 
   /**
