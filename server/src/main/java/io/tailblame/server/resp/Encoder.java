@@ -12,6 +12,9 @@ final class Encoder {
   private static final byte[] NIL_2 = "$-1".getBytes(UTF_8);
   private static final byte[] NIL_3 = "_".getBytes(UTF_8);
 
+  /** An overloaded server gives most of its pages the same error. */
+  private static volatile Repeated lastRepeated = new Repeated("");
+
   private final ReplyBuffer out;
   private int protocol = 2;
 
@@ -43,14 +46,31 @@ final class Encoder {
   /** Writes a reply in which each of several keys has the same error in its place. */
   void errorsInPlace(String text, int keys) {
     array(keys);
-    byte[] line = errorLine(text);
-    for (int i = 0; i < keys; i++) {
-      line(line);
+    Repeated error = lastRepeated;
+    if (!error.text.equals(text)) {
+      error = new Repeated(text);
+      lastRepeated = error;
+    }
+    for (int left = keys; left > 0; left -= Repeated.LINES) {
+      out.write(error.lines, error.lines.length / Repeated.LINES * Math.min(left, Repeated.LINES));
     }
   }
 
-  private static byte[] errorLine(String text) {
-    return ("-" + text.replace('\r', ' ').replace('\n', ' ')).getBytes(UTF_8);
+  /** An error's line, many times over. */
+  private static final class Repeated {
+    static final int LINES = 64;
+
+    final String text;
+    final byte[] lines;
+
+    Repeated(String text) {
+      this.text = text;
+      this.lines = (errorLine(text) + "\r\n").repeat(LINES).getBytes(UTF_8);
+    }
+  }
+
+  private static String errorLine(String text) {
+    return "-" + text.replace('\r', ' ').replace('\n', ' ');
   }
 
   void integer(long number) {

@@ -7,6 +7,7 @@ import io.tailblame.engine.ProcessorGate;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -21,6 +22,10 @@ import java.util.function.ObjLongConsumer;
  * HitAllowance} covers them. A burst may wait far longer than a standing queue. A pause alone
  * refuses nothing, since those who sat through it get a slice first. If a backlog has sat through a
  * stall, its wait includes one more such stall.
+ *
+ * <p>Far past capacity most pages are refused, and waiting only makes that dearer: each holds a
+ * connection, whose memory goes cold. So the queue then keeps no more pages than it has been able
+ * to start in time, and the rest are {@linkplain #turnAway turned away} as they are read.
  *
  * <p>The order is by age, since one connection may carry pages of any {@linkplain
  * io.tailblame.policy.PageKinds#rankOf rank}. Rank decides what a page gets when its turn comes. A
@@ -78,6 +83,11 @@ final class AdmissionQueue {
   private final HitAllowance allowance = new HitAllowance();
   private final Runnable turn = this::turn;
   private boolean scheduled;
+  private boolean calling;
+
+  /** How many places could still be started in time, when some last could not. */
+  private int room = Integer.MAX_VALUE;
+
   private Service service = Service.FULL;
 
   /** What the member's last page got, which its rank may have made better or worse than that. */
@@ -126,6 +136,25 @@ final class AdmissionQueue {
       scheduled = true;
       thisTurn.execute(turn);
     }
+  }
+
+  /**
+   * Gives a member that has not joined a turn at once, if its page would only wait to be refused
+   * whole. It takes what gives that page's rank, as {@link #join} does.
+   */
+  void turnAway(Member member, IntSupplier rank) {
+    long nowNanos = clock.nanos();
+    if (calling || !gate.isStrict(nowNanos)) {
+      return;
+    }
+    int known = rank.getAsInt();
+    if (known == 0 && places.size() >= room && allowance.forExcess() == Service.NONE) {
+      gate.refused(nowNanos);
+    } else if (known >= 0) {
+      return;
+    }
+    service = Service.NONE;
+    call(new Place(member, nowNanos, known), nowNanos);
   }
 
   /** Returns what the member whose turn it is may give a page of some rank. */
@@ -231,6 +260,9 @@ final class AdmissionQueue {
         nowNanos = clock.nanos()) {
       callFirst(Math.max(endNanos, nowNanos + overtimeNanos(nowNanos)));
     }
+    if (places.isEmpty()) {
+      room = (int) Math.min(2L * room, Integer.MAX_VALUE);
+    }
   }
 
   /**
@@ -259,6 +291,7 @@ final class AdmissionQueue {
       service = urgent && clock.nanos() > sliceEndNanos ? Service.NONE : allowance.forExcess();
       gate.refused(nowNanos);
       callFirst(clock.nanos() + overtimeNanos(nowNanos));
+      room = Math.max(FEW, places.size());
     }
   }
 
@@ -287,7 +320,12 @@ final class AdmissionQueue {
     memberEndNanos = endNanos;
     granted = service;
     long beganNanos = clock.nanos();
-    place.member().takeTurn();
+    calling = true;
+    try {
+      place.member().takeTurn();
+    } finally {
+      calling = false;
+    }
     allowance.spent(granted, clock.nanos() - beganNanos);
   }
 }

@@ -22,11 +22,15 @@ final class Arrivals {
     this.hasRead = hasRead;
   }
 
-  /** Notes that input has just been read, on the loop that has this queue. */
-  void read(AdmissionQueue queue) {
+  /**
+   * Notes that input has just been read, on the loop that has this queue.
+   *
+   * @param waits whether any of it is still to be started
+   */
+  void read(AdmissionQueue queue, boolean waits) {
     long nowNanos = sidecar.now();
-    long unreadNanos =
-        hasRead && queue.isTurningQuickly(nowNanos) ? 0 : sidecar.unreadNanos(socket);
+    boolean mayHaveLain = waits && !(hasRead && queue.isTurningQuickly(nowNanos));
+    long unreadNanos = mayHaveLain ? sidecar.unreadNanos(socket) : 0;
     hasRead = true;
     readyNanos = Math.max(readyNanos, nowNanos - unreadNanos);
     deadlinesFromNanos = Math.max(deadlinesFromNanos, nowNanos - sidecar.lostNanos(unreadNanos));

@@ -260,13 +260,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext unused, Object message) {
+    boolean mayHaveRequest;
     try {
       loop.checkThread();
-      if (isAdmitted() && !ending && conversation.receive(message)) {
-        starter.received();
-      }
+      mayHaveRequest = isAdmitted() && !ending && conversation.receive(message);
     } finally {
       ReferenceCountUtil.release(message);
+    }
+    if (mayHaveRequest) {
+      guarded(starter::received);
     }
     if (!account.isTrusted()) {
       guarded(starter::startStrangers);

@@ -30,6 +30,10 @@ public final class Pages {
   private final ReplyBuffer out;
   private @Nullable Page open;
   private long openedNanos;
+
+  /** Whether the open page's last round was given full service. */
+  private boolean underWay;
+
   private long arrivedNanos;
   private long deadlinesFromNanos;
   private @Nullable AdmissionQueue queue;
@@ -61,7 +65,8 @@ public final class Pages {
     if (open == null) {
       page.traceUnder(request.traceParent());
     }
-    Service service = Objects.requireNonNull(queue).service(page.rank());
+    Service service = Objects.requireNonNull(queue).service(rankOf(page));
+    underWay = open != null && service == Service.FULL;
     if (service == Service.NONE) {
       sidecar.clients().shedPages.increment();
       writer.failPage(NOT_LOOKED_UP);
@@ -210,12 +215,17 @@ public final class Pages {
   /** Returns the rank of the next page, asking for the kind that it names only if that matters. */
   int nextRank(Supplier<@Nullable String> kindName) {
     if (open != null) {
-      return open.rank();
+      return rankOf(open);
     }
     PageKinds kinds = sidecar.engine().pageKinds();
     String name = kinds.all().size() > 1 ? kindName.get() : null;
     PageKind kind = name == null ? null : kinds.named(name);
     return kind == null ? 0 : kinds.rankOf(kind);
+  }
+
+  /** Refusing a later round would waste the earlier ones, so it comes before new pages. */
+  private int rankOf(Page page) {
+    return underWay && page.rank() == 0 ? 1 : page.rank();
   }
 
   public boolean inPage() {
@@ -242,6 +252,7 @@ public final class Pages {
       }
       open.close();
       open = null;
+      underWay = false;
     }
   }
 }

@@ -64,9 +64,14 @@ public final class ReplyBuffer {
   }
 
   public void write(byte[] bytes) {
-    reserve(bytes.length);
-    view.put(position, bytes);
-    position += bytes.length;
+    write(bytes, bytes.length);
+  }
+
+  /** Writes the first of these bytes. */
+  public void write(byte[] bytes, int length) {
+    reserve(length);
+    view.put(position, bytes, 0, length);
+    position += length;
   }
 
   /** Leaves the bytes on the heap, in pieces that are copied only as the socket takes them. */

@@ -1,6 +1,7 @@
 package io.tailblame.server.sidecar;
 
 import io.tailblame.server.sidecar.Conversation.Refusal;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ final class Starter implements AdmissionQueue.Member {
   private final Sender sender;
   private final Arrivals arrivals;
   private final Runnable startRequests = this::startRequests;
+  private final AdmissionQueue.Member refuseFirst = this::refuseFirst;
+  private final IntSupplier nextRank = this::nextRank;
 
   /** Every request that has arrived whole has been started. */
   private boolean starved = true;
@@ -36,10 +39,20 @@ final class Starter implements AdmissionQueue.Member {
             sidecar, stream ? connection.channel().parent() : connection.channel(), stream);
   }
 
-  /** Notes input that may have made a request whole. */
+  /** Notes input that may have made a request whole, and refuses that if the queue is full. */
   void received() {
     starved = false;
-    arrivals.read(loop.admissions());
+    AdmissionQueue queue = loop.admissions();
+    if (!queued && !blocked && connection.conversation().authenticated() && mayStart()) {
+      queue.turnAway(refuseFirst, nextRank);
+    }
+    arrivals.read(queue, /* waits= */ !starved);
+  }
+
+  /** It does not ask how long the request lay unread, which would take a system call. */
+  private void refuseFirst() {
+    AdmissionQueue queue = loop.admissions();
+    start(queue, queue.joinedNanos(), queue.joinedNanos());
   }
 
   boolean hasReceived() {
@@ -109,18 +122,20 @@ final class Starter implements AdmissionQueue.Member {
         !starved && mayStart() && (first || queue.hasTime());
         first = false) {
       long joinedNanos = first ? queue.joinedNanos() : Long.MAX_VALUE;
-      connection
-          .pages()
-          .admit(
-              queue,
-              Math.min(joinedNanos, arrivals.readyNanos()),
-              Math.min(joinedNanos, arrivals.deadlinesFromNanos()));
-      Reply reply = startNext();
-      if (reply != null) {
-        queue.started(reply.waiting() && reply.lookups != null);
-      }
+      start(
+          queue,
+          Math.min(joinedNanos, arrivals.readyNanos()),
+          Math.min(joinedNanos, arrivals.deadlinesFromNanos()));
     }
     connection.pump();
+  }
+
+  private void start(AdmissionQueue queue, long arrivedNanos, long deadlinesFromNanos) {
+    connection.pages().admit(queue, arrivedNanos, deadlinesFromNanos);
+    Reply reply = startNext();
+    if (reply != null) {
+      queue.started(reply.waiting() && reply.lookups != null);
+    }
   }
 
   /** Returns its reply, or null if the next request has not all arrived, or is malformed. */

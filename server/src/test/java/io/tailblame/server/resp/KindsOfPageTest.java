@@ -178,6 +178,38 @@ class KindsOfPageTest {
   }
 
   @Test
+  void aLaterRoundIsServedWhereANewPageIsRefused() throws IOException {
+    rig.engine.addBackend(
+        BackendSettings.of(
+            "costly",
+            batch -> {
+              rig.time.pause(Duration.ofMillis(130));
+              batch.failAll("it only takes time");
+            }));
+    Phaser gate = rig.addGate("gate");
+    List<RawClient> costly = List.of(rig.connect(), rig.connect());
+    RawClient newcomer = rig.connect();
+    for (RawClient each : List.of(costly.get(0), costly.get(1), newcomer)) {
+      each.call("GET", "reviews:1");
+    }
+    client.call("TB.BEGIN");
+    client.call("GET", "reviews:1");
+    rig.engine.gate().refused(rig.time.nanos());
+
+    // The pages are read in one turn, and the two that start first make the others too old.
+    rig.connect().send(frame("GET", "gate:1"));
+    gate.arriveAndAwaitAdvance();
+    costly.get(0).send(frame("GET", "costly:1"));
+    costly.get(1).send(frame("GET", "costly:2"));
+    client.send(frame("GET", "reviews:2"));
+    newcomer.send(frame("GET", "slow:1"));
+    gate.arriveAndAwaitAdvance();
+
+    assertThat(client.read()).isEqualTo("two");
+    assertThat(newcomer.read()).asString().startsWith("-OVERLOADED");
+  }
+
+  @Test
   void aPageThatGetsOnlyItsHitsIsThinAndNotFailed() throws IOException {
     AtomicInteger fetches = new AtomicInteger();
     rig.engine.addBackend(

@@ -38,6 +38,7 @@ class AdmissionQueueTest {
   private boolean ranksAreKnown;
   private int arrivals;
   private long hitsMicros = 50;
+  private long fullMicros = 1000;
 
   @Test
   void aTurnMayHaveNothingButMajorPages() {
@@ -309,6 +310,42 @@ class AdmissionQueueTest {
     assertThat(served).allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(275));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 5000, 10_000})
+  void farPastCapacityTheExcessIsRefusedAsItIsReadAndTheLoopStaysBusy(int pagesPerSecond) {
+    hitsMicros = 250;
+    offer(pagesPerSecond, 1);
+    served.clear();
+
+    offer(pagesPerSecond, 4);
+
+    long queuedInVain =
+        served.stream()
+            .filter(page -> page.service() != Service.FULL)
+            .filter(page -> page.waitedNanos() > MILLISECONDS.toNanos(10))
+            .count();
+    assertThat(queuedInVain).isLessThan(refused() / 20);
+    assertThat(count(Service.FULL)).isGreaterThan(3750);
+  }
+
+  @Test
+  void aLoopWhoseTurnsAreLongStillStartsAWholeSliceOfCheapPages() {
+    hitsMicros = 250;
+    offer(5000, 1);
+    served.clear();
+    fullMicros = 10;
+
+    for (int turn = 0; turn < 20; turn++) {
+      for (int i = 0; i < 150; i++) {
+        arrive(nowNanos);
+      }
+      drain();
+      nowNanos += MILLISECONDS.toNanos(15);
+    }
+
+    assertThat(served.subList(1000, 3000)).allMatch(page -> page.service() == Service.FULL);
+  }
+
   @Test
   void sheddingEndsWithTheOverload() {
     offer(3000, 2);
@@ -471,20 +508,24 @@ class AdmissionQueueTest {
 
   private void arrive(long arrivedNanos) {
     int rank = ranksInTurn[arrivals++ % ranksInTurn.length];
-    queue.join(
+    AdmissionQueue.Member page =
         () -> {
           Service service = queue.service(rank);
           served.add(new Served(rank, service, arrivedNanos, nowNanos - arrivedNanos));
           nowNanos +=
               MICROSECONDS.toNanos(
                   switch (service) {
-                    case FULL -> 1000;
+                    case FULL -> fullMicros;
                     case HITS -> hitsMicros;
                     case NONE -> 5;
                   });
           queue.started(pagesMiss);
-        },
-        ranksAreKnown ? rank : 0);
+        };
+    int servedBefore = served.size();
+    queue.turnAway(page, () -> ranksAreKnown ? rank : 0);
+    if (served.size() == servedBefore) {
+      queue.join(page, ranksAreKnown ? rank : 0);
+    }
   }
 
   private void drain() {
