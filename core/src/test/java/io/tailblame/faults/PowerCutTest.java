@@ -337,7 +337,7 @@ class PowerCutTest {
     time.pass(20 * SECOND);
     // The key's next home puts it on its disk.
     Stream.of(a, b).forEach(box -> box.server.sendFresh(origin, KEY));
-    time.pass(20 * SECOND);
+    time.pass(600 * SECOND);
     cutPowerToAll();
   }
 

@@ -113,6 +113,22 @@ class QuarantineTest {
     }
   }
 
+  private void pause(Box box) {
+    box.server.host.pause();
+    setWires(box, 1);
+    breakLinksTo(box);
+  }
+
+  private void resume(Box box) {
+    box.server.host.resume(cell.random);
+    setWires(box, 0);
+  }
+
+  private void keepKeysOnDisksOf(Box... boxes) {
+    Stream.of(boxes).forEach(box -> box.server.send(origin, KEYS));
+    time.pass(7 * SECOND);
+  }
+
   /** Writes every key unannounced, drops them, and returns whether that was confirmed. */
   private boolean drop(Box box) {
     Stream.of(KEYS).forEach(origin::writeUnannounced);
@@ -361,30 +377,33 @@ class QuarantineTest {
     start(d, e);
     assertThat(drop(d)).isFalse();
 
+    kill(e);
+    start(e);
+    assertThat(confirm(e)).as("a restart admits neither").isFalse();
+
     start(a, b, c);
     assertThat(confirm(d)).isTrue();
   }
 
-  @Test
-  void aServerThatMostOfItsPeersMayHaveLetGoConfirmsNoDrop() {
+  @ParameterizedTest(name = "for {0} s")
+  @ValueSource(ints = {35, 570})
+  void theFleetWaitsForAServerThatWasCutOff(int seconds) {
     fill(a, b, c);
-    setWires(c, 1);
-    breakLinksTo(c);
-    Stream.of(a, b).forEach(box -> c.server.pool.unreachable(box.name));
-    time.pass(35 * SECOND);
-    c.server.drop(origin, "any");
-    assertThat(confirm(c)).isFalse();
+    Stream.of(a, b).forEach(near -> cut(near, c));
+    time.pass(seconds * SECOND);
     assertThat(confirm(a)).isTrue();
+    keepKeysOnDisksOf(a, b);
+    cutPower(a, b);
+    assertThat(drop(c)).isTrue();
+    cutPower(c);
+    start(a, b);
 
-    setWires(c, 0);
-    time.pass(SECOND);
-    assertThat(confirm(c)).isTrue();
+    assertNoOldValueAt(a, b);
   }
 
-  /** The last server of the fleet is cut off, and counts half of the servers that it knows. */
   @ParameterizedTest(name = "{0}")
   @ValueSource(strings = {"deploy", "join", "return"})
-  void aServerIsNotLetGoByAMajorityThatItCannotCount(String event) {
+  void aServerThatIsCutOffIsWaitedForThoughTheFleetChanges(String event) {
     Box[] far = event.equals("deploy") ? new Box[] {c, d} : new Box[] {d};
     fleet = event.equals("deploy") ? List.of(a, b, c, d) : List.of(a, b, d);
     fill(event.equals("join") ? new Box[] {a, d} : fleet.toArray(Box[]::new));
@@ -400,8 +419,7 @@ class QuarantineTest {
       start(box);
     }
     time.pass(35 * SECOND);
-    Stream.of(a, b).forEach(box -> box.server.send(origin, KEYS));
-    time.pass(7 * SECOND);
+    keepKeysOnDisksOf(a, b);
     cutPower(a, b);
     assertThat(drop(d)).isTrue();
     cutPower(far);
@@ -410,58 +428,152 @@ class QuarantineTest {
     assertNoOldValueAt(a, b);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the majority shrinks with each peer that it lets go, and those peers count the old",
-      withExceptions = AssertionError.class)
-  void serversThatWereLetGoInTurnConfirmNoDropThatComesUndone() {
+  @ParameterizedTest(name = "{0} s apart")
+  @ValueSource(ints = {58, 620})
+  void serversThatWereLetGoInTurnConfirmNoDropThatComesUndone(int seconds) {
     fleet = List.of(a, b, c, d);
     fill(a, b, c, d);
     for (Box far : List.of(c, d)) {
-      far.server.host.pause();
-      setWires(far, 1);
-      breakLinksTo(far);
-      time.pass(58 * SECOND);
+      pause(far);
+      time.pass(seconds * SECOND);
     }
-    Stream.of(a, b).forEach(box -> box.server.send(origin, KEYS));
-    time.pass(7 * SECOND);
+    keepKeysOnDisksOf(a, b);
     cutPower(a, b);
-    Stream.of(c, d).forEach(box -> box.server.host.resume(cell.random));
-    Stream.of(c, d).forEach(box -> setWires(box, 0));
+    Stream.of(c, d).forEach(this::resume);
     time.pass(8 * SECOND);
-    boolean confirmed = drop(c);
-    cutPower(c, d);
+    assertThat(drop(c)).isFalse();
+
     start(a, b);
-
-    if (confirmed) {
-      assertNoOldValueAt(a, b);
-    }
-  }
-
-  @Test
-  void aNewcomerHasNoVoteOnAPeerWhoseSilenceIsNoticedLate() {
-    fleet = List.of(a, b, d);
-    fill(a, d);
-    d.server.host.pause();
-    setWires(d, 1);
-    start(b);
-    time.pass(7 * SECOND);
-    breakLinksTo(d);
-    time.pass(35 * SECOND);
-    Stream.of(a, b).forEach(box -> box.server.send(origin, KEYS));
-    time.pass(7 * SECOND);
-    cutPower(a, b);
-    d.server.host.resume(cell.random);
-    time.pass(3 * SECOND);
-    assertThat(drop(d)).isTrue();
-    cutPower(d);
+    assertThat(confirm(c)).isTrue();
+    cutPower(a, b, c, d);
     start(a, b);
-
     assertNoOldValueAt(a, b);
   }
 
   @Test
-  void aServerThatRestartsInAMinorityConfirmsNoDrop() {
+  void aNewcomerDoesNotAdmitAServerThatWasLetGo() {
+    fill(a, b, c);
+    pause(c);
+    time.pass(620 * SECOND);
+    cutPower(a, b);
+    resume(c);
+    fleet = List.of(a, b, c, d);
+    join(c.server);
+    start(d);
+    time.pass(8 * SECOND);
+
+    assertThat(List.of(drop(c), drop(d))).containsOnly(false);
+  }
+
+  /** No tick may have run since, and the clock may not have counted the time. */
+  @ParameterizedTest(name = "suspended: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDiskStopsCountingTheMomentThatItsServerWakes(boolean suspended) {
+    fill(a, b, c);
+    pause(c);
+    if (suspended) {
+      c.server.host.suspendFor(620 * SECOND);
+    } else {
+      time.pass(620 * SECOND);
+    }
+    List<Boolean> answers = new ArrayList<>();
+    c.server.host.resumeWith(() -> c.server.engine.confirmDrops(answers::add), cell.random);
+    time.pass(3 * SECOND);
+    assertThat(answers).containsExactly(false);
+
+    setWires(c, 0);
+    time.pass(SECOND);
+    assertThat(confirm(c)).isTrue();
+  }
+
+  @Test
+  void aServerThatHardlyRunsBetweenShortPausesLosesItsLease() {
+    fill(a, b, c);
+    pause(c);
+    for (int pauses = 0; pauses < 62; pauses++) {
+      c.server.host.pause();
+      time.pass(10 * SECOND);
+      c.server.host.resume(cell.random);
+      time.pass(MS);
+    }
+    cutPower(a, b);
+
+    assertThat(drop(c)).isFalse();
+  }
+
+  @Test
+  void aServersOwnPauseLetsNoPeerGo() {
+    fleet = List.of(a, b);
+    fill(a, b);
+    cut(a, b);
+    a.server.host.pause();
+    time.pass(620 * SECOND);
+    a.server.host.resume(cell.random);
+    time.pass(15 * SECOND);
+    cutPower(a);
+    assertThat(drop(b)).isTrue();
+    cutPower(b);
+    start(a);
+
+    assertNoOldValueAt(a);
+  }
+
+  @Test
+  void aServerThatIsSlowToStopConfirmsNothingOnceItsPeersMayHaveLetItGo() {
+    fill(a, b, c);
+    var unused = c.server.pool.handOver();
+    time.pass(SECOND);
+    Stream.of(a, b).forEach(near -> cut(near, c));
+    time.pass(28 * SECOND);
+
+    assertThat(drop(c)).isFalse();
+  }
+
+  @Test
+  void aServerThatStoppedCleanlyIsSoonNotWaitedFor() {
+    fill(a, b, c);
+    stop(c);
+    fleet = List.of(a, b);
+    time.pass(45 * SECOND);
+    cutPower(a, b);
+    start(a, b);
+
+    assertThat(fetchesToReadOthersAt(a)).isLessThan(OTHERS.length);
+    assertThat(drop(a)).isTrue();
+  }
+
+  @ParameterizedTest(name = "{0} of five are lost")
+  @ValueSource(ints = {2, 3})
+  void theSurvivorsConfirmDropsAndKeepTheirDisksThroughARestart(int lost) {
+    fleet = List.of(a, b, c, d, e);
+    fill(a, b, c, d, e);
+    cutPower(fleet.subList(5 - lost, 5).toArray(Box[]::new));
+    time.pass(10 * SECOND);
+    assertThat(drop(a)).isTrue();
+    cutPower(a);
+    start(a);
+
+    assertThat(confirm(a)).isTrue();
+    assertThat(a.heldDiskBytes()).isPositive();
+    assertNoOldValueAt(a, b);
+  }
+
+  @Test
+  void aServerThatWakesToFindItsFleetOffConfirmsNoDrop() {
+    fleet = List.of(a, b, d);
+    fill(a, d);
+    pause(d);
+    start(b);
+    time.pass(42 * SECOND);
+    cutPower(a, b);
+    resume(d);
+    time.pass(3 * SECOND);
+
+    assertThat(drop(d)).isFalse();
+  }
+
+  @Test
+  void theFleetWaitsForAServerThatRestartedWhileItWasCutOff() {
     fleet = List.of(a, b, c, d, e);
     fill(a, b, c, d, e);
     for (Box near : List.of(a, b, c)) {
@@ -470,8 +582,13 @@ class QuarantineTest {
     time.pass(35 * SECOND);
     kill(e);
     start(e);
+    keepKeysOnDisksOf(a, b, c);
+    cutPower(a, b, c);
+    assertThat(drop(e)).isTrue();
+    cutPower(d, e);
+    start(a, b, c);
 
-    assertThat(drop(e)).isFalse();
+    assertNoOldValueAt(a, b, c);
   }
 
   @Test
@@ -629,13 +746,22 @@ class QuarantineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after 10 minutes alone, a server takes its peers to have gone for good",
-      withExceptions = AssertionError.class)
   void aDropAtAServerThatGaveItsPeersUpHoldsWhenTheyReturnWithoutIt() {
+    dropAtAServerThatComesBackAloneAfter(60 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each side has waited for 10 minutes, and takes the other to have gone for good",
+      withExceptions = AssertionError.class)
+  void aDropHoldsThoughItsServerAndTheFleetHaveGivenEachOtherUp() {
+    dropAtAServerThatComesBackAloneAfter(620 * SECOND);
+  }
+
+  private void dropAtAServerThatComesBackAloneAfter(long nanos) {
     fill(a, b, c);
     cutPower(c);
-    time.pass(60 * SECOND);
+    time.pass(nanos);
     cutPower(a, b);
     start(c);
     time.pass(610 * SECOND);

@@ -78,7 +78,7 @@ public final class DiskTier {
   private final Scheduler scheduler;
   private final Map<String, DiskShare> shares = new ConcurrentSkipListMap<>();
 
-  private volatile boolean inFleet;
+  private volatile BooleanSupplier inFleet;
   private volatile long aloneAfterNanos;
 
   // Guarded by this.
@@ -105,7 +105,7 @@ public final class DiskTier {
     }
     lineage.begin();
     this.quarantine = new Quarantine(lineage.roll().hasRemaining(), this::discardUnopened);
-    this.inFleet = !quarantine.isClosed();
+    this.inFleet = () -> !quarantine.isClosed();
     this.aloneAfterNanos = scheduler.nanos() + JOINS_WITHIN_NANOS;
     sync(() -> {});
   }
@@ -138,11 +138,11 @@ public final class DiskTier {
    * count toward a drop.
    */
   public boolean isInFleet() {
-    return inFleet;
+    return inFleet.getAsBoolean();
   }
 
   /** Is for the pool, which takes charge of the quarantine by calling it. */
-  public void noteInFleet(boolean inFleet) {
+  public void noteInFleet(BooleanSupplier inFleet) {
     this.aloneAfterNanos = Long.MAX_VALUE;
     this.inFleet = inFleet;
   }
@@ -151,7 +151,7 @@ public final class DiskTier {
   public void stayAlone() {
     quarantine.giveUp();
     boolean unused = lineage.replaceRoll(ByteBuffer.allocate(0));
-    noteInFleet(true);
+    noteInFleet(() -> true);
   }
 
   public Optional<DiskUsage> usage() {

@@ -101,7 +101,7 @@ public final class Lineage {
   }
 
   /** Starts a new line within this process, so that it vouches for no peer's older entries. */
-  synchronized void renew() {
+  public synchronized void renew() {
     name = newName();
     record();
   }

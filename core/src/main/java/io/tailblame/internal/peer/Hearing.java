@@ -13,16 +13,8 @@ final class Hearing {
   /** Names the process that last gave its status. A process may count its random run up. */
   long process;
 
-  /** What that process last answered in the {@link RollCall}, and when it was asked. */
-  Standing standing = Standing.UNKNOWN;
-
-  long askedNanos = Long.MIN_VALUE;
-
-  /** Whether it has been asked since, on this turn. */
-  boolean owesAnswer;
-
-  /** This server's standing, as that process has been told it. */
-  Standing told = Standing.UNKNOWN;
+  /** What that process and this one have told each other in the {@link RollCall}. */
+  Acquaintance acquaintance = new Acquaintance();
 
   /** When it last gave its status. */
   long metNanos = Long.MIN_VALUE;
@@ -60,10 +52,7 @@ final class Hearing {
   void part(long nowNanos) {
     run = 0;
     exchange = new Exchange(0, nowNanos);
-    standing = Standing.UNKNOWN;
-    askedNanos = Long.MIN_VALUE;
-    owesAnswer = false;
-    told = Standing.UNKNOWN;
+    acquaintance = new Acquaintance();
     sinceNanos = nowNanos;
   }
 }

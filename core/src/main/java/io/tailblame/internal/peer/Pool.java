@@ -116,7 +116,7 @@ public final class Pool implements Pooling {
             members,
             network,
             frame,
-            drops.log,
+            drops,
             news,
             disks,
             delay -> scheduler.schedule(delay, this::flushRollCall),
@@ -316,7 +316,7 @@ public final class Pool implements Pooling {
       rollCall.receive(from, kind, in, nowNanos);
     }
     if (!closed) {
-      rollCall.review(nowNanos);
+      rollCall.review();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,39 +12,35 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /**
  * The peers that may confirm a drop after this process has ended, and so must be heard by the next.
- * Guarded by the pool's lock. The note lists this server too, with
+ * Guarded by the pool's lock. For each of them, the note has
  *
  * <pre>
  * hash of the name 8 | lineage 4 | whether it has a disk 2 | minutes for which it stays 2
  * </pre>
  *
- * <p>A peer with no disk may confirm a drop as soon as it is back, so it stays for as long as its
- * shared memory could. A peer with a disk confirms nothing once it has lost most of the servers
- * that it knew. So those servers may soon let it go.
+ * <p>This server comes first. In the place of minutes, it has 1 until a fleet has admitted it.
+ *
+ * <p>A silent peer with no disk may confirm a drop as soon as it is back, so it stays for as long
+ * as its shared memory could. A peer with a disk that has been off or paused confirms nothing until
+ * it is listed again: see {@link Tenure}. It stays only in case it is running, and is cut off.
  */
 final class Roll {
-  /** Machines take longer to come back than processes do, and a disk has far more to lose. */
-  private static final int DISK_MINUTES = 10;
-
-  static final long DISK_PATIENCE_NANOS = MINUTES.toNanos(DISK_MINUTES);
-
-  /** A peer with idle links takes up to 20 s to notice that it has been cut off. */
-  private static final long LEAST_NANOS = SECONDS.toNanos(30);
+  static final int DISK_MINUTES = 10;
+  static final int ENTRY_BYTES = 2 * Long.BYTES;
 
   private static final int MEMORY_MINUTES = 60;
+  private static final int NOT_ADMITTED = 1;
 
-  /** A shorter silence leaves the peers no time to let this server go. */
-  private static final long DOUBT_NANOS = SECONDS.toNanos(4);
+  /** By then, a peer that said that it was stopping has lost its lease. */
+  private static final long STOPPED_NANOS = Tenure.LEASE_NANOS + SECONDS.toNanos(10);
 
-  /** A peer that answers this long after a process was first seen has met that process too. */
-  private static final long KNOWN_WITHIN_NANOS = SECONDS.toNanos(2);
+  private static final long AGE_EVERY_NANOS = SECONDS.toNanos(10);
 
-  static final int ENTRY_BYTES = 2 * Long.BYTES;
+  /** Writes are spaced by this for each whole KiB, so a longer roll costs no more a second. */
+  private static final long SPACING_NANOS = MILLISECONDS.toNanos(64);
 
   /** A server in the note. */
   record Listing(int lineage, boolean hasDisk, int minutes) {}
@@ -52,63 +49,49 @@ final class Roll {
     /** The first version of the note that has it. */
     final long version;
 
-    int lineage = Lineage.UNKNOWN;
+    Listing listing;
 
-    /** The lineage that it gives, and the position in the log at which it first did. */
-    int claimedLineage = Lineage.UNKNOWN;
+    /** When its minutes were last counted, by the roll's own clock. */
+    long countedNanos;
 
-    long claimedPosition;
-
-    /** Only such a peer counts toward a majority. */
-    boolean hasDisk;
-
-    /** How long after it was seen it stays. */
-    int minutes;
-
+    boolean wasMet;
     boolean hasStopped;
-    long seenNanos;
 
-    /** When the last question that it answered was asked. Silence can take long to notice. */
-    long askedNanos = Long.MIN_VALUE;
-
-    /** Its latest process, and when that was first seen. */
-    long process;
-
-    long firstSeenNanos;
-
-    Entry(long version) {
+    Entry(long version, Listing listing) {
       this.version = version;
-    }
-
-    int minutesLeft(long nowNanos) {
-      return (int) Math.max(0, minutes - NANOSECONDS.toMinutes(nowNanos - seenNanos));
+      this.listing = listing;
     }
   }
 
-  /** The last process's roll, by the hashes of the names. */
-  final Map<Long, Listing> inherited;
-
   private final DiskTier disks;
-  private final Members members;
-  private final DropLog log;
   private final Runnable becameDurable;
   private final long self;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final AtomicLong durableVersion = new AtomicLong();
-  private ByteBuffer written = ByteBuffer.allocate(0);
   private long version;
-  private final long startedNanos;
-  private long majorityKnownNanos = Long.MAX_VALUE;
+  private boolean admitted;
+  private boolean changed = true;
+  private long nextWriteNanos = Long.MIN_VALUE;
 
-  /** Takes a task that any thread may run. */
-  Roll(DiskTier disks, Members members, DropLog log, Runnable becameDurable, long nowNanos) {
-    this.startedNanos = nowNanos;
+  /** The roll's own clock counts ticks, so that no peer seems silent for a pause of this server. */
+  private long ranNanos;
+
+  private long agedNanos;
+
+  /** Goes on from the last process's roll. Takes a task that any thread may run. */
+  Roll(DiskTier disks, String self, Runnable becameDurable) {
     this.disks = disks;
-    this.members = members;
-    this.log = log;
     this.becameDurable = becameDurable;
-    this.self = hashOf(members.self.name);
-    this.inherited = read(disks.lineage.roll());
+    this.self = hashOf(self);
+    Map<Long, Listing> inherited = saved();
+    Listing own = inherited.remove(this.self);
+    admitted = own == null ? !inherited.isEmpty() : own.minutes != NOT_ADMITTED;
+    inherited.forEach((name, listing) -> entries.put(name, new Entry(0, listing)));
+  }
+
+  /** Returns what the next process would find, by the hashes of the names. */
+  Map<Long, Listing> saved() {
+    return read(disks.lineage.roll());
   }
 
   /** Release 0.9.0 wrote a random number in the place of the last two fields. */
@@ -138,123 +121,87 @@ final class Roll {
     return entries.isEmpty();
   }
 
+  /** Returns whether a fleet has listed this server, or it has started one, since it gave up. */
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  void admit() {
+    changed |= !admitted;
+    admitted = true;
+  }
+
+  /** Makes this server a newcomer. It keeps the peers that this process has met. */
+  void startAfresh() {
+    admitted = false;
+    changed = true;
+    entries.values().removeIf(entry -> !entry.wasMet);
+    for (Entry entry : entries.values()) {
+      entry.listing = new Listing(Lineage.UNKNOWN, entry.listing.hasDisk, entry.listing.minutes);
+    }
+  }
+
   /** Returns whether a peer would be on it after a power cut. */
   boolean lists(String peer) {
-    if (disks.quarantine.isClosed()) {
-      return inherited.containsKey(hashOf(peer));
-    }
     Entry entry = entries.get(hashOf(peer));
     return entry != null && entry.version <= durableVersion.get();
   }
 
-  /** Returns whether the silent peers could be a majority that has let this server go. */
-  boolean isOutvoted(long nowNanos) {
-    long silent = count(it -> !it.hasStopped && nowNanos - it.seenNanos >= DOUBT_NANOS);
-    return 2 * silent > count(it -> !it.hasStopped) + 1;
-  }
-
-  private long count(Predicate<Entry> test) {
-    return entries.values().stream().filter(it -> it.hasDisk && test.test(it)).count();
-  }
-
-  /** Goes on from the last process's roll. Its peers are in doubt until they are seen. */
-  void inherit(long nowNanos) {
-    inherited.forEach(
-        (name, listing) -> {
-          Entry entry = new Entry(0);
-          entries.put(name, entry);
-          entry.seenNanos = nowNanos - DOUBT_NANOS;
-          entry.lineage = listing.lineage;
-          entry.hasDisk = listing.hasDisk;
-          entry.minutes = listing.minutes;
-        });
-    entries.remove(self);
-  }
-
-  /** A lineage could vouch for this server, so it must first list this one and hear its drops. */
-  void list(Peer peer, long nowNanos) {
-    Entry entry = entries.computeIfAbsent(hashOf(peer.name), unused -> new Entry(version + 1));
-    entry.seenNanos = nowNanos;
-    if (entry.process != peer.hearing.process) {
-      entry.process = peer.hearing.process;
-      entry.firstSeenNanos = nowNanos;
-    }
-    entry.askedNanos = Math.max(entry.askedNanos, peer.hearing.askedNanos);
-    Standing standing = peer.hearing.standing;
-    if (standing.lineage() != Lineage.UNKNOWN) {
-      if (entry.claimedLineage != standing.lineage()) {
-        entry.claimedLineage = standing.lineage();
-        entry.claimedPosition = log.position();
-      }
-      if (standing.listsYou() && peer.hearing.through() >= entry.claimedPosition) {
-        entry.lineage = standing.lineage();
-      }
-      entry.hasDisk = standing.hasDisk();
-    }
-    entry.minutes = entry.hasDisk ? DISK_MINUTES : MEMORY_MINUTES;
-    takeStatus(peer);
-  }
-
-  /** A peer may stop, and be gone, between two ticks. */
-  void takeStatus(Peer peer) {
+  /** Lists a running peer. Its lineage could vouch for this server, so it must list this one. */
+  void list(Peer peer) {
+    Standing standing = peer.hearing.acquaintance.standing;
     Entry entry = entries.get(hashOf(peer.name));
-    if (entry != null) {
-      entry.hasStopped = peer.phase == Phase.LEAVING;
+    if (entry == null) {
+      entry = new Entry(version + 1, new Listing(Lineage.UNKNOWN, false, 0));
+      entries.put(hashOf(peer.name), entry);
     }
+    int lineage = standing.listsYou() ? standing.lineage() : entry.listing.lineage;
+    boolean hasDisk =
+        standing.equals(Standing.UNKNOWN) ? entry.listing.hasDisk : standing.hasDisk();
+    relist(entry, new Listing(lineage, hasDisk, hasDisk ? DISK_MINUTES : MEMORY_MINUTES));
+    entry.countedNanos = ranNanos;
+    entry.wasMet = true;
+    entry.hasStopped = peer.phase == Phase.LEAVING;
   }
 
-  /** Lists the peers that answer, and lets go of those that have been silent for long enough. */
-  void update(long nowNanos) {
-    members.peers().stream()
-        .filter(it -> isRunning(it, nowNanos))
-        .forEach(it -> list(it, nowNanos));
-    majorityKnownNanos = majorityKnownSince(nowNanos);
-    entries.values().removeIf(it -> nowNanos - it.seenNanos > staysNanos(it));
+  private void relist(Entry entry, Listing listing) {
+    changed |= !listing.equals(entry.listing);
+    entry.listing = listing;
   }
 
-  /**
-   * Returns an instant by which a peer knew most servers with disks as the processes that are
-   * running now. A peer counts no newcomer as lost, nor a server that it last saw stopping.
-   */
-  private long majorityKnownSince(long nowNanos) {
-    LongStream running =
-        entries.values().stream()
-            .filter(it -> it.hasDisk && it.seenNanos == nowNanos && !it.hasStopped)
-            .mapToLong(it -> it.firstSeenNanos);
-    return LongStream.concat(running, LongStream.of(startedNanos))
-        .sorted()
-        .skip((count(it -> true) + 1) / 2)
-        .map(nanos -> nanos + KNOWN_WITHIN_NANOS)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  void tick() {
+    ranNanos += StallHistory.TICK_NANOS;
   }
 
-  /** Returns whether one more answer from a peer would show that it knows that majority. */
-  boolean needsAnswer(Peer peer, long nowNanos) {
-    return disks.hasDisk()
-        && peer.hearing.askedNanos < majorityKnownNanos
-        && majorityKnownNanos <= nowNanos;
+  /** Counts the silent peers' minutes down, and lets go of those that have none left. */
+  private void age() {
+    agedNanos = ranNanos;
+    changed |= entries.values().removeIf(this::ageOut);
   }
 
-  private long staysNanos(Entry entry) {
-    return disks.hasDisk() && entry.hasDisk && entry.askedNanos >= majorityKnownNanos
-        ? LEAST_NANOS
-        : Math.max(LEAST_NANOS, MINUTES.toNanos(entry.minutes));
+  private boolean ageOut(Entry entry) {
+    long silentNanos = ranNanos - entry.countedNanos;
+    Listing before = entry.listing;
+    int minutes = (int) NANOSECONDS.toMinutes(silentNanos);
+    if (minutes > 0) {
+      relist(entry, new Listing(before.lineage, before.hasDisk, before.minutes - minutes));
+      entry.countedNanos += MINUTES.toNanos(minutes);
+    }
+    return (minutes > 0 && entry.listing.minutes <= 0)
+        || (entry.hasStopped && before.hasDisk && silentNanos >= STOPPED_NANOS);
   }
 
-  /** Writes the note if it has changed, and sees that it reaches the disk. */
+  /** Brings the note up to date, and sees that it reaches the disk. */
   void save(long nowNanos) {
-    ByteBuffer next = ByteBuffer.allocate((entries.size() + 1) * ENTRY_BYTES);
-    next.putLong(self).putInt(disks.lineage.name()).putInt(0);
-    entries.forEach(
-        (name, it) ->
-            next.putLong(name)
-                .putInt(it.lineage)
-                .putChar((char) (it.hasDisk ? 1 : 0))
-                .putChar((char) it.minutesLeft(nowNanos)));
-    if (!next.flip().equals(written) && disks.lineage.replaceRoll(next)) {
-      written = next;
-      version++;
+    if (ranNanos - agedNanos >= AGE_EVERY_NANOS) {
+      age();
+    }
+    if (changed && nowNanos >= nextWriteNanos) {
+      nextWriteNanos = nowNanos + entries.size() * ENTRY_BYTES / 1024 * SPACING_NANOS;
+      if (disks.lineage.replaceRoll(toNote())) {
+        changed = false;
+        version++;
+      }
     }
     long latest = version;
     if (!disks.hasDisk()) {
@@ -267,5 +214,19 @@ final class Roll {
             }
           });
     }
+  }
+
+  private ByteBuffer toNote() {
+    ByteBuffer note = ByteBuffer.allocate((entries.size() + 1) * ENTRY_BYTES);
+    write(note, self, new Listing(disks.lineage.name(), false, admitted ? 0 : NOT_ADMITTED));
+    entries.forEach((name, entry) -> write(note, name, entry.listing));
+    return note.flip();
+  }
+
+  private static void write(ByteBuffer note, long name, Listing listing) {
+    note.putLong(name)
+        .putInt(listing.lineage)
+        .putChar((char) (listing.hasDisk ? 1 : 0))
+        .putChar((char) listing.minutes);
   }
 }

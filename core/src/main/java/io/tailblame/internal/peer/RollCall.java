@@ -1,105 +1,94 @@
 package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.disk.DiskTier;
-import io.tailblame.internal.disk.Quarantine;
+import io.tailblame.internal.disk.Lineage;
 import io.tailblame.internal.peer.DropLog.Stream;
-import io.tailblame.internal.peer.Inquiry.Answer;
-import io.tailblame.internal.peer.Inquiry.Result;
+import io.tailblame.internal.peer.Inquiry.Proof;
+import io.tailblame.internal.peer.Inquiry.StreamEnd;
 import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks each peer for its {@link Standing}, and decides from the answers when this server may rely
- * on what it holds, and when its disk may confirm a drop. Guarded by the pool's lock. See
+ * Exchanges {@link Standing}s with each peer, and asks a few for proofs, for the {@link Admission}.
+ * Two processes that have nothing new to say exchange nothing. Guarded by the pool's lock. See
  * docs/internals/drops.md. A question and its answer are
  *
  * <pre>
  * version 8 | form 1 | time 8 | the asker's standing | its process 8 | wants a proof 1
- * version 8 | form 1 | that time | that standing | the answerer's | the proof, if wanted
+ * version 8 | form 1 | that time | that standing | the answerer's, and its time 8 | any proof
  * </pre>
  *
- * <p>The asker's standing only prompts a receiver that knows another to ask again. A proof is a
- * roll, streams (id 8, newest number 8) and verdicts, each after its length (4). Release 0.9.0
- * gives version 0, and only its lineage for a standing. It answers with whether it has a disk (1)
- * and, while it waits, its roll. That proves nothing.
+ * <p>A proof is a roll, streams (id 8, newest number 8) and verdicts, each after its length (4).
+ * Release 0.9.0 gives version 0, and only its lineage for a standing. It answers with whether it
+ * has a disk (1) and, while it waits, its roll. That proves nothing.
  */
 final class RollCall {
   private static final byte FORM = 4;
   private static final long VERSION = 1;
 
-  /** A server with no disk gives its entries up if a peer is still missing after this long. */
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
-
   /** Peers that come within this time of each other share one write of the roll. */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A tick looks at this many peers, and asks at most this many for their standings. */
+  private static final int PEERS_A_TICK = 64;
+
+  /** This is just under a tick. A larger fleet's questions wait for the next lap too. */
+  private static final long ANSWER_WITHIN_NANOS = MILLISECONDS.toNanos(200);
 
   final UnreadDrops unread;
 
   private final Members members;
   private final PeerNetwork network;
   private final Frame frame;
+  private final DropNews drops;
   private final DropLog log;
   private final SpotCheckNews verdicts;
   private final DiskTier disks;
-  private final Quarantine quarantine;
   private final Roll roll;
+  private final Admission admission;
   private final LongConsumer flushIn;
-  private final Clock clock;
   private final AtomicBoolean flushDue = new AtomicBoolean();
 
-  private @Nullable Inquiry afterRestart;
-  private @Nullable Inquiry afterPause;
+  /** The peers take turns in a random order, so that a few in a row are seldom of one zone. */
+  private final Random order;
 
-  /** The peers that it had when it was last running and up to date. */
-  private Collection<Peer> lastPeers = List.of();
-
-  /** Whether the fleet is known to wait for this server, and since when that is in doubt if not. */
-  private boolean listed;
-
-  private long doubtedNanos;
-
-  /** The answer to an earlier question is out of date. */
-  private long askSinceNanos;
+  private final Queue<Peer> lap = new ArrayDeque<>();
+  private int questionsLeft = PEERS_A_TICK;
 
   /** Takes what calls {@link #flush} after a delay, and may itself be called on any thread. */
   RollCall(
       Members members,
       PeerNetwork network,
       Frame frame,
-      DropLog log,
+      DropNews drops,
       SpotCheckNews verdicts,
       DiskTier disks,
       LongConsumer flushIn,
       Clock clock) {
-    long nowNanos = clock.nanos();
-    this.clock = clock;
     this.unread = new UnreadDrops(clock);
     this.members = members;
     this.network = network;
     this.frame = frame;
-    this.log = log;
+    this.drops = drops;
+    this.log = drops.log;
     this.verdicts = verdicts;
     this.disks = disks;
-    this.quarantine = disks.quarantine;
     this.flushIn = flushIn;
-    this.roll = new Roll(disks, members, log, this::flushSoon, nowNanos);
-    this.doubtedNanos = nowNanos;
-    this.askSinceNanos = nowNanos;
-    if (quarantine.isClosed()) {
-      afterRestart = Inquiry.afterRestart(roll.inherited, members.self.name, disks, nowNanos);
-    }
-    disks.noteInFleet(false);
-    review(nowNanos);
+    this.order = new Random(members.self.run);
+    this.roll = new Roll(disks, members.self.name, this::flushSoon);
+    this.admission = new Admission(members, disks, log, roll, unread, clock);
   }
 
   /** Any thread may call it. */
@@ -110,137 +99,89 @@ final class RollCall {
   }
 
   void tick(long nowNanos) {
-    if (unread.tick(nowNanos, !members.peers().isEmpty())) {
-      afterPause = Inquiry.afterPause(lastPeers, members.self.name, nowNanos);
-      askSinceNanos = nowNanos;
-      boolean suspended = clock.wokeNanos() > nowNanos - PATIENCE_NANOS;
-      doubtIfOutvoted(suspended ? clock.sleptNanos() : 0, nowNanos);
-    } else if (!unread.areLikely(nowNanos)) {
-      afterPause = null;
-      lastPeers = members.peers();
-    }
-    members.peers().stream().filter(members::hasTurn).forEach(it -> it.hearing.owesAnswer = false);
+    questionsLeft = PEERS_A_TICK;
+    roll.tick();
+    admission.tick(nowNanos);
     flush(nowNanos);
   }
 
   void flush(long nowNanos) {
     flushDue.set(false);
-    review(nowNanos);
-    if (!quarantine.isClosed()) {
-      keepRoll(nowNanos);
+    List<Peer> turns = nextTurns(nowNanos);
+    turns.forEach(roll::list);
+    admission.review(nowNanos);
+    turns.forEach(peer -> askIfDue(peer, nowNanos));
+  }
+
+  /** Takes no more peers than could be asked. */
+  private List<Peer> nextTurns(long nowNanos) {
+    if (lap.isEmpty()) {
+      List<Peer> all = new ArrayList<>(members.peers());
+      Collections.shuffle(all, order);
+      lap.addAll(all);
     }
-    members.peers().forEach(peer -> askIfDue(peer, nowNanos));
+    List<Peer> turns = new ArrayList<>();
+    for (int left = questionsLeft; left > 0 && !lap.isEmpty(); left--) {
+      Peer peer = lap.remove();
+      if (members.get(peer.name) == peer && Roll.isRunning(peer, nowNanos)) {
+        turns.add(peer);
+      }
+    }
+    return turns;
+  }
+
+  /** Takes note of a peer's ping or pong. It may stop, and be gone, before its turn. */
+  void met(Peer peer, long nowNanos) {
+    roll.list(peer);
+    if (!roll.lists(peer.name) && !admission.isAway()) {
+      flushSoon();
+    }
+    askIfDue(peer, nowNanos);
   }
 
   /** A question may have been lost with the link. */
   void lostLinkTo(String name) {
     Peer peer = members.get(name);
-    if (peer != null && peer.hearing.owesAnswer) {
-      peer.hearing.owesAnswer = false;
-      flushSoon();
-    }
-  }
-
-  /** Ends each inquiry that the answers and the log now settle. */
-  void review(long nowNanos) {
-    Inquiry paused = afterPause;
-    if (paused != null && paused.settle(log) == Result.PROVED) {
-      afterPause = null;
-      unread.caughtUp();
-      flushSoon();
-    }
-    Inquiry restarted = afterRestart;
-    if (restarted != null) {
-      Result result = restarted.settle(log);
-      long patienceNanos = disks.hasDisk() ? Roll.DISK_PATIENCE_NANOS : PATIENCE_NANOS;
-      if (result != Result.UNSETTLED || nowNanos - restarted.beganNanos > patienceNanos) {
-        endQuarantine(restarted, result == Result.PROVED, nowNanos);
+    if (peer != null && peer.hearing.acquaintance.owesAnswer()) {
+      peer.hearing.acquaintance.overdueNanos = 0;
+      Inquiry inquiry = admission.inquiry();
+      if (inquiry != null) {
+        inquiry.lost(peer);
       }
+      flushSoon();
     }
   }
 
-  private void endQuarantine(Inquiry inquiry, boolean proved, long nowNanos) {
-    afterRestart = null;
-    if (proved) {
-      quarantine.open();
-      roll.inherit(nowNanos);
-      listed = true;
-    } else {
-      quarantine.giveUp();
+  /** Takes the news that the log may have grown. */
+  void review() {
+    Inquiry inquiry = admission.inquiry();
+    if (inquiry != null && inquiry.awaitsDrops()) {
+      flushSoon();
     }
-    inquiry.heard().forEach(peer -> roll.list(peer, nowNanos));
-    roll.update(nowNanos);
-    flushSoon();
-  }
-
-  /** A server that no peer will list takes itself for the whole fleet in the end. */
-  private void keepRoll(long nowNanos) {
-    doubtIfOutvoted(0, nowNanos);
-    roll.update(nowNanos);
-    listed =
-        listed
-            || nowNanos - doubtedNanos > Roll.DISK_PATIENCE_NANOS
-            || startsAFleet()
-            || (!roll.isOutvoted(nowNanos) && isListedByAPeer());
-    if (listed || !roll.isEmpty()) {
-      roll.save(nowNanos);
-    }
-    disks.noteInFleet(listed);
-  }
-
-  private boolean startsAFleet() {
-    return roll.inherited.isEmpty()
-        && roll.isEmpty()
-        && members.peers().isEmpty()
-        && !disks.expectsPeers.getAsBoolean();
-  }
-
-  private void doubtIfOutvoted(long uncountedNanos, long nowNanos) {
-    if (listed && disks.hasDisk() && roll.isOutvoted(nowNanos + uncountedNanos)) {
-      listed = false;
-      doubtedNanos = nowNanos;
-      askSinceNanos = nowNanos;
-    }
-  }
-
-  /** New servers may list each other, but not while most of those in their file are unmet. */
-  private boolean isListedByAPeer() {
-    List<Standing> listers =
-        members.peers().stream()
-            .filter(peer -> peer.hearing.askedNanos >= doubtedNanos)
-            .map(peer -> peer.hearing.standing)
-            .filter(standing -> standing.vouches() && standing.listsYou())
-            .toList();
-    boolean enough = !roll.inherited.isEmpty() || 2 * (listers.size() + 1) >= disks.serversInFile;
-    return listers.stream().anyMatch(standing -> enough || standing.isListed());
-  }
-
-  private Standing standingFor(String peer, long nowNanos) {
-    boolean vouches = !quarantine.isClosed() && !unread.areLikely(nowNanos);
-    return new Standing(disks.lineage.name(), disks.hasDisk(), vouches, roll.lists(peer), listed);
-  }
-
-  /** Takes note of a peer's ping or pong. */
-  void met(Peer peer, long nowNanos) {
-    roll.takeStatus(peer);
-    askIfDue(peer, nowNanos);
   }
 
   private void askIfDue(Peer peer, long nowNanos) {
-    Hearing hearing = peer.hearing;
-    Standing own = standingFor(peer.name, nowNanos);
-    if (Roll.isRunning(peer, nowNanos)
-        && !hearing.owesAnswer
-        && (hearing.askedNanos < askSinceNanos
-            || !hearing.told.equals(own)
-            || roll.needsAnswer(peer, nowNanos))) {
-      hearing.owesAnswer = true;
-      begin(MessageKind.DROP, VERSION, nowNanos);
-      own.writeTo(frame);
-      boolean wantsProof = afterRestart != null || afterPause != null;
-      frame.room(Long.BYTES + 1).putLong(process(members.self)).put((byte) (wantsProof ? 1 : 0));
-      network.send(peer.name, frame);
+    Acquaintance known = peer.hearing.acquaintance;
+    if (nowNanos < known.overdueNanos) {
+      return;
     }
+    Standing own = admission.standingFor(peer.name, nowNanos);
+    Inquiry inquiry = admission.inquiry();
+    boolean wantsProof = inquiry != null && inquiry.claimProof(peer);
+    if (!wantsProof) {
+      // A member's first question waits for its roll to be saved, and so is its only one.
+      boolean hasNews = own.isNewsAfter(known.told) && (own.listsYou() || !admission.isSettled());
+      boolean due = hasNews || known.owesAnswer() || admission.isOutOfDate(known.askedNanos);
+      if (!due || questionsLeft == 0) {
+        return;
+      }
+      questionsLeft--;
+    }
+    known.overdueNanos = nowNanos + ANSWER_WITHIN_NANOS;
+    begin(MessageKind.DROP, VERSION, nowNanos);
+    own.writeTo(frame);
+    frame.room(Long.BYTES + 1).putLong(process(members.self)).put((byte) (wantsProof ? 1 : 0));
+    network.send(peer.name, frame);
   }
 
   private static long process(Peer self) {
@@ -258,7 +199,7 @@ final class RollCall {
     long sentNanos = in.getLong();
     Peer peer = members.get(from);
     if (kind == MessageKind.DROP && isOld) {
-      answerOldPeer(from, peer, sentNanos, in.getInt());
+      answerOldPeer(from, peer, sentNanos, in.getInt(), nowNanos);
     } else if (kind == MessageKind.DROP) {
       answer(from, peer, sentNanos, in, nowNanos);
     } else if (peer != null && sentNanos >= peer.hearing.sinceNanos && sentNanos <= nowNanos) {
@@ -267,6 +208,7 @@ final class RollCall {
       } else {
         takeAnswer(peer, sentNanos, in, nowNanos);
       }
+      roll.list(peer);
       flushSoon();
     }
   }
@@ -274,89 +216,109 @@ final class RollCall {
   private void answer(String to, @Nullable Peer peer, long sentNanos, ByteBuffer in, long nanos) {
     Standing theirs = Standing.read(in);
     long process = in.getLong();
-    Standing own = standingFor(to, nanos);
+    Peer asker = peer != null && peer.hearing.process == process ? peer : null;
+    Standing own = admission.standingFor(to, nanos);
     begin(MessageKind.DROPS_HEARD, VERSION, sentNanos);
     theirs.writeTo(frame);
     own.writeTo(frame);
-    if (in.get() != 0) {
-      ByteBuffer passedOn = own.vouches() ? ByteBuffer.allocate(0) : disks.lineage.roll();
-      frame.room(Integer.BYTES + passedOn.remaining()).putInt(passedOn.remaining()).put(passedOn);
-      long heard = peer != null && peer.hearing.process == process ? peer.hearing.through() : 0;
-      Collection<Stream> streams = log.grownAfter(heard);
-      frame.room(Integer.BYTES).putInt(streams.size());
-      streams.forEach(it -> frame.room(2 * Long.BYTES).putLong(it.id).putLong(it.newest));
-      verdicts.writeAll(nanos);
+    frame.room(Long.BYTES).putLong(nanos);
+    boolean wantsProof = in.get() != 0;
+    if (wantsProof) {
+      writeProof(own, asker == null ? 0 : asker.hearing.through(), nanos);
     }
     network.send(to, frame);
-    if (peer != null && !peer.hearing.standing.equals(theirs)) {
-      askAgain(peer);
+    if (wantsProof && peer != null) {
+      drops.bringUpToDate(peer);
+    }
+    if (asker != null) {
+      Acquaintance known = asker.hearing.acquaintance;
+      boolean news = theirs.isNewsAfter(known.standing);
+      known.told = own;
+      known.learn(theirs, sentNanos);
+      roll.list(asker);
+      if (news && !admission.isSettled()) {
+        askAgain(asker, nanos); // Only an answer shows how late its news is.
+      } else if (news) {
+        flushSoon();
+      }
     }
   }
 
-  private void askAgain(Peer peer) {
-    peer.hearing.askedNanos = Long.MIN_VALUE;
-    flushSoon();
+  private void writeProof(Standing own, long heardPosition, long nowNanos) {
+    ByteBuffer passedOn = own.vouches() ? ByteBuffer.allocate(0) : disks.lineage.roll();
+    frame.room(Integer.BYTES + passedOn.remaining()).putInt(passedOn.remaining()).put(passedOn);
+    Collection<Stream> streams = log.grownAfter(heardPosition);
+    frame.room(Integer.BYTES).putInt(streams.size());
+    streams.forEach(it -> frame.room(2 * Long.BYTES).putLong(it.id).putLong(it.newest));
+    verdicts.writeAll(nowNanos);
   }
 
-  private void takeAnswer(Peer peer, long sentNanos, ByteBuffer in, long nanos) {
-    peer.hearing.told = Standing.read(in);
-    peer.hearing.standing = Standing.read(in);
-    peer.hearing.askedNanos = sentNanos;
-    peer.hearing.owesAnswer = false;
-    if (!in.hasRemaining()) {
-      return;
+  private void askAgain(Peer peer, long nowNanos) {
+    peer.hearing.acquaintance.overdueNanos = 0;
+    askIfDue(peer, nowNanos);
+  }
+
+  private void takeAnswer(Peer peer, long sentNanos, ByteBuffer in, long nowNanos) {
+    Acquaintance known = peer.hearing.acquaintance;
+    Standing told = Standing.read(in);
+    Standing standing = Standing.read(in);
+    long givenNanos = in.getLong();
+    Proof proof = in.hasRemaining() ? readProof(in, nowNanos) : null;
+    known.learn(standing, givenNanos);
+    known.answered(told, sentNanos);
+    admission.take(peer, standing, proof, sentNanos);
+    if (standing.vouches() && proof == null) {
+      askIfDue(peer, nowNanos);
     }
+  }
+
+  private Proof readProof(ByteBuffer in, long nowNanos) {
     ByteBuffer passedOn = ByteBuffer.wrap(Frame.readBytes(in, in.getInt(), Integer.MAX_VALUE));
     if (passedOn.remaining() % Roll.ENTRY_BYTES != 0) {
       throw new IllegalArgumentException("a peer's roll is damaged");
     }
-    Map<Long, Long> streams = new HashMap<>();
+    Queue<StreamEnd> lacking = new ArrayDeque<>();
     for (int count = in.getInt(); count > 0; count--) {
-      streams.put(in.getLong(), in.getLong());
+      StreamEnd end = new StreamEnd(in.getLong(), in.getLong());
+      if (log.heard(end.id()) < end.newest()) {
+        lacking.add(end);
+      }
     }
-    verdicts.hearAll(in, nanos);
-    Answer answer = new Answer(peer, peer.hearing.standing, passedOn, streams);
-    if (afterRestart != null) {
-      afterRestart.take(answer);
-    }
-    if (afterPause != null && sentNanos >= afterPause.beganNanos) {
-      afterPause.take(answer);
-    }
+    verdicts.hearAll(in, nowNanos);
+    return new Proof(passedOn, lacking);
   }
 
-  private void answerOldPeer(String to, @Nullable Peer peer, long sentNanos, int itsLineage) {
+  private void answerOldPeer(
+      String to, @Nullable Peer peer, long sentNanos, int itsLineage, long nowNanos) {
     begin(MessageKind.DROPS_HEARD, 0, sentNanos)
         .putInt(itsLineage)
         .putInt(disks.lineage.name())
         .put((byte) (disks.hasDisk() ? 1 : 0));
-    if (quarantine.isClosed()) {
+    if (admission.isAway()) {
       frame.room(disks.lineage.roll().remaining()).put(disks.lineage.roll());
     }
     network.send(to, frame);
-    if (peer != null && peer.hearing.standing.lineage() != itsLineage) {
-      askAgain(peer);
+    if (peer != null && peer.hearing.acquaintance.standing.lineage() != itsLineage) {
+      askAgain(peer, nowNanos);
     }
   }
 
   /** Such a peer does not say when its wait ends, so it is asked on each turn until it has. */
   private void takeOldAnswer(Peer peer, long sentNanos, ByteBuffer in, long nowNanos) {
+    Acquaintance known = peer.hearing.acquaintance;
     int toldLineage = in.getInt();
     int lineage = in.getInt();
     boolean hasDisk = in.get() != 0;
     boolean waits = in.hasRemaining();
-    peer.hearing.standing = new Standing(lineage, hasDisk, !waits, !waits, !waits);
+    known.learn(new Standing(lineage, hasDisk, !waits, !waits, !waits), sentNanos);
     if (!waits && toldLineage == disks.lineage.name()) {
-      peer.hearing.askedNanos = sentNanos;
-      peer.hearing.told = standingFor(peer.name, nowNanos);
+      known.answered(admission.standingFor(peer.name, nowNanos), sentNanos);
     }
-    if (afterRestart != null) {
-      if (waits) {
-        afterRestart.take(
-            new Answer(peer, Standing.UNKNOWN, ByteBuffer.allocate(0), new HashMap<>()));
-      } else {
-        endQuarantine(afterRestart, false, nowNanos);
-      }
+    if (!waits) {
+      admission.giveUp();
     }
+    admission.take(
+        peer, new Standing(Lineage.UNKNOWN, hasDisk, !waits, !waits, !waits), null, sentNanos);
   }
 
   private ByteBuffer begin(MessageKind kind, long version, long sentNanos) {

@@ -23,8 +23,16 @@ record Standing(int lineage, boolean hasDisk, boolean vouches, boolean listsYou,
         lineage, (bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0, (bits & 8) != 0);
   }
 
+  /** Returns whether a peer that was told the earlier standing could act on this one. */
+  boolean isNewsAfter(Standing earlier) {
+    return lineage != earlier.lineage || (bits() & ~earlier.bits()) != 0;
+  }
+
+  private int bits() {
+    return (hasDisk ? 1 : 0) | (vouches ? 2 : 0) | (listsYou ? 4 : 0) | (isListed ? 8 : 0);
+  }
+
   void writeTo(Frame frame) {
-    int bits = (hasDisk ? 1 : 0) | (vouches ? 2 : 0) | (listsYou ? 4 : 0) | (isListed ? 8 : 0);
-    frame.room(Integer.BYTES + 1).putInt(lineage).put((byte) bits);
+    frame.room(Integer.BYTES + 1).putInt(lineage).put((byte) bits());
   }
 }
