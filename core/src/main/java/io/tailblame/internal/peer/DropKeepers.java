@@ -65,7 +65,8 @@ final class DropKeepers {
     this.disks = disks;
     this.answerSoon = answerSoon;
     this.number = members.self.run; // An answer to an earlier process must match nothing.
-    this.able = new Rota(members, it -> it.hearing.acquaintance.standing.hasDisk() && it.health.isPrompt());
+    this.able =
+        new Rota(members, it -> it.hearing.acquaintance.standing.hasDisk() && it.health.isPrompt());
   }
 
   void made(Stream stream, long nowNanos) {

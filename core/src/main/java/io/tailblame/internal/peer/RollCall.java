@@ -177,6 +177,9 @@ final class RollCall {
       }
       questionsLeft--;
     }
+    if (known.owesAnswer()) {
+      members.doubt(peer, nowNanos);
+    }
     known.overdueNanos = nowNanos + ANSWER_WITHIN_NANOS;
     begin(MessageKind.DROP, VERSION, nowNanos);
     own.writeTo(frame);
