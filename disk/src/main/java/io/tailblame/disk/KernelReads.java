@@ -1,25 +1,32 @@
 package io.tailblame.disk;
 
 import static io.tailblame.disk.Device.BLOCK;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.time.Tasks;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads by Linux's asynchronous I/O. One thread hands reads to the kernel, and another takes all
- * the results, so reads that come together share their wake-ups. The caller never enters the
- * kernel, since starting a read can wait for the file system's own metadata. Unlike io_uring, these
- * calls are allowed in containers. The kernel is told to refuse a read that would hold up the
- * others, and such a read goes to the fallback. See journal/disk-log.md.
+ * Reads by Linux's asynchronous I/O. The caller never enters the kernel, since starting a read can
+ * wait for the file system's own metadata. Unlike io_uring, these calls are allowed in containers.
+ * The kernel is told to refuse a read that would hold up the others, and such a read goes to the
+ * fallback. Any thread may call.
+ *
+ * <p>Waking a thread or the device costs more than a read does. So one thread works in rounds: it
+ * starts all the reads that are waiting with one call, and sleeps until they have all ended. Reads
+ * that come meanwhile wake nobody, and make up the next round. The busier the disk, the larger the
+ * rounds. See journal/disk-log.md.
  */
 final class KernelReads {
   /** Takes the reads that this class cannot do. */
@@ -45,22 +52,37 @@ final class KernelReads {
   private static final int IOCB_BYTES = 64;
   private static final int RWF_NOWAIT = 8;
 
+  /** One slow read holds up its round, and the next, for no longer than this. */
+  private static final long LONGEST_ROUND_NANOS = MILLISECONDS.toNanos(1);
+
   private final Kernel kernel;
   private final int fd;
   private final long context;
   private final Fallback fallback;
-  private final Request[] requests = new Request[REQUESTS];
-  private final Deque<Request> idle = new ArrayDeque<>();
-  private final ExecutorService starter = FileDevice.threads("tailblame-disk-starts", 1);
-  private int made;
+  private final Thread thread = Tasks.daemons("tailblame-disk-rounds").newThread(this::run);
+
+  // Guarded by this.
+  private final Deque<Read> waiting = new ArrayDeque<>();
+  private boolean asleep;
   private boolean usable = true;
   private boolean closed;
+
+  // For the thread alone.
+  private final List<Request> requests = new ArrayList<>();
+  private final Deque<Request> idle = new ArrayDeque<>();
+  private final List<Request> round = new ArrayList<>();
+  private final byte[] heap = new byte[BUFFER_BYTES];
+  private final Struct events = new Struct(REQUESTS * EVENT_BYTES);
+  private final Struct pointers = new Struct(REQUESTS * Long.BYTES);
+  private final Struct timeout = new Struct(2 * Long.BYTES);
+  private int underWay;
 
   private KernelReads(Kernel kernel, int fd, long context, Fallback fallback) {
     this.kernel = kernel;
     this.fd = fd;
     this.context = context;
     this.fallback = fallback;
+    timeout.bytes.putLong(Long.BYTES, LONGEST_ROUND_NANOS);
   }
 
   /** Returns null if the file or the kernel does not allow it. */
@@ -69,42 +91,34 @@ final class KernelReads {
     if (fd < 0) {
       return null;
     }
-    ByteBuffer context = direct(Long.BYTES);
-    if (kernel.call(Linux.IO_SETUP, REQUESTS, Linux.addressOf(context), 0, 0, 0) < 0) {
+    Struct context = new Struct(Long.BYTES);
+    if (kernel.call(Linux.IO_SETUP, REQUESTS, context.address, 0, 0, 0) < 0) {
       Linux.close(fd);
       return null;
     }
-    KernelReads reads = new KernelReads(kernel, fd, context.getLong(0), fallback);
-    Tasks.daemons("tailblame-disk-results").newThread(reads::takeResults).start();
+    KernelReads reads = new KernelReads(kernel, fd, context.bytes.getLong(0), fallback);
+    reads.thread.start();
     return reads;
   }
 
   void read(long position, int length, Consumer<@Nullable ByteBuffer> done) {
     Read read = new Read(position, length, done);
-    if (read.blocksBytes() <= BUFFER_BYTES) {
-      starter.execute(() -> Tasks.runLogged(() -> start(read)));
-    } else {
+    boolean queued;
+    boolean wakes;
+    synchronized (this) {
+      queued = usable && read.blocksBytes() <= BUFFER_BYTES && waiting.add(read);
+      wakes = queued && asleep;
+      asleep &= !wakes;
+    }
+    if (wakes) {
+      LockSupport.unpark(thread);
+    } else if (!queued) {
       fallBack(read);
     }
   }
 
-  private void start(Read read) {
-    Request request = borrow(read);
-    if (request == null) {
-      fallBack(read);
-      return;
-    }
-    request.iocb.putLong(32, read.blocksBytes()).putLong(40, read.position & -BLOCK);
-    long result = kernel.call(Linux.IO_SUBMIT, context, 1, request.list, 0, 0);
-    if (result != 1) {
-      fallBack(giveBack(request, result != -Linux.EOPNOTSUPP));
-    }
-  }
-
-  private void fallBack(@Nullable Read read) {
-    if (read != null) {
-      fallback.read(read.position, read.length, read.done);
-    }
+  private void fallBack(Read read) {
+    fallback.read(read.position, read.length, read.done);
   }
 
   /** Waits for the reads that are under way. */
@@ -113,86 +127,140 @@ final class KernelReads {
       usable = false;
       closed = true;
     }
-    starter.shutdown();
+    LockSupport.unpark(thread);
     kernel.call(Linux.IO_DESTROY, context, 0, 0, 0, 0);
     Linux.close(fd);
   }
 
-  private void takeResults() {
+  private void run() {
+    String why = "an unexpected error";
     try {
-      ByteBuffer events = direct(REQUESTS * EVENT_BYTES);
-      long address = Linux.addressOf(events);
-      byte[] heap = new byte[BUFFER_BYTES];
-      long count;
-      do {
-        count = kernel.call(Linux.IO_GETEVENTS, context, 1, REQUESTS, address, 0);
-        for (int i = 0; i < count; i++) {
-          int number = (int) events.getLong(i * EVENT_BYTES);
-          long result = events.getLong(i * EVENT_BYTES + 16);
-          Tasks.runLogged(() -> finish(number, result, heap));
+      long ended = 0;
+      while (ended >= 0 || ended == -Linux.EINTR) {
+        startRound(); // The device works on these while the last round's values are handed over.
+        for (int event = 0; event < ended; event++) {
+          finish(event);
         }
-      } while (count >= 0 || count == -Linux.EINTR);
-      giveUp("error " + -count);
+        ended = underWay > 0 ? awaitResults() : awaitReads();
+      }
+      why = "error " + -ended;
     } catch (OutOfMemoryError e) {
-      giveUp(e.toString());
+      why = e.toString();
+    } finally {
+      giveUp(why);
     }
   }
 
-  /** The kernel may still fill the requests' buffers, so those are kept, and never used again. */
-  private synchronized void giveUp(String why) {
-    usable = false;
-    if (!closed) {
-      LOG.warn(
-          "The kernel's asynchronous reads failed ({}), so threads read the disk instead", why);
-      for (int number = 0; number < made; number++) {
-        fallBack(giveBack(requests[number], false));
+  /** Returns how many reads have ended, or an error's number, negated. */
+  private long awaitResults() {
+    return kernel.call(
+        Linux.IO_GETEVENTS, context, underWay, REQUESTS, events.address, timeout.address);
+  }
+
+  /** Returns 0, or an error's number, negated, once no more reads can come. */
+  private long awaitReads() {
+    synchronized (this) {
+      if (!usable) {
+        return -Linux.EOPNOTSUPP;
+      }
+      asleep = waiting.isEmpty();
+      if (!asleep) {
+        return 0;
+      }
+    }
+    Thread.interrupted(); // One that a caller's code has left would end every sleep.
+    LockSupport.park(this);
+    return 0;
+  }
+
+  private void startRound() {
+    round.clear();
+    for (Request request = nextRequest(); request != null; request = nextRequest()) {
+      pointers.bytes.putLong(round.size() * Long.BYTES, request.iocb.address);
+      round.add(request);
+    }
+    for (int next = 0; next < round.size(); ) {
+      long first = pointers.address + (long) next * Long.BYTES;
+      long started = kernel.call(Linux.IO_SUBMIT, context, round.size() - next, first, 0, 0);
+      if (started > 0) {
+        underWay += (int) started;
+        next += (int) started;
+      } else {
+        fallBack(giveBack(round.get(next++), started));
       }
     }
   }
 
-  private void finish(int number, long result, byte[] heap) {
-    Request request;
-    Read read;
-    synchronized (this) {
-      request = requests[number];
-      read = Objects.requireNonNull(request.read);
+  /**
+   * Returns a request for the oldest read that waits, or null if there is no read or no request.
+   */
+  private synchronized @Nullable Request nextRequest() {
+    asleep = false;
+    if (!usable || waiting.isEmpty() || (idle.isEmpty() && requests.size() == REQUESTS)) {
+      return null;
     }
-    request.buffer.get(read.skipped(), heap, 0, read.length);
-    giveBack(request, result != -Linux.EOPNOTSUPP);
+    if (idle.isEmpty()) {
+      Request made = new Request(requests.size(), fd);
+      requests.add(made);
+      idle.push(made);
+    }
+    Request request = idle.pop();
+    request.take(waiting.remove());
+    return request;
+  }
+
+  private void finish(int event) {
+    Request request = requests.get((int) events.bytes.getLong(event * EVENT_BYTES));
+    long result = events.bytes.getLong(event * EVENT_BYTES + 16);
+    underWay--;
+    Read read = giveBack(request, result);
     if (result >= read.skipped() + read.length) {
-      read.done.accept(ByteBuffer.wrap(heap, 0, read.length));
+      request.buffer.get(read.skipped(), heap, 0, read.length);
+      Tasks.runLogged(() -> read.done.accept(ByteBuffer.wrap(heap, 0, read.length)));
     } else {
       fallBack(read);
     }
   }
 
-  private synchronized @Nullable Request borrow(Read read) {
-    if (idle.isEmpty() && made < REQUESTS && usable) {
-      try {
-        requests[made] = new Request(made, fd);
-        idle.push(requests[made++]);
-      } catch (OutOfMemoryError e) {
+  private Read giveBack(Request request, long result) {
+    Read read = Objects.requireNonNull(request.read);
+    request.read = null;
+    idle.push(request);
+    if (result == -Linux.EOPNOTSUPP) {
+      synchronized (this) {
         usable = false;
       }
     }
-    Request request = usable ? idle.poll() : null;
-    if (request != null) {
-      request.read = read;
-    }
-    return request;
-  }
-
-  /** Returns its read, unless another thread has taken that. */
-  private synchronized @Nullable Read giveBack(Request request, boolean supported) {
-    Read read = request.read;
-    request.read = null;
-    idle.push(request);
-    usable &= supported;
     return read;
   }
 
-  private static ByteBuffer direct(int bytes) {
-    return ByteBuffer.allocateDirect(bytes).order(ByteOrder.nativeOrder());
+  /** The kernel may still fill the requests' buffers, so those are kept, and never used again. */
+  private synchronized void giveUp(String why) {
+    if (usable) {
+      LOG.warn(
+          "The kernel's asynchronous reads failed ({}), so threads read the disk instead", why);
+    }
+    usable = false;
+    if (!closed) {
+      for (Request request : requests) {
+        if (request.read != null) {
+          fallBack(request.read);
+        }
+      }
+      waiting.forEach(this::fallBack);
+    }
+    waiting.clear();
+  }
+
+  /** Bytes that the kernel is given the address of. */
+  private static final class Struct {
+    final ByteBuffer bytes;
+    final long address;
+
+    Struct(int length) {
+      bytes = ByteBuffer.allocateDirect(length).order(ByteOrder.nativeOrder());
+      address = Linux.addressOf(bytes);
+    }
   }
 
   private record Read(long position, int length, Consumer<@Nullable ByteBuffer> done) {
@@ -208,15 +276,19 @@ final class KernelReads {
   private static final class Request {
     final ByteBuffer buffer = FileDevice.alignedBuffer(BUFFER_BYTES);
 
-    /** The kernel's {@code struct iocb} for a read, and then a list with one pointer to it. */
-    final ByteBuffer iocb = direct(IOCB_BYTES + Long.BYTES);
+    /** The kernel's {@code struct iocb} for a read. */
+    final Struct iocb = new Struct(IOCB_BYTES);
 
-    final long list = Linux.addressOf(iocb) + IOCB_BYTES;
     @Nullable Read read;
 
     Request(int number, int fd) {
-      iocb.putLong(0, number).putInt(12, RWF_NOWAIT).putInt(20, fd);
-      iocb.putLong(24, Linux.addressOf(buffer)).putLong(IOCB_BYTES, Linux.addressOf(iocb));
+      iocb.bytes.putLong(0, number).putInt(12, RWF_NOWAIT).putInt(20, fd);
+      iocb.bytes.putLong(24, Linux.addressOf(buffer));
+    }
+
+    void take(Read next) {
+      read = next;
+      iocb.bytes.putLong(32, next.blocksBytes()).putLong(40, next.position & -BLOCK);
     }
   }
 }

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -24,6 +27,8 @@ final class KernelReadsTest {
 
   private final CompletableFuture<Long> results = new CompletableFuture<>();
   private final CompletableFuture<Void> entered = new CompletableFuture<>();
+
+  private final List<Long> offered = new CopyOnWriteArrayList<>();
 
   @TempDir Path directory;
 
@@ -53,11 +58,28 @@ final class KernelReadsTest {
     reads.close();
   }
 
+  @Test
+  void readsThatComeDuringARoundAreStartedWithOneCall() throws Exception {
+    KernelReads reads = open();
+    read(reads);
+    entered.get();
+    List<CompletableFuture<ByteBuffer>> later =
+        Stream.generate(() -> read(reads)).limit(5).toList();
+
+    started.complete(-EINVAL);
+    later.forEach(read -> assertThat(read.join()).isSameAs(FROM_FALLBACK));
+
+    // The kernel refuses the first of each call, and is offered the rest again.
+    assertThat(offered).containsExactly(1L, 5L, 4L, 3L, 2L, 1L);
+    reads.close();
+  }
+
   private KernelReads open() throws Exception {
     KernelReads reads =
         KernelReads.open(
             (number, a, b, c, d, e) -> {
               if (number == Linux.IO_SUBMIT) {
+                offered.add(b);
                 entered.complete(null);
                 return started.join();
               }

@@ -38,8 +38,11 @@ public final class Chores {
   // Parts of the loop's time. Each state ends lower than it begins, since it lessens its own cause.
   private static final double BUSY_FROM = 0.4;
   private static final double BUSY_UNTIL = 0.3;
-  private static final double SHORT_FROM = 0.2;
-  private static final double SHORT_UNTIL = 0.1;
+  private static final double LEAST_WAITING = 0.1;
+
+  // Parts of the time for which the loop does not run.
+  private static final double SHORT_FROM = 0.4;
+  private static final double SHORT_UNTIL = 0.3;
 
   private static final int SMOOTHING = 8;
 
@@ -68,7 +71,8 @@ public final class Chores {
     running += (Math.min(1, ran) - running) / SMOOTHING;
     kept += (Math.min(1, waited) - kept) / SMOOTHING;
     busy = running > (busy ? BUSY_UNTIL : BUSY_FROM);
-    waitsForCores = kept > (waitsForCores ? SHORT_UNTIL : SHORT_FROM);
+    waitsForCores =
+        kept > Math.max(LEAST_WAITING, (1 - running) * (waitsForCores ? SHORT_UNTIL : SHORT_FROM));
   }
 
   /** Notes that nobody measures the loop any more. */

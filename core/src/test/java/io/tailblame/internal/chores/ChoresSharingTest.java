@@ -31,6 +31,8 @@ class ChoresSharingTest {
     "0.2, 0.02, true, false, true",
     "0.7, 0.02, false, true, false",
     "0.9, 0.02, true, true, false",
+    "0.3, 0.15, false, false, false",
+    "0.8, 0.15, false, false, true",
     "0.6, 0.3, false, false, true"
   })
   void choresAreSharedOnlyIfTheLoopIsBusyAndCoresAreFree(
