@@ -61,7 +61,7 @@ final class KernelReadsTest {
   @Test
   void readsThatComeDuringARoundAreStartedWithOneCall() throws Exception {
     KernelReads reads = open();
-    read(reads);
+    var unused = read(reads);
     entered.get();
     List<CompletableFuture<ByteBuffer>> later =
         Stream.generate(() -> read(reads)).limit(5).toList();
