@@ -23,6 +23,11 @@ public interface DialRule {
     return false;
   }
 
+  /** Returns whether such a first try goes last, since the other end is likely to dial sooner. */
+  default boolean yields() {
+    return false;
+  }
+
   /** Returns whether its names may stand for more machines than it has links to. */
   default boolean seeksMore() {
     return true;

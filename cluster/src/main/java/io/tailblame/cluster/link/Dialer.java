@@ -123,7 +123,7 @@ public final class Dialer implements Transport.Endpoint {
       if (pace == null || !rule.isOneOfACrowd()) {
         connect();
       } else if (stillWaits()) {
-        pace.window.await(this, loop);
+        pace.window.await(this, lostNanos == Long.MIN_VALUE && rule.yields(), loop);
       }
     }
 

@@ -255,6 +255,12 @@ final class Membership {
       return !inCell.test(name, cell);
     }
 
+    /** Of two servers that start together just one yields, and each yields to half of its peers. */
+    @Override
+    public boolean yields() {
+      return Neighbour.idOf(self) - Neighbour.idOf(name) < 0;
+    }
+
     @Override
     public boolean seeksMore() {
       return false;
