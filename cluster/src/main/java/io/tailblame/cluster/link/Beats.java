@@ -27,8 +27,15 @@ final class Beats {
         }
       };
 
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(200);
+  private static final int REMEMBERED_BEATS = 8;
+
   private final Set<Connection> links = new LinkedHashSet<>();
   private @Nullable Future<?> timer;
+  private long dueNanos;
+
+  /** For how many more beats the loop counts as running late. */
+  private int lateBeats;
 
   private Beats() {}
 
@@ -41,6 +48,7 @@ final class Beats {
     if (timer == null) {
       // All of a process's loops beat together, so that its threads wake once for them.
       long firstMillis = BEAT_MILLIS - NANOSECONDS.toMillis(Clock.SYSTEM.nanos()) % BEAT_MILLIS;
+      dueNanos = Long.MAX_VALUE;
       timer = Tasks.repeat(loop, firstMillis, BEAT_MILLIS, MILLISECONDS, this::beat);
     }
   }
@@ -54,6 +62,13 @@ final class Beats {
   }
 
   private void beat() {
-    List.copyOf(links).forEach(Connection::beat);
+    lateBeats =
+        Clock.SYSTEM.nanos() - LATE_NANOS > dueNanos
+            ? REMEMBERED_BEATS
+            : Math.max(0, lateBeats - 1);
+    for (Connection link : List.copyOf(links)) {
+      link.beat(lateBeats > 0);
+    }
+    dueNanos = Clock.SYSTEM.nanos() + MILLISECONDS.toNanos(BEAT_MILLIS);
   }
 }

@@ -13,7 +13,8 @@ import java.util.concurrent.Future;
  *
  * <p>A dial holds its place until its link opens, or for half a second. So a thousand live machines
  * are dialled as fast as they answer, and lost or overloaded ones at a fixed pace. The latest to
- * wait goes first unless it yields, since a machine that was lost a moment ago is the likeliest to be alive.
+ * wait goes first unless it yields, since a machine that was lost a moment ago is the likeliest to
+ * be alive.
  */
 final class DialWindow {
   private static final int PLACES = 32;

@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
  * #quiet}.
  *
  * <p>Silence is counted in beats that this process lived through, not in time, so waking from a
- * pause does not close links that are sound.
+ * pause does not close links that are sound. And a loop that runs late doubts itself first: its
+ * peers are probably as busy, and dialling again would only add to the work.
  */
 public final class Pulse {
   public static final long BEAT_MILLIS = 1000;
@@ -73,13 +74,18 @@ public final class Pulse {
   }
 
   public Duty beat() {
+    return beat(false);
+  }
+
+  /** Beats a link whose loop may have been running late. */
+  Duty beat(boolean late) {
     quietBeats = sentSinceBeat ? 0 : quietBeats + 1;
     sentSinceBeat = false;
     if (++silentBeats >= maxSilentBeats
-        || (unanswered && ++unansweredBeats >= MAX_UNANSWERED_BEATS)) {
+        || (unanswered && ++unansweredBeats >= (late ? 2 : 1) * MAX_UNANSWERED_BEATS)) {
       return Duty.CLOSING;
     }
-    if (quietBeats >= idleBeats || (owing && ++owingBeats >= ANSWER_BEATS)) {
+    if (quietBeats >= idleBeats || (owing && ++owingBeats >= (late ? 1 : ANSWER_BEATS))) {
       quietBeats = 0;
       owing = false;
       return Duty.HEARTBEAT;

@@ -56,6 +56,32 @@ class PulseTest {
   }
 
   @Test
+  void aQuietLinkStaysOpenOnAHeartbeatEveryFewMinutes() {
+    SplittableRandom random = new SplittableRandom(1);
+    ends[0].quiet(random);
+    ends[1].quiet(random);
+    int heartbeats = 0;
+    for (int second = 0; second < 3600; second++) {
+      heartbeats += beat(0) + beat(1);
+    }
+
+    assertThat(heartbeats).isBetween(40, 60);
+    assertThat(beatsToClose(true)).isEqualTo(4);
+  }
+
+  @Test
+  void aLoopThatRunsLateAnswersSoonerAndWaitsTwiceAsLong() {
+    ends[1].heard(true);
+    assertThat(ends[1].beat(/* late= */ true)).isEqualTo(Duty.HEARTBEAT);
+
+    ends[0].sent();
+    for (int beats = 1; beats < 8; beats++) {
+      assertThat(ends[0].beat(/* late= */ true)).isEqualTo(Duty.NOTHING);
+    }
+    assertThat(ends[0].beat(/* late= */ true)).isEqualTo(Duty.CLOSING);
+  }
+
+  @Test
   void aDeadLinkInUseClosesInFourBeats() {
     assertThat(beatsToClose(true)).isEqualTo(4);
   }

@@ -13,6 +13,7 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.time.Clock;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,26 @@ class RedialTest {
     membership.discover("live", "east", address);
 
     Await.until("it has been dialled again each time", () -> itsLinks.get() == 4);
+  }
+
+  @Test
+  void aLostZoneIsDialledAtAFixedPaceAndALivePeerDoesNotWaitBehindIt() {
+    Address lost = hangingUp(dials);
+    for (int peer = 0; peer < 900; peer++) {
+      membership.discover("s" + peer, "west", lost);
+    }
+    AtomicInteger itsDials = new AtomicInteger();
+    String eager =
+        IntStream.range(0, 99)
+            .mapToObj(i -> "live" + i)
+            .filter(name -> Neighbour.idOf("self") - Neighbour.idOf(name) > 0)
+            .findFirst()
+            .orElseThrow();
+    membership.discover(eager, "west", hangingUp(itsDials));
+
+    Await.until("it has been dialled", () -> itsDials.get() > 0);
+
+    assertThat(dials.get()).isLessThan(450);
   }
 
   private void lose(int peers) {

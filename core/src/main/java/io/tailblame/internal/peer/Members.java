@@ -39,11 +39,6 @@ final class Members implements Pings.Pinger {
 
   private static final long STOPPED_RANK_NANOS = MINUTES.toNanos(1);
 
-  // Other cells' servers take turns at being offered drops: this many on each tick, or
-  // more if a turn would otherwise come less often than once a second.
-  private static final int TURNS_A_TICK = 64;
-  private static final int MOST_TICKS_A_TURN = 4;
-
   /**
    * Placing keys walks the fleet. Good news comes by the hundred in a large one, so once so many
    * servers have been walked, the rest of it waits for the next tick.
@@ -72,6 +67,7 @@ final class Members implements Pings.Pinger {
   private Map<String, Peer> peers = Map.of();
 
   private List<Peer> cellPeers = List.of();
+  private List<Peer> departedOfCell = List.of();
   private Ranking cellRanking;
 
   /** Is null while no server of another cell is ranked. */
@@ -79,7 +75,6 @@ final class Members implements Pings.Pinger {
 
   private volatile Homes homes;
   private boolean doubtsItsRank;
-  private int ticks;
 
   /** Those that have yet to be told of the latest change in this server's status. */
   private Iterator<Peer> untold = Collections.emptyIterator();
@@ -162,18 +157,6 @@ final class Members implements Pings.Pinger {
     return cellPeers;
   }
 
-  /** Returns a prompt peer that serves from each of up to so many zones, this one's first. */
-  List<Peer> oneOfEachZone(int zones) {
-    Map<String, Peer> byZone = new LinkedHashMap<>();
-    for (Iterator<Peer> all = peers.values().iterator(); all.hasNext() && byZone.size() < zones; ) {
-      Peer peer = all.next();
-      if (peer.health.isPrompt() && peer.phase.holds()) {
-        byZone.putIfAbsent(peer.zone, peer);
-      }
-    }
-    return List.copyOf(byZone.values());
-  }
-
   boolean hasOtherCells() {
     return homes.cell != homes;
   }
@@ -189,17 +172,10 @@ final class Members implements Pings.Pinger {
     return peer.inCell ? withinCell : betweenCells;
   }
 
-  /** Returns whether this tick is one on which a peer may be sent upkeep. */
-  boolean hasTurn(Peer peer) {
-    int others = peers.size() - cellPeers.size();
-    int ticksATurn = Math.min(MOST_TICKS_A_TURN, 1 + others / TURNS_A_TICK);
-    return peer.inCell || Math.floorMod(ticks + peer.name.hashCode(), ticksATurn) == 0;
-  }
-
   /** Returns the names of this cell's servers that were last heard to be stopping cleanly. */
   Set<String> stopped() {
-    return known()
-        .filter(peer -> peer.inCell && peer.phase == Phase.LEAVING)
+    return Stream.concat(cellPeers.stream(), departedOfCell.stream())
+        .filter(peer -> peer.phase == Phase.LEAVING)
         .map(peer -> peer.name)
         .collect(toSet());
   }
@@ -249,6 +225,7 @@ final class Members implements Pings.Pinger {
     while (departed.size() > Pool.MAX_SERVERS) {
       departed.remove(departed.keySet().iterator().next());
     }
+    departedOfCell = departed.values().stream().filter(peer -> peer.inCell).toList();
     pings.setPeers(peers.values());
     place(nowNanos);
   }
@@ -284,7 +261,6 @@ final class Members implements Pings.Pinger {
 
   /** Gives each silent peer a chance to come back, and follows those that are on the move. */
   void tick(long nowNanos) {
-    ticks++;
     stalls.tick(nowNanos);
     walked = 0;
     tellSome();

@@ -97,12 +97,6 @@ final class Pings {
     lineUp(peer);
   }
 
-  /** Has a prompt peer pinged in its turn, unless it has answered lately. */
-  void doubt(Peer peer, long nowNanos) {
-    peer.health.doubt(nowNanos);
-    lineUp(peer);
-  }
-
   /** Spends the ping that a peer has earned by turning prompt. */
   void pingNext(long nowNanos) {
     Set<Peer> line = slow.isEmpty() ? silent : slow;
@@ -171,7 +165,9 @@ final class Pings {
   private void suspectZoneOf(Peer lost, long nowNanos) {
     List<Peer> zone = zones.getOrDefault(lost.zone, List.of());
     for (int i = Math.min(SUSPECTS, zone.size()); i > 0; i--) {
-      doubt(zone.get(Math.floorMod(nextSuspected++, zone.size())), nowNanos);
+      Peer suspect = zone.get(Math.floorMod(nextSuspected++, zone.size()));
+      suspect.health.doubt(nowNanos);
+      lineUp(suspect);
     }
   }
 

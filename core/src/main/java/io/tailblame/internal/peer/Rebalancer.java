@@ -93,6 +93,14 @@ final class Rebalancer {
   private Map<Peer, Long> lastRuns = Map.of();
   private long settledNanos;
 
+  // The receivers' runs, as of these homes. They stay the same object until they change, so that a
+  // review of a fleet at rest walks nothing.
+  private @Nullable Homes listedHomes;
+  private Map<Peer, Long> listedRuns = Map.of();
+
+  /** The last runs that were all found to be filled. */
+  private Map<Peer, Long> filledRuns = Map.of();
+
   Rebalancer(Members members, Store store, PeerNetwork network, Frame frame) {
     this.members = members;
     this.store = store;
@@ -125,12 +133,15 @@ final class Rebalancer {
   }
 
   /** Starts a pass if one is needed. */
+  @SuppressWarnings("ReferenceEquality")
   void review(long nowNanos) {
     if (reached == null || members.self.phase != Phase.SERVING) {
       return;
     }
     Layout wanted = layout();
-    boolean newcomer = wanted.runs().keySet().stream().anyMatch(this::isLeftOut);
+    boolean newcomer =
+        wanted.runs() != filledRuns && wanted.runs().keySet().stream().anyMatch(this::isLeftOut);
+    filledRuns = newcomer || busy() ? Map.of() : wanted.runs();
     // In a rolling deploy someone is always away, but nobody is lost.
     if (busy() || reached.covers(wanted) || !wanted.runs().equals(lastRuns)) {
       settledNanos = nowNanos;
@@ -179,12 +190,21 @@ final class Rebalancer {
         : store.scan(backend -> goal.count(backend) > before.count(backend));
   }
 
+  private Map<Peer, Long> runs() {
+    Peer self = members.self;
+    if (listedHomes != members.homes() || listedRuns.getOrDefault(self, self.run) != self.run) {
+      listedHomes = members.homes();
+      Map<Peer, Long> runs = new LinkedHashMap<>();
+      members.homes().receivers.servers().forEach(server -> runs.put(server, server.run));
+      listedRuns = reached != null && reached.runs().equals(runs) ? reached.runs() : runs;
+    }
+    return listedRuns;
+  }
+
   private Layout layout() {
-    Map<Peer, Long> runs = new LinkedHashMap<>();
-    members.homes().receivers.servers().forEach(server -> runs.put(server, server.run));
     Map<String, Integer> counts = new HashMap<>();
     backends.forEach((name, backend) -> counts.put(name, backend.redundancy.keepers()));
-    return new Layout(members.homes(), runs, counts);
+    return new Layout(members.homes(), runs(), counts);
   }
 
   void pulled(Peer by, long nowNanos) {
