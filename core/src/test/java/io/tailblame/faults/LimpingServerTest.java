@@ -73,6 +73,40 @@ class LimpingServerTest {
         .isLessThan(reads.size() * 105 / 100);
   }
 
+  @Test
+  void onePauseMovesNoKeysOnceItIsOver() {
+    List<Server> all = start("a1", "a2", "a3", "a4", "a5", "a6");
+    readNewKeys(all.get(1), SECOND);
+    all.get(0).host.pause();
+    fleet.time.after(400 * MS, () -> all.get(0).host.resume(fleet.random));
+    readNewKeys(all.get(1), 500 * MS);
+    all.get(0).fetches = 0;
+
+    List<Read> reads = readNewKeys(all.get(1), 500 * MS);
+
+    assertThat(all.get(0).fetches).isGreaterThan(reads.size() / 8);
+  }
+
+  @Test
+  void aStallingHomesKeysAreStillFetchedOnceForTheWholeFleet() {
+    List<Server> all = start("b1", "a1", "a2", "b2", "b3", "c1", "c2");
+    limp(all.get(0));
+    List<Server> others = all.subList(1, all.size());
+    others.forEach(server -> readNewKeys(server, SECOND));
+    others.forEach(server -> readNewKeys(server, 500 * MS));
+    all.forEach(server -> server.fetches = 0);
+
+    for (int key = 0; key < 500; key++) {
+      for (Server server : others) {
+        server.send(origin, "shared" + key);
+      }
+      fleet.time.pass(PAGE_EVERY_NANOS);
+    }
+
+    assertThat(all.get(0).fetches).isLessThan(20);
+    assertThat(all.stream().mapToInt(server -> server.fetches).sum()).isBetween(495, 510);
+  }
+
   private List<Server> start(String... names) {
     List<Server> all = Stream.of(names).map(name -> fleet.start(name, same -> same)).toList();
     all.forEach(server -> server.placeAmong(List.of(names)));

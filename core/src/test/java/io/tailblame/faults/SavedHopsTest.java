@@ -45,9 +45,30 @@ class SavedHopsTest {
   void theyStopThereAgainOnceTheCellsServersShareKeys() {
     readNewKeys(40, /* byBoth= */ false);
 
-    readNewKeys(60, /* byBoth= */ true);
+    for (int page = 0; page < 120; page++) {
+      String[] keys = newKeys();
+      read("b1", keys);
+      read(page % 2 == 0 ? "a1" : "a2", keys);
+      read(page % 2 == 0 ? "a2" : "a1", keys);
+    }
 
     assertThat(partStoppingInCell()).isGreaterThan(0.4);
+  }
+
+  @Test
+  void keysThatAreOftenFetchedSkipTheirCellsHomeThoughItHasHalfOfThem() {
+    readNewKeys(30, /* byBoth= */ true);
+
+    assertThat(partStoppingInCell()).isLessThan(0.33);
+  }
+
+  @Test
+  void keysThatTheirCellSeldomHasSkipItsHomeWhileAnotherServerIsSilent() {
+    readNewKeys(40, /* byBoth= */ false);
+    fleet.servers.get("b1").host.pause();
+    read("a1", newKeys());
+
+    assertThat(partStoppingInCell()).isLessThan(0.42);
   }
 
   @Test

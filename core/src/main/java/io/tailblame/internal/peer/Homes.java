@@ -105,6 +105,17 @@ final class Homes {
         key, server -> !server.zone.equals(zone) && !server.zone.equals(otherZone));
   }
 
+  /** Does the same, but prefers one that takes the key. */
+  @Nullable Peer witnessOutside(String zone, String otherZone, Key key) {
+    Peer best = firstOutside(zone, otherZone, key);
+    return best == null || Intake.takes(best, key)
+        ? best
+        : holders.homes(key, Integer.MAX_VALUE).stream()
+            .filter(next -> next.zone.equals(best.zone) && Intake.takes(next, key))
+            .findFirst()
+            .orElse(best);
+  }
+
   /**
    * Returns the key's best-ranked server, whether or not it answers, or null if it has a stand-in.
    */
@@ -113,6 +124,11 @@ final class Homes {
     return best == null || best.takesAllAsks() || best != holders.first(key) || best == first(key)
         ? best
         : null;
+  }
+
+  /** Returns the key's best-ranked server, whether or not it is asked. */
+  @Nullable Peer bestRanked(Key key) {
+    return ranked.first(key);
   }
 
   /** Returns whether the key's best-ranked server is passed over as silent. */

@@ -192,8 +192,8 @@ final class PeerServer {
     }
     boolean held = hit || backend.freshness.disk().mayHold(key);
     backend.recorder.hopServed(need.leg() != Leg.HOME, held || backend.fetcher().isFetching(key));
-    if (cellCopy && need.leg() == Leg.HOME) {
-      backend.cellHop.stoppedHere(key, held);
+    if (need.leg() == Leg.HOME) {
+      backend.cellHop.asked(key, cellCopy, held);
     }
     if (hit) {
       found(request, backend, key, entry);

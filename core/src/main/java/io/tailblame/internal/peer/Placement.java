@@ -68,7 +68,7 @@ final class Placement {
 
   /** Returns the key's first {@code count} homes, or as many as its best servers give. */
   List<Peer> homes(Key key, int count) {
-    List<Peer> homes = new ArrayList<>(count);
+    List<Peer> homes = new ArrayList<>(Math.min(count, ranking.depth));
     long word = ranking.of(key);
     for (int rank = 0; rank < ranking.depth && homes.size() < count; rank++) {
       Peer server = servers[ranking.numberAt(rank, word)];

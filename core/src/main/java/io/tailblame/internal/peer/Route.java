@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each of those servers {@linkplain Search#stopsAtDisk tries its disk} before the miss goes on.
  *
- * <p>A server that finds itself next skips that hop, and so does a miss whose {@linkplain CellHop
- * cell seldom has its key}. A place that declines or is silent has cost the backend nothing, so the
- * miss moves to the next in rank, where the rest of the fleet's misses of the key meet it again.
+ * <p>A server that finds itself next skips that hop, and so does a miss for which {@linkplain
+ * CellHop the stop in its cell does not pay}. A place that declines or is silent has cost the
+ * backend nothing, so the miss moves to the next in rank, where the rest of the fleet's misses of
+ * the key meet it again.
  *
  * <p>A server may be the fleet's first only because a better one is absent. It cannot tell a dead
  * server from a cut link, and need not: before it fetches, it asks a <em>witness</em>, which is in
@@ -41,6 +42,12 @@ import org.jspecify.annotations.Nullable;
  * that it has left. See journal/one-route.md.
  */
 final class Route implements Setback.Listener {
+  /**
+   * In a larger fleet every miss stops at its cell's home. A server then asks other cells only for
+   * its own keys, and so talks to few of their servers.
+   */
+  private static final int MOST_SERVERS_ASKED = 128;
+
   final PeerClient client;
   final FreshReads freshReads;
 
@@ -75,10 +82,7 @@ final class Route implements Setback.Listener {
     }
     Peer home = came == Leg.START ? homeFor(search, nowNanos) : null;
     if (home != null) {
-      Peer beyond = straightTo(search);
-      return beyond != null
-          ? ask(beyond, Leg.FLEET, search, nowNanos)
-          : ask(home, Leg.HOME, search, nowNanos);
+      return askStraight(search, home, nowNanos) || ask(home, Leg.HOME, search, nowNanos);
     }
     Homes fleet = members.homes().of(search.pooled, search.key);
     if (fleet == fleet.cell || came == Leg.LAST || search.skipsCaches()) {
@@ -111,14 +115,25 @@ final class Route implements Setback.Listener {
     return home;
   }
 
-  /** Returns the fleet home, if a first try skips its cell's home. In trouble, none does. */
-  private @Nullable Peer straightTo(Search search) {
-    if (!search.pooled.cellHop.isSkippedBy(search.key) || search.asked) {
-      return null;
+  /**
+   * Asks a fleet home in another cell in place of a home in this one, and returns whether it has.
+   * It does if the stop does not pay, or if that home is only standing in, and so has no copy.
+   */
+  private boolean askStraight(Search search, Peer home, long nowNanos) {
+    Homes all = members.homes();
+    boolean skipsStop =
+        search.pooled.cellHop.isSkippedBy(search.key) || home != all.cell.bestRanked(search.key);
+    if (!skipsStop || search.skipsCaches() || members.peers().size() >= MOST_SERVERS_ASKED) {
+      return false;
     }
-    Homes fleet = members.homes().of(search.pooled, search.key);
-    Peer first = fleet.isWhole() && !search.skipsCaches() ? fleet.first(search.key) : null;
-    return first == null || first.inCell ? null : first;
+    Homes fleet = all.of(search.pooled, search.key);
+    Peer first = fleet.first(search.key);
+    if (first == null || first.inCell || search.tried().contains(first.name)) {
+      return false;
+    }
+    // The fleet home is also its own cell's home, and this is the miss's first hop.
+    return ask(
+        first, fleet.rightfulHome(search.key) == null ? Leg.LAST : Leg.HOME, search, nowNanos);
   }
 
   /** A search that began in this cell has already passed over any better server of the cell. */
@@ -149,7 +164,7 @@ final class Route implements Setback.Listener {
         || search.pooled.fetcher().prospects().isFetchingFor(search)) {
       return null;
     }
-    Peer witness = fleet.firstOutside(members.self.zone, rightful.zone, search.key);
+    Peer witness = fleet.witnessOutside(members.self.zone, rightful.zone, search.key);
     return witness == null || witness == search.asker() || search.tried().contains(witness.name)
         ? null
         : witness;
