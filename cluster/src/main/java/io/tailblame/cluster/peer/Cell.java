@@ -105,7 +105,10 @@ public final class Cell implements AutoCloseable {
     this.peerPolicies = peerPolicies;
     this.router =
         new Router(
-            seat, network.ticker(), new TickChoice(engine::longPagesLessShort), Clock.SYSTEM);
+            seat,
+            network.ticker(),
+            new TickChoice(engine::longPagesLessShort, new CoreLoad(network.upkeepLoop())),
+            Clock.SYSTEM);
     this.introductions = new Introductions(self, router::send);
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.

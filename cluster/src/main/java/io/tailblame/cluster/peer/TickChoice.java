@@ -2,14 +2,17 @@ package io.tailblame.cluster.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.DoubleSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
  * Chooses how long a server's ticks are. Not thread-safe.
  *
- * <p>Ticks save up to a quarter of a busy server's processor time, and add 1 to 3 ms to a page. So
- * a server ticks only while most of its pages take longer than ticks alone could make them, as when
- * they wait for backends. A busy hub always ticks. See journal/ticks.md.
+ * <p>Ticks save up to a quarter of a busy server's processor time, and add about three ticks to a
+ * page. So a server ticks only while most of its pages take longer than ticks alone could make
+ * them, as when they wait for backends. And time that is saved is worth something only if somebody
+ * wants it, so ticks are very short while most of the server's cores are idle. A busy hub always
+ * ticks. See journal/ticks.md.
  */
 final class TickChoice {
   static final long TICK_NANOS = MILLISECONDS.toNanos(1);
@@ -27,6 +30,13 @@ final class TickChoice {
    */
   private static final long MANY_DIRECT_REQUESTS = 450;
 
+  /** This adds nothing to a page that can be measured, and still saves some wakings. */
+  static final long SHORTEST_TICK_NANOS = TICK_NANOS / 2;
+
+  // From the first part of its cores in use to the second, a tick grows to its full length.
+  private static final double IDLE_CORES_LOAD = 1 / 3.0;
+  private static final double WANTED_CORES_LOAD = 1 / 2.0;
+
   private static final double HUB_WORKS = 0.85;
 
   private static final long LONG_PAGE_NANOS = 4 * TICK_NANOS;
@@ -38,12 +48,14 @@ final class TickChoice {
   private static final int MAX_BYTES_A_REQUEST = 6 << 10;
 
   private final LongUnaryOperator longPagesLessShort;
+  private final DoubleSupplier coreLoad;
   private long lastBalance;
   private long answeredBytes;
   private long hubTickNanos = HUB_TICK_NANOS;
 
-  /** Takes {@code Engine.longPagesLessShort}. */
-  TickChoice(LongUnaryOperator longPagesLessShort) {
+  /** Takes {@code Engine.longPagesLessShort}, and a {@link CoreLoad}. */
+  TickChoice(LongUnaryOperator longPagesLessShort, DoubleSupplier coreLoad) {
+    this.coreLoad = coreLoad;
     this.longPagesLessShort = longPagesLessShort;
   }
 
@@ -71,6 +83,10 @@ final class TickChoice {
       return 0;
     }
     long fittingNanos = TICK_NANOS * requests / (amongHubs ? MANY_REQUESTS : MANY_DIRECT_REQUESTS);
-    return Math.max(TICK_NANOS, Math.min(LONGEST_TICK_NANOS, fittingNanos));
+    long fullNanos = Math.max(TICK_NANOS, Math.min(LONGEST_TICK_NANOS, fittingNanos));
+    double wanted =
+        (coreLoad.getAsDouble() - IDLE_CORES_LOAD) / (WANTED_CORES_LOAD - IDLE_CORES_LOAD);
+    return SHORTEST_TICK_NANOS
+        + Math.round(Math.max(0, Math.min(1, wanted)) * (fullNanos - SHORTEST_TICK_NANOS));
   }
 }

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class TickChoiceTest {
   private final Recorder recorder = new Recorder(1);
-  private final TickChoice ticks = new TickChoice(recorder::longPagesLessShort);
+  private double coreLoad = 0.6;
+  private final TickChoice ticks = new TickChoice(recorder::longPagesLessShort, () -> coreLoad);
 
   @Test
   void aBusyServerTicksOnlyWhileMostOfItsLatestPagesAreLong() {
@@ -30,6 +31,17 @@ class TickChoiceTest {
 
     finishPages(100, 6);
     assertThat(ticks.review(500, 0, 0.5, true)).isEqualTo(TickChoice.TICK_NANOS);
+  }
+
+  @Test
+  void aVeryBusyServersTicksShrinkAsItsCoresFallIdle() {
+    coreLoad = 5 / 12.0;
+    finishPages(100, 6);
+    assertThat(ticks.review(50_000, 0, 0.5, false)).isEqualTo(1_750_000);
+
+    coreLoad = 0.3;
+    finishPages(100, 6);
+    assertThat(ticks.review(50_000, 0, 0.5, false)).isEqualTo(TickChoice.SHORTEST_TICK_NANOS);
   }
 
   @Test
