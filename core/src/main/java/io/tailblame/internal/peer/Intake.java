@@ -41,10 +41,10 @@ final class Intake {
   private static final int FEWEST_ASKS = 8;
 
   /** A tick is late if an ask that came at a random moment of it would have waited this long. */
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(2);
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(1);
 
   /** A late tick halves the part, and one that is this many times as late quarters it. */
-  private static final int VERY_LATE = 3;
+  private static final int VERY_LATE = 6;
 
   /** Is a bit for each of the last three ticks. One pause makes only one of them late. */
   private static final int RECENT_TICKS = 0b111;
