@@ -24,6 +24,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Damages the frames that one real pool sends to another. */
@@ -33,6 +34,10 @@ class FrameFuzzTest {
   private final Map<String, Pool> pools = new HashMap<>();
   private final Map<MessageKind, byte[]> longestToA = new EnumMap<>(MessageKind.class);
   private final List<byte[]> heldFromA = new ArrayList<>();
+
+  /** The longest frame of each kind and form that is about drops. */
+  private final Map<String, byte[]> dropsToA = new TreeMap<>();
+
   private boolean holding;
   private int nextKey;
 
@@ -57,6 +62,25 @@ class FrameFuzzTest {
 
     pools.get("a").setMembers(List.of(), "A", Map.of("b", "B"));
     Fuzzer.of(List.copyOf(longestToA.values()))
+        .refusingWith(IllegalArgumentException.class)
+        .allowingBytes(1 << 20)
+        .run(input -> pools.get("a").receive("b", ByteBuffer.wrap(input)));
+  }
+
+  @Test
+  void everyFormOfFrameAboutDropsIsReadOrRefused() {
+    Engine b = start("b");
+    b.backend("stock").drop(Key.of("before"));
+    Engine a = start("a");
+    a.backend("stock").drop(Key.of("before"));
+    pools.values().forEach(pool -> pool.setMembers(pools.keySet()));
+    time.runMillis(2000);
+    List.of(a, b).forEach(each -> each.backend("stock").drop(Key.of("k0")));
+    time.runMillis(1000);
+    assertThat(dropsToA)
+        .containsKeys("DROP 6", "DROP 7", "DROP 8", "DROPS_HEARD 6", "DROPS_HEARD 8");
+
+    Fuzzer.of(List.copyOf(dropsToA.values()))
         .refusingWith(IllegalArgumentException.class)
         .allowingBytes(1 << 20)
         .run(input -> pools.get("a").receive("b", ByteBuffer.wrap(input)));
@@ -106,6 +130,10 @@ class FrameFuzzTest {
     if (holding) {
       heldFromA.add(bytes);
       return;
+    }
+    if (to.equals("a") && frame.kind().name().startsWith("DROP")) {
+      String form = frame.kind() + " " + bytes[1 + Long.BYTES];
+      dropsToA.merge(form, bytes, (one, two) -> one.length > two.length ? one : two);
     }
     if (to.equals("a")) {
       longestToA.merge(frame.kind(), bytes, (one, two) -> one.length > two.length ? one : two);

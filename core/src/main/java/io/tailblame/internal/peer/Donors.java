@@ -1,8 +1,10 @@
 package io.tailblame.internal.peer;
 
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * The {@linkplain Hearing#process processes} whose stored values of one backend this server has
@@ -12,37 +14,58 @@ import java.util.function.Supplier;
  * before then, those who took its values must.
  */
 final class Donors {
-  private static final int MAX_NAMED = 1024;
+  private static final int MAX_NAMED = 2 * Pool.MAX_SERVERS;
 
-  /** Stands for the donors beyond those. */
-  private static final long UNNAMED = -1;
-
-  private final Set<Long> unconfirmed = new HashSet<>();
+  private final Map<Long, Peer> unconfirmed = new LinkedHashMap<>();
   private final Set<Long> confirmed = new HashSet<>();
 
-  void add(Hearing donor) {
-    Long process = donor.process;
-    if (!unconfirmed.contains(process) && !confirmed.contains(process)) {
-      unconfirmed.add(unconfirmed.size() < MAX_NAMED ? donor.process : UNNAMED);
+  /** Whether there are donors beyond those. */
+  private boolean anyIsUnnamed;
+
+  /** The mark of the verdict that the confirmed donors know. */
+  private long mark;
+
+  void add(Peer donor) {
+    Long process = donor.hearing.process;
+    if (!unconfirmed.containsKey(process) && !confirmed.contains(process)) {
+      if (unconfirmed.size() < MAX_NAMED) {
+        unconfirmed.put(process, donor);
+      } else {
+        anyIsUnnamed = true;
+      }
     }
   }
 
-  /** Notes that a server knows the latest verdict, as it says every few seconds. */
-  void confirm(Hearing server) {
-    if (confirmed.size() == MAX_NAMED) {
+  /** Notes that a server knows the latest verdict, which has this mark. */
+  void confirm(Peer server, long latestMark) {
+    if (confirmed.size() == MAX_NAMED || latestMark != mark) {
       confirmed.clear();
+      mark = latestMark;
     }
-    confirmed.add(server.process);
-    unconfirmed.remove(server.process);
+    confirmed.add(server.hearing.process);
+    unconfirmed.remove(server.hearing.process);
   }
 
   /** Notes that a verdict is in force, so that no value taken so far will be renewed. */
-  void clear() {
+  void clear(long latestMark) {
     unconfirmed.clear();
-    confirmed.clear();
+    anyIsUnnamed = false;
+    if (latestMark != mark) {
+      confirmed.clear();
+    }
   }
 
-  boolean anyIsGone(Supplier<Set<Long>> presentProcesses) {
-    return !unconfirmed.isEmpty() && !presentProcesses.get().containsAll(unconfirmed);
+  Collection<Peer> unconfirmed() {
+    return unconfirmed.values();
+  }
+
+  boolean anyIsGone(Members members) {
+    return anyIsUnnamed
+        || unconfirmed.entrySet().stream()
+            .anyMatch(
+                it -> {
+                  Peer present = members.get(it.getValue().name);
+                  return present == null || present.hearing.process != it.getKey();
+                });
   }
 }

@@ -113,6 +113,9 @@ final class DropBatches {
 
   private int[] ends = {};
   private boolean anyIsOwed;
+  private boolean anyIsNew;
+  private long flushedNanos;
+  private long nextNanos;
 
   private @Nullable Peer followed;
 
@@ -130,7 +133,7 @@ final class DropBatches {
     this.tree = new DropTree(members);
   }
 
-  long periodNanos() {
+  private long periodNanos() {
     long nanos = members.peers().size() * NANOS_A_PEER;
     return Math.max(SHORTEST_PERIOD_NANOS, Math.min(nanos, LONGEST_PERIOD_NANOS));
   }
@@ -139,9 +142,20 @@ final class DropBatches {
     return neighbours.keySet();
   }
 
-  /** Returns whether {@link #flush} would send anything. */
-  boolean isDue() {
-    return anyIsOwed || from < log.position();
+  boolean takeNewNeighbour() {
+    boolean taken = anyIsNew;
+    anyIsNew = false;
+    return taken;
+  }
+
+  private Neighbour neighbour(Peer peer) {
+    anyIsNew |= !neighbours.containsKey(peer);
+    return neighbours.computeIfAbsent(peer, unused -> new Neighbour());
+  }
+
+  /** Returns when to call {@link #flush}, which is never if that would send nothing. */
+  long dueNanos() {
+    return anyIsOwed || from < log.position() ? nextNanos : Long.MAX_VALUE;
   }
 
   /**
@@ -163,7 +177,13 @@ final class DropBatches {
     }
   }
 
+  /**
+   * While drops flow, the root sets the pace. Any other server would wait a little longer, but
+   * sends as soon as a batch comes down. That takes no timer, and its answer carries TCP's own.
+   */
   void flush(long nowNanos) {
+    flushedNanos = nowNanos;
+    nextNanos = nowNanos + periodNanos() * (tree.isRoot() ? 4 : 5) / 4;
     if (to < log.position()) {
       sendPending(nowNanos);
       from = log.position();
@@ -274,8 +294,7 @@ final class DropBatches {
       exchange.took(batch.from, batch.to);
     }
     if (batch.has(FOLLOWS)) {
-      neighbours.computeIfAbsent(peer, unused -> new Neighbour()).followsUntilNanos =
-          nowNanos + FOLLOWER_STAYS_NANOS;
+      neighbour(peer).followsUntilNanos = nowNanos + FOLLOWER_STAYS_NANOS;
     }
     Neighbour neighbour = neighbours.get(peer);
     if (neighbour != null && batch.has(NEIGHBOUR)) {
@@ -300,6 +319,9 @@ final class DropBatches {
     if (heading.echoNanos() > Math.max(answeredNanos, nowNanos - PATIENCE_NANOS)) {
       answeredNanos = heading.echoNanos();
       unanswered = 0;
+    }
+    if (batch.from < batch.to && !tree.isRoot() && nowNanos - flushedNanos > periodNanos() / 2) {
+      nextNanos = nowNanos;
     }
     exchange.throughAt.add(heading.position(), heading.covered());
     boolean holds = exchange.covered >= heading.position();
@@ -346,7 +368,7 @@ final class DropBatches {
       unanswered = 0;
       answeredNanos = nowNanos - StallHistory.TICK_NANOS;
       if (next != null) {
-        neighbours.computeIfAbsent(next, unused -> new Neighbour());
+        neighbour(next);
       }
     }
   }

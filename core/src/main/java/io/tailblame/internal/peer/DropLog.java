@@ -37,8 +37,11 @@ final class DropLog {
   /** What a drop takes of the heap, beyond its key. */
   private static final int DROP_BYTES = 128;
 
-  /** It passes on this many streams, and remembers how far it heard as many again. */
+  /** It passes on this many streams of one backend, and remembers as many that it has retired. */
   static final int MAX_STREAMS = 8192;
+
+  /** It passes on this many in all. A thousand servers with 20 backends have 20,000. */
+  static final int MAX_STREAMS_IN_ALL = (int) Math.max(MAX_STREAMS, MAX_BYTES >> 10);
 
   /** A drop in the log. */
   private static final class Entry {
@@ -199,7 +202,7 @@ final class DropLog {
   }
 
   Collection<Stream> grownAfter(long earlierPosition) {
-    return byPosition.tail(it -> it.position > earlierPosition, MAX_STREAMS);
+    return byPosition.tail(it -> it.position > earlierPosition, byPosition.size());
   }
 
   /** Returns whether more than so many streams have grown after a position. */
@@ -254,8 +257,10 @@ final class DropLog {
 
   private Stream open(Section section, long id) {
     retired.remove(id);
-    if (streams.size() >= MAX_STREAMS) {
-      retireOne();
+    if (section.streams.size() >= MAX_STREAMS) {
+      retireOneOf(section);
+    } else if (streams.size() >= MAX_STREAMS_IN_ALL) {
+      retireOneOf(Collections.max(sections.values(), comparingInt(it -> it.streams.size())));
     }
     Stream stream = new Stream(id, section);
     streams.put(id, stream);
@@ -317,23 +322,22 @@ final class DropLog {
   }
 
   /**
-   * Stops passing on the stream that has been still for longest, of the backend that has most. A
-   * server that missed its end was away for the next stream's too. So that one loses all its drops,
-   * which makes such a server give up its entries.
+   * Stops passing on the stream of a backend that has been still for longest. A server that missed
+   * its end was away for the next stream's too. So that one loses all its drops, which makes such a
+   * server give up its entries.
    */
-  private void retireOne() {
-    Section largest = Collections.max(sections.values(), comparingInt(it -> it.streams.size()));
-    Stream gone = largest.streams.first();
-    largest.streams.remove(gone.inSection);
+  private void retireOneOf(Section section) {
+    Stream gone = section.streams.first();
+    section.streams.remove(gone.inSection);
     streams.remove(gone.id);
     byPosition.remove(gone.inLog);
     loseUpTo(gone, gone.newest, gone.lostNanos);
-    if (largest.streams.size() > 0) {
-      Stream next = largest.streams.first();
+    if (section.streams.size() > 0) {
+      Stream next = section.streams.first();
       next.lostNanos = Math.max(next.lostNanos, gone.lostNanos);
       loseUpTo(next, next.newest, gone.lostNanos);
     }
-    retire(new Retired(largest.backendId, gone.id, gone.newest));
+    retire(new Retired(section.backendId, gone.id, gone.newest));
   }
 
   void retire(Retired stream) {

@@ -11,7 +11,10 @@ import io.tailblame.internal.peer.DropLog.Stream;
 import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -44,13 +47,13 @@ final class DropNews {
 
   final DropLog log;
   final DropReceipts receipts;
+  final DropFrames frames;
 
   private final Members members;
   private final PeerNetwork network;
   private final LongConsumer flushIn;
   private final Clock clock;
   private final Marks marks = new Marks();
-  private final DropFrames frames;
   private final KeptDrops kept;
   private final DropIntake intake;
   private final DropBatches batches;
@@ -59,8 +62,8 @@ final class DropNews {
   private final PlainDrops plain;
 
   private BackendTable backends = new BackendTable(List.of());
+  private Collection<Peer> turns = List.of();
   private long flushDueNanos = NOT_DUE;
-  private long nextBatchNanos;
   private boolean closed;
 
   /**
@@ -125,22 +128,20 @@ final class DropNews {
     sendOrPlan(nowNanos);
   }
 
-  /** A batch leaves at once if a period has passed since the last. */
   private void sendOrPlan(long nowNanos) {
-    if (nowNanos >= nextBatchNanos && batches.isDue()) {
+    if (nowNanos >= batches.dueNanos()) {
       sendBatches(nowNanos);
     }
     planFlush(nowNanos);
   }
 
   private void sendBatches(long nowNanos) {
-    nextBatchNanos = nowNanos + batches.periodNanos();
     batches.flush(nowNanos);
     plain.flush(nowNanos);
   }
 
   private void planFlush(long nowNanos) {
-    long dueNanos = batches.isDue() ? Math.max(nowNanos, nextBatchNanos) : NOT_DUE;
+    long dueNanos = Math.max(nowNanos, batches.dueNanos());
     if (offers.isDue()) {
       dueNanos = Math.min(dueNanos, nowNanos + DropBatches.SHORTEST_PERIOD_NANOS);
     }
@@ -196,6 +197,23 @@ final class DropNews {
   void met(Peer peer) {
     plain.met(peer);
     boolean unused = hasHeard(peer, log.position());
+  }
+
+  /**
+   * Returns the few peers that this server tells, if news that every server repeats is to reach the
+   * whole fleet: its neighbours in the tree, the peers whose turn it is, and those that know no
+   * tree.
+   */
+  Collection<Peer> audience() {
+    Set<Peer> audience = new LinkedHashSet<>(batches.neighbours());
+    audience.addAll(turns);
+    audience.addAll(plain.peers());
+    return audience;
+  }
+
+  /** Returns whether it has gained a neighbour in the tree since the last call. */
+  boolean takeNewNeighbour() {
+    return batches.takeNewNeighbour();
   }
 
   /** Returns what a reply to an ask that arrives now should show, if the asker can read that. */
@@ -287,7 +305,7 @@ final class DropNews {
     kept.tick(nowNanos);
     batches.tick(nowNanos);
     receipts.tick(nowNanos);
-    offers.tick(nowNanos);
+    turns = offers.tick(nowNanos);
     plain.tick(nowNanos);
     sendOrPlan(nowNanos);
   }

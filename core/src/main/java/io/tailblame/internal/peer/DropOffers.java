@@ -39,6 +39,11 @@ final class DropOffers {
   /** Up to this many peers all have a turn on each tick. Of more, one has. */
   private static final int FEW_PEERS = 8;
 
+  /** Of more than this many, one has a turn every few ticks: each has many ways into the tree. */
+  private static final int MANY_PEERS = 64;
+
+  private static final int TICKS_A_TURN = 3;
+
   /** A proof is out of date if it lacks a drop that has been in the log for so many ticks. */
   private static final int TICKS_TO_PROVE = 6;
 
@@ -155,13 +160,18 @@ final class DropOffers {
                     || members.get(it.getKey().name) != it.getKey()
                     || it.getValue().tries++ >= MOST_TRIES);
     aims.keySet().forEach(peer -> approach(peer, nowNanos));
-    Collection<Peer> turns = members.peers();
-    if (turns.size() > FEW_PEERS) {
-      Peer next = rota.next();
-      turns = next == null ? List.of() : List.of(next);
-    }
+    Collection<Peer> turns = takeTurns();
     turns.stream().filter(peer -> !aims.containsKey(peer)).forEach(it -> approach(it, nowNanos));
     return turns;
+  }
+
+  private Collection<Peer> takeTurns() {
+    int peers = members.peers().size();
+    if (peers <= FEW_PEERS) {
+      return members.peers();
+    }
+    Peer next = peers <= MANY_PEERS || ticks % TICKS_A_TURN == 0 ? rota.next() : null;
+    return next == null ? List.of() : List.of(next);
   }
 
   /** Makes an offer, or asks for marks if that would be long and may not be needed. */

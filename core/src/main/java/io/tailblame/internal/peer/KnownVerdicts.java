@@ -17,6 +17,8 @@ final class KnownVerdicts {
   /** Bounds those of backends that are not open. */
   private static final int MOST_UNOPENED = 4096;
 
+  private static final long REPEAT_NANOS = StallHistory.TICK_NANOS;
+
   private record Heard(Verdict verdict, long nanos) {
     Verdict at(long nowNanos) {
       return new Verdict(verdict.mark(), verdict.leftNanos() - (nowNanos - nanos));
@@ -25,6 +27,7 @@ final class KnownVerdicts {
 
   private final DiskTier disks;
   private final Map<Long, Heard> unopened = new LinkedHashMap<>();
+  private final Map<Long, Heard> passedOn = new LinkedHashMap<>();
   private BackendTable open = BackendTable.EMPTY;
   private ByteBuffer written;
 
@@ -63,6 +66,22 @@ final class KnownVerdicts {
         : before.verdict.mark() < verdict.mark()) {
       unopened.put(backendId, new Heard(verdict, nowNanos));
     }
+  }
+
+  /**
+   * Returns whether to pass on what has been heard of a backend that is not open. A later mark is
+   * passed on at once, and a repeat only now and then, so nothing goes round for ever.
+   */
+  boolean mayPassOn(long subject, Verdict verdict, long nowNanos) {
+    Heard last = passedOn.get(subject);
+    boolean due =
+        last == null
+            ? passedOn.size() < MOST_UNOPENED
+            : verdict.mark() > last.verdict.mark() || nowNanos - last.nanos > REPEAT_NANOS;
+    if (due) {
+      passedOn.put(subject, new Heard(verdict, nowNanos));
+    }
+    return due;
   }
 
   private static boolean isOne(Verdict verdict) {

@@ -292,7 +292,7 @@ final class PeerClient {
       if (search.pooled.freshness.feed().trust() != Trust.BELIEVED) {
         return null; // The value's evidence is from before the peer heard the verdict.
       }
-      search.pooled.donors.add(ask.peer.hearing);
+      search.pooled.donors.add(ask.peer);
     }
 
     long trustedNanos =

@@ -110,7 +110,9 @@ public final class Pool implements Pooling {
             setbacks -> new PeerClient(members, drops, network, frame, inflow, watchIn, setbacks));
     client = route.client;
     spares = new Spares(members, network);
-    news = new SpotCheckNews(members, network, frame, new KnownVerdicts(disks, scheduler.nanos()));
+    news =
+        new SpotCheckNews(
+            members, drops, network, frame, new KnownVerdicts(disks, scheduler.nanos()));
     rollCall =
         new RollCall(
             members,
@@ -600,6 +602,9 @@ public final class Pool implements Pooling {
 
     spares.tick();
     drops.tick(nowNanos);
+    if (drops.takeNewNeighbour()) {
+      SpotCheckNews.remindSoon(allBackends);
+    }
     drops.receipts.settle(nowNanos, dispatch);
     for (PooledBackend backend : backends.all) {
       backend.redundancy.tick(

@@ -39,9 +39,16 @@ class DropLogTest {
 
     hearStreams(3 * DropLog.MAX_STREAMS);
 
-    assertThat(log.grownAfter(0)).hasSize(DropLog.MAX_STREAMS);
+    assertThat(log.grownAfter(0).size()).isBetween(DropLog.MAX_STREAMS, DropLog.MAX_STREAMS + 1);
     assertThat(log.retiredOf(log.section(BUSY))).hasSize(DropLog.MAX_STREAMS);
     assertThat(log.stream(-1).after(0).drops()).hasSize(1);
+  }
+
+  @Test
+  void theStreamsOfAllBackendsAreBoundedTogether() {
+    LongStream.rangeClosed(1, 50_000).forEach(stream -> hear(stream % 20, stream, 0));
+
+    assertThat(log.grownAfter(0)).hasSize(DropLog.MAX_STREAMS_IN_ALL).hasSizeLessThan(33_000);
   }
 
   @Test
