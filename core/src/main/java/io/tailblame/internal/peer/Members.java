@@ -49,7 +49,9 @@ final class Members implements Pings.Pinger {
   private static final int TOLD_A_TICK = Pool.MAX_MEMBERS;
 
   /** A server that keeps stalling compares itself with so many of its cell. */
-  private static final int JURORS = 7;
+  private static final int JURORS = 5;
+
+  private static final int JURORS_A_TICK = 2;
 
   final Peer self;
 
@@ -86,6 +88,7 @@ final class Members implements Pings.Pinger {
   private boolean misplaced;
 
   private int walked;
+  private int nextJuror;
 
   /** Takes what tells how late this server's event loop runs. */
   Members(
@@ -264,10 +267,9 @@ final class Members implements Pings.Pinger {
     stalls.tick(nowNanos);
     walked = 0;
     tellSome();
-    pings.tick(nowNanos);
+    pings.tick(stalls.isSteady(), nowNanos);
     if (stalls.keepsStalling()) {
-      // This asks only for their status: a stalling server cannot time the answer.
-      jurors().forEach(it -> send(it.name, MessageKind.PING, PeerHealth.NO_PING, it.filledRun));
+      askJurors();
     }
     if (nowNanos >= reviewDueNanos) {
       misplaced |= rankFleet(nowNanos);
@@ -311,6 +313,15 @@ final class Members implements Pings.Pinger {
     long steady =
         jurors.stream().filter(peer -> peer.steadyNanos > nowNanos - PeerHealth.GONE_NANOS).count();
     return stalls.keepsStalling() && 2 * steady > jurors.size();
+  }
+
+  /** This asks only for their status: a stalling server cannot time the answer. */
+  private void askJurors() {
+    List<Peer> jurors = jurors();
+    for (int i = Math.min(JURORS_A_TICK, jurors.size()); i > 0; i--) {
+      Peer juror = jurors.get(Math.floorMod(nextJuror++, jurors.size()));
+      send(juror.name, MessageKind.PING, PeerHealth.NO_PING, juror.filledRun);
+    }
   }
 
   private List<Peer> jurors() {

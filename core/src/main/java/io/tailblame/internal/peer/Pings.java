@@ -28,9 +28,12 @@ import java.util.function.Predicate;
  */
 final class Pings {
   /** How many peers of each line are pinged on a tick, and how many are looked at. */
-  static final int PINGS_A_LINE = 8;
+  private static final int PINGS_A_LINE = 8;
 
   private static final int LOOKS_A_LINE = 64;
+
+  /** To a server whose own ticks come late every peer seems slow, so it doubts itself first. */
+  private static final int PINGS_IF_STALLING = 2;
 
   /** Servers are lost together, so each that stops answering casts doubt on so many of its zone. */
   private static final int SUSPECTS = 8;
@@ -103,13 +106,13 @@ final class Pings {
     serve(line, 1, peer -> peer.health.mayBePingedAgain(nowNanos), nowNanos);
   }
 
-  void tick(long nowNanos) {
+  void tick(boolean steady, long nowNanos) {
+    int budget = steady ? PINGS_A_LINE : PINGS_IF_STALLING;
     findLapses(nowNanos);
-    serve(silent, PINGS_A_LINE, peer -> true, nowNanos);
-    serve(slow, PINGS_A_LINE, peer -> peer.health.hasBackedOff(nowNanos), nowNanos);
+    serve(silent, budget, peer -> true, nowNanos);
+    serve(slow, budget, peer -> peer.health.hasBackedOff(nowNanos), nowNanos);
     int left =
-        serve(
-            followed, PINGS_A_LINE, peer -> isFollowed(peer) && !peer.health.owesPong(), nowNanos);
+        serve(followed, budget, peer -> isFollowed(peer) && !peer.health.owesPong(), nowNanos);
     serve(
         followed,
         left,

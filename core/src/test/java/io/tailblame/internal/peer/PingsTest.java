@@ -143,8 +143,17 @@ class PingsTest {
     join(1000);
 
     tickNanos = 2 * StallHistory.TICK_NANOS;
-    assertThat(pass(20)).isLessThanOrEqualTo(16);
+    assertThat(pass(20)).isLessThanOrEqualTo(6);
     assertThat(members.stallsAlone(nowNanos)).isTrue();
+  }
+
+  @Test
+  void aServerThatKeepsStallingPingsFewOfThePeersThatSeemSlow() {
+    tickNanos = 2 * StallHistory.TICK_NANOS;
+    tripNanos = name -> SLOW;
+    join(1000);
+
+    assertThat(pass(20)).isLessThanOrEqualTo(8);
   }
 
   @Test
