@@ -19,6 +19,7 @@ final class CompilerWatch {
   private final LongSupplier compiledMillis;
   private long sinceNanos;
   private long sinceMillis;
+  private boolean quiet;
 
   CompilerWatch(Clock clock) {
     this(clock, CompilerWatch::totalMillis);
@@ -42,12 +43,12 @@ final class CompilerWatch {
   boolean isQuiet() {
     long nowNanos = clock.nanos();
     long millis = compiledMillis.getAsLong();
-    long watchedNanos = nowNanos - sinceNanos;
-    if (MILLISECONDS.toNanos(millis - sinceMillis) <= QUIET * Math.max(SPAN_NANOS, watchedNanos)) {
-      return watchedNanos >= SPAN_NANOS;
+    boolean busy = MILLISECONDS.toNanos(millis - sinceMillis) > QUIET * SPAN_NANOS;
+    if (busy || nowNanos - sinceNanos >= SPAN_NANOS) {
+      quiet = !busy;
+      sinceNanos = nowNanos;
+      sinceMillis = millis;
     }
-    sinceNanos = nowNanos;
-    sinceMillis = millis;
-    return false;
+    return quiet;
   }
 }

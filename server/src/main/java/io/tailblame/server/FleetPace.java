@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.internal.peer.Warming.Need;
 import io.tailblame.time.Clock;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Paces a rehearsal that is played while the server answers its peers. Nothing may wait for the
@@ -20,30 +18,37 @@ final class FleetPace implements Pace {
   /** The JVM looks at a method once in 256 calls, so a quiet span must have that many turns. */
   private static final long REST_NANOS = MILLISECONDS.toNanos(1);
 
+  /** What it goes by, and whom it tells. */
+  interface Cues {
+    Need need();
+
+    /** Is called for every turn. */
+    boolean compilerIsQuiet();
+
+    /** Says that {@link #FEWEST_TURNS} have been played. */
+    void codeIsLoaded();
+
+    void ended();
+  }
+
   private final Clock clock;
   private final long endNanos;
-  private final Supplier<Need> need;
-  private final BooleanSupplier compilerIsQuiet;
-  private final Runnable ended;
+  private final Cues cues;
   private Need lastNeed = Need.WHEN_WARM;
 
-  FleetPace(
-      Clock clock,
-      long endNanos,
-      Supplier<Need> need,
-      BooleanSupplier compilerIsQuiet,
-      Runnable ended) {
+  FleetPace(Clock clock, long endNanos, Cues cues) {
     this.clock = clock;
     this.endNanos = endNanos;
-    this.need = need;
-    this.compilerIsQuiet = compilerIsQuiet;
-    this.ended = ended;
+    this.cues = cues;
   }
 
   @Override
   public boolean goesOn(int turns, int pooledTurns) {
-    lastNeed = need.get();
-    boolean quiet = compilerIsQuiet.getAsBoolean();
+    lastNeed = cues.need();
+    boolean quiet = cues.compilerIsQuiet();
+    if (pooledTurns == FEWEST_TURNS) {
+      cues.codeIsLoaded();
+    }
     if (WarmUp.isCutShort() || clock.nanos() - endNanos > OVERTIME_NANOS) {
       return false;
     } else if (lastNeed == Need.NOW) {
@@ -64,6 +69,6 @@ final class FleetPace implements Pace {
 
   @Override
   public void close() {
-    ended.run();
+    cues.ended();
   }
 }

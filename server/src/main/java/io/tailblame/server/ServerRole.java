@@ -54,7 +54,7 @@ final class ServerRole implements Role {
             Balancing.behind(balancer));
     sidecar.setGoalNanos(node.fleet().goalNanos());
     var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
-    warmUp.awaitRehearsal();
+    warmUp.awaitOpening(() -> server.engine().totals().allPages().sum());
     port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
     CoreHold.start(
         node.network().firstLoop(), node.scheduler(), server.engine().chores(), node.resources());
@@ -70,7 +70,7 @@ final class ServerRole implements Role {
         pace ->
             Rehearsal.play(node.fleet(), hasDisk, node.scheduler(), RehearsedSidecar::new, pace);
     if (options.pools(node.fleet()) && hasRunBefore(store.inheritance(), options.state())) {
-      warmUp.rehearseInFleet(rehearsal);
+      warmUp.rehearseInFleet(store.inheritance().crashed(), rehearsal);
     } else {
       warmUp.rehearseAlone(store.inheritance().crashed(), rehearsal);
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,11 +45,11 @@ final class WarmUp implements AutoCloseable {
   /** Nobody planned for this server's absence, and it cannot ask whether any other is serving. */
   private static final long CRASH_LIMIT_NANOS = SECONDS.toNanos(2);
 
-  /** The longest that it waits for real work to be compiled. A slow loop may never take it all. */
-  private static final long SETTLING_NANOS = SECONDS.toNanos(5);
-
   /** A server that was hurried says for this long that it is cold, so that others hurry too. */
   private static final long HURRIED_NANOS = SECONDS.toNanos(10);
+
+  /** So many pages before it is ready are an app's, and not a monitor's. */
+  private static final long EARLY_PAGES = 100;
 
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(50);
 
@@ -60,6 +61,10 @@ final class WarmUp implements AutoCloseable {
   /** Completes when the rehearsal's last turn has been played. */
   private final CompletableFuture<@Nullable Void> played = new CompletableFuture<>();
 
+  /** Completes when the port may open. */
+  private final CompletableFuture<@Nullable Void> usable = new CompletableFuture<>();
+
+  private volatile LongSupplier pages = () -> 0;
   private volatile boolean cold;
   private volatile boolean hurried;
   private volatile boolean ownsJvm;
@@ -68,11 +73,8 @@ final class WarmUp implements AutoCloseable {
   private volatile Need need = Need.WHEN_WARM;
 
   WarmUp(Scheduler scheduler) {
-    this(scheduler, System.getenv(VARIABLE));
-  }
-
-  WarmUp(Scheduler scheduler, @Nullable String limit) {
     this.scheduler = scheduler;
+    String limit = System.getenv(VARIABLE);
     try {
       givenLimitNanos =
           limit == null || limit.isBlank() ? null : Units.durationNanos(limit.strip());
@@ -111,35 +113,57 @@ final class WarmUp implements AutoCloseable {
     played.complete(null);
   }
 
-  /** Begins a sidecar's rehearsal on another thread, unless this JVM has had one. */
-  void rehearseInFleet(Consumer<Pace> rehearsal) {
+  /**
+   * Begins a sidecar's rehearsal on another thread, unless this JVM has had one.
+   *
+   * @param crashed whether its port should open early, for an app that has nowhere else to go
+   */
+  void rehearseInFleet(boolean crashed, Consumer<Pace> rehearsal) {
     ownsJvm = true;
-    if (!begin(USUAL_LIMIT_NANOS)) {
+    if (begin(USUAL_LIMIT_NANOS)) {
+      Tasks.daemons("tailblame-rehearsal").newThread(() -> play(crashed, rehearsal)).start();
+    } else {
       played.complete(null);
-      return;
     }
-    Runnable play =
-        () -> {
-          try {
-            CompilerWatch compilers = new CompilerWatch(scheduler);
-            rehearsal.accept(
-                new FleetPace(
-                    scheduler, endNanos, () -> need, compilers::isQuiet, this::endIfHurried));
-            if (!played.isDone()) {
-              collect();
-            }
-            played.complete(null);
-          } catch (RuntimeException | Error e) {
-            played.completeExceptionally(e);
-          }
-        };
-    Tasks.daemons("tailblame-rehearsal").newThread(play).start();
   }
 
-  /** A server that is needed now does not wait for the rehearsal to be cleared away. */
-  private void endIfHurried() {
-    hurried = need != Need.WHEN_WARM;
-    if (need == Need.NOW) {
+  private void play(boolean crashed, Consumer<Pace> rehearsal) {
+    CompilerWatch compilers = new CompilerWatch(scheduler);
+    var cues =
+        new FleetPace.Cues() {
+          @Override
+          public Need need() {
+            return need;
+          }
+
+          @Override
+          public boolean compilerIsQuiet() {
+            return compilers.isQuiet();
+          }
+
+          @Override
+          public void codeIsLoaded() {
+            if (crashed) {
+              usable.complete(null);
+            }
+          }
+
+          @Override
+          public void ended() {
+            hurried = need != Need.WHEN_WARM;
+            if (need == Need.NOW) {
+              played.complete(null); // It does not wait for the rehearsal to be cleared away.
+            }
+          }
+        };
+    try {
+      rehearsal.accept(new FleetPace(scheduler, endNanos, cues));
+      if (!played.isDone() && pages.getAsLong() < EARLY_PAGES) {
+        collect();
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Could not warm up, so the first pages will be slow", e);
+    } finally {
       played.complete(null);
     }
   }
@@ -178,9 +202,14 @@ final class WarmUp implements AutoCloseable {
     return follower.ready;
   }
 
-  /** Waits for the rehearsal to end, and throws what made it fail. */
-  void awaitRehearsal() {
-    played.join();
+  /**
+   * Waits until the port may open.
+   *
+   * @param served counts the pages that then come. Those of an app end the warm-up.
+   */
+  void awaitOpening(LongSupplier served) {
+    CompletableFuture.anyOf(played, usable).join();
+    pages = served;
   }
 
   /** Ends a rehearsal that is still being played, as when the start has failed. */
@@ -197,7 +226,7 @@ final class WarmUp implements AutoCloseable {
     private final Warming warming;
     private final CompletableFuture<@Nullable Void> inPlace;
     private final CompilerWatch compilers = new CompilerWatch(scheduler);
-    private long settledByNanos = Long.MAX_VALUE;
+    private final Settling settling = new Settling(endNanos);
 
     Follower(Warming warming, CompletableFuture<@Nullable Void> inPlace) {
       this.warming = warming;
@@ -210,27 +239,21 @@ final class WarmUp implements AutoCloseable {
         ready.complete(null);
         return;
       }
-      need = warming.need();
-      boolean compiled = !ownsJvm || compilers.isQuiet();
-      long nowNanos = scheduler.nanos();
-      if (inPlace.isDone()) {
-        settledByNanos = Math.min(settledByNanos, nowNanos + SETTLING_NANOS);
-        if (!cold
-            || need != Need.WHEN_WARM
-            || (compiled && warming.takesAllAsks())
-            || nowNanos >= Math.min(endNanos, settledByNanos)) {
-          finish();
-          return;
-        }
+      Need ofFleet = warming.need();
+      need = ofFleet == Need.WHEN_WARM && pages.getAsLong() >= EARLY_PAGES ? Need.SOON : ofFleet;
+      // An app's JVM has other code to compile.
+      boolean quiet = !ownsJvm || compilers.isQuiet();
+      if (inPlace.isDone()
+          && settling.isOver(need, quiet, warming.takesAllAsks(), scheduler.nanos())) {
+        finish();
+      } else {
+        scheduler.schedule(LOOK_NANOS, this);
       }
-      scheduler.schedule(LOOK_NANOS, this);
     }
 
     private void finish() {
       if (cold && hurried) {
-        LOG.info(
-            "This server takes pages at once, since {}",
-            need == Need.NOW ? "few others do" : "the others are short of processor time");
+        LOG.info("The warm-up was cut short, since this server is needed for pages");
       }
       if (cold) {
         scheduler.schedule(hurried ? HURRIED_NANOS : 0, warming::end);
