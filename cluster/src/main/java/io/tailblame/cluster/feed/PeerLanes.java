@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tailblame.cluster.link.ExpressLink;
 import io.tailblame.cluster.link.ForwardingLink;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
@@ -44,7 +45,10 @@ final class PeerLanes implements LinkHandler {
   private Candidate own;
   private long[] usualOffers = {};
 
-  /** The newest link of each candidate, or null if that must be worked out again. */
+  /**
+   * Each candidate's newest {@link ExpressLink}, or else its newest link. It is null if that must
+   * be worked out again.
+   */
   private @Nullable Map<String, Peer> byName;
 
   private List<Candidate> candidates = List.of();
@@ -84,12 +88,18 @@ final class PeerLanes implements LinkHandler {
       byName = new HashMap<>();
       for (Peer peer : peers.values()) {
         if (peer.said != null && peer.said.offers().length > 0) {
-          byName.put(peer.said.name(), peer);
+          byName.merge(peer.said.name(), peer, PeerLanes::better);
         }
       }
       candidates = byName.values().stream().map(peer -> requireNonNull(peer.said)).toList();
     }
     return byName;
+  }
+
+  private static Peer better(Peer older, Peer newer) {
+    boolean onlyOlderIsExpress =
+        older.link instanceof ExpressLink && !(newer.link instanceof ExpressLink);
+    return onlyOlderIsExpress ? older : newer;
   }
 
   @Override

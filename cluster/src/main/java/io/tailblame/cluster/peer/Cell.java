@@ -114,7 +114,7 @@ public final class Cell implements AutoCloseable {
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
       pool = engine.joinCell(self, router, timersOn(loop, engine.scheduler()));
-      lanes = new LaneLinks(router, pool);
+      lanes = new LaneLinks(router, pool, feedLinks);
       try {
         listener =
             network.listen(

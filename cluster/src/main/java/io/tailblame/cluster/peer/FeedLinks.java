@@ -1,6 +1,7 @@
 package io.tailblame.cluster.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.link.ExpressLink;
 import io.tailblame.cluster.link.ForwardingLink;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lends a server's peer links to its feeds, whose frames travel as {@link Records#FEED}. Only the
  * links' loop may call it.
+ *
+ * <p>Values can fill an ordinary link for longer than a lease lasts, so each {@link Lane} is lent
+ * too.
  */
 final class FeedLinks implements LinkHandler {
   private final Map<Link, Link> lent = new LinkedHashMap<>();
@@ -24,7 +28,20 @@ final class FeedLinks implements LinkHandler {
 
   @Override
   public void opened(Link link) {
-    Link framed = new Framed(link);
+    lend(link, new Framed(link));
+  }
+
+  /**
+   * Notes that a frame has come on a lane. Until one has, the other end may not know that it is a
+   * lane, and would take a feed's frame for the start of an ordinary link.
+   */
+  void heardOnLane(Link lane) {
+    if (!lent.containsKey(lane)) {
+      lend(lane, new FramedLane(lane));
+    }
+  }
+
+  private void lend(Link link, Link framed) {
     lent.put(link, framed);
     if (feeds != null) {
       feeds.opened(framed);
@@ -47,8 +64,14 @@ final class FeedLinks implements LinkHandler {
     }
   }
 
+  private static final class FramedLane extends Framed implements ExpressLink {
+    FramedLane(Link link) {
+      super(link);
+    }
+  }
+
   /** Sends each frame as a record of its own. */
-  private static final class Framed extends ForwardingLink {
+  private static class Framed extends ForwardingLink {
     /** Where a record's bytes start in a frame, which is the same for all. */
     private volatile int start;
 

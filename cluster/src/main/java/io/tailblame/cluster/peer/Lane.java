@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A link to one peer that carries only drops and verdicts. Guarded by the {@link Router}.
+ * A link to one peer that carries only drops, verdicts and feeds. Guarded by the {@link Router}.
  *
  * <p>Those have a bound in time, and values can fill a socket's buffers for seconds. Nothing that
  * is written later can pass what is in the kernel, so it takes another socket. Two servers that

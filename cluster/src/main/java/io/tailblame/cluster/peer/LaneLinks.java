@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class LaneLinks implements LinkHandler {
   private final Router router;
   private final Pool pool;
+  private final FeedLinks feeds;
 
   /** A lane that came with no other link to its server is closed, and is null here meanwhile. */
   private final Map<Link, @Nullable PeerLink> open = new HashMap<>();
 
-  LaneLinks(Router router, Pool pool) {
+  LaneLinks(Router router, Pool pool, FeedLinks feeds) {
+    this.feeds = feeds;
     this.router = router;
     this.pool = pool;
   }
@@ -52,9 +54,13 @@ final class LaneLinks implements LinkHandler {
       return;
     }
     lane.heardNanos = Clock.SYSTEM.nanos();
+    feeds.heardOnLane(link);
     Records.forEach(
         frame,
         (kind, number, length) -> {
+          if (kind == Records.FEED) {
+            feeds.received(link, frame.slice(frame.readerIndex(), length));
+          }
           String sender =
               kind == Records.DIRECT ? router.received(lane, kind, number, frame, length) : null;
           if (sender != null) {
@@ -68,6 +74,7 @@ final class LaneLinks implements LinkHandler {
     PeerLink lane = open.remove(link);
     if (lane != null) {
       router.closedLane(lane);
+      feeds.closed(link);
       pool.lostDropsLinkTo(link.remoteName());
     }
   }

@@ -1,9 +1,15 @@
 package io.tailblame.cluster.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.Await;
+import io.tailblame.cluster.link.ExpressLink;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.data.HeapSink;
@@ -22,9 +28,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -155,11 +164,60 @@ class SharedLinkTest {
   void dropsAreAcknowledgedWhileValuesBlockBothOtherLinks() {
     lower.readThrough(higher, 10);
 
-    Await.until("a drop has passed the values", this::dropPassesValuesOnBothLinks);
+    Await.until(
+        "a drop has passed the values",
+        () -> passesValuesOnBothLinks(() -> higher.drops(Key.of("k"))));
+  }
+
+  @Test
+  void aFeedsFramesArriveWhileValuesBlockBothOtherLinks() {
+    Feeds sender = new Feeds();
+    Feeds receiver = new Feeds();
+    higher.cell.lendLinksTo((name, zone) -> sender);
+    lower.cell.lendLinksTo((name, zone) -> receiver);
+    lower.readThrough(higher, 10);
+    Await.until("the feeds have a lane", () -> sender.express != null);
+
+    Await.until(
+        "a feed's frame has passed the values",
+        () -> passesValuesOnBothLinks(() -> sender.reaches(receiver)));
+  }
+
+  /** Greets each link as it opens, as the real feeds do. */
+  private static final class Feeds implements LinkHandler {
+    private static final int GREETING = 0;
+    private static final int POLL = 1;
+
+    final Semaphore polls = new Semaphore(0);
+    volatile @Nullable Link express;
+
+    @Override
+    public void opened(Link link) {
+      link.send(1, out -> out.writeByte(GREETING));
+      express = link instanceof ExpressLink ? link : express;
+    }
+
+    @Override
+    public void received(Link link, ByteBuf frame) {
+      polls.release(frame.readByte() == POLL ? 1 : 0);
+    }
+
+    @Override
+    public void closed(Link link) {}
+
+    boolean reaches(Feeds other) {
+      other.polls.drainPermits();
+      try {
+        return requireNonNull(express).send(1, out -> out.writeByte(POLL))
+            && other.polls.tryAcquire(2, SECONDS);
+      } catch (InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
+    }
   }
 
   /** A blocked link closes after 3 s, and then this try proves nothing. */
-  private boolean dropPassesValuesOnBothLinks() {
+  private boolean passesValuesOnBothLinks(BooleanSupplier arrives) {
     CompletableFuture<Void> unblocked = new CompletableFuture<>();
     List<Tunnel> tunnels = List.of(lower.dialledThrough, higher.dialledThrough);
     LongSupplier closed = () -> tunnels.stream().mapToLong(it -> it.closed.sum()).sum();
@@ -172,7 +230,7 @@ class SharedLinkTest {
             lower.readNewKey();
             return unblocked.getNumberOfDependents() >= 2;
           });
-      return higher.drops(Key.of("k"))
+      return arrives.getAsBoolean()
           && higher.cell.members().size() == 2
           && closed.getAsLong() == closedBefore;
     } finally {
