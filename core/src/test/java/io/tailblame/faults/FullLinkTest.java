@@ -132,6 +132,35 @@ class FullLinkTest {
   }
 
   @Test
+  void aPeerWhoseLoopCannotKeepUpIsGonePastAndNoPageIsRefused() {
+    narrow.receiving.limit(1e9);
+    cell.servers.get("b").frameNanos = 10 * MS;
+    List<Page> pages = offer(2, 4, PRODUCT);
+    cell.time.pass(SECOND);
+    assertThat(pages).allMatch(Page::isServed);
+  }
+
+  @Test
+  void aZoneThatGrowsSlowIsGonePastAndNoPageIsRefused() {
+    List<String> names = List.of("a1", "a2", "b1", "b2", "c1", "c2");
+    Cell fleet = new Cell(1);
+    Origin media = fleet.addOrigin("media");
+    media.paddingBytes = key -> VALUE_BYTES;
+    names.forEach(name -> fleet.start(name, settings -> settings).placeAmong(names));
+    fleet.time.pass(3 * SECOND);
+    List<Read> reads = new ArrayList<>();
+    for (int page = 0; page < 1500; page++) {
+      for (String far : names.subList(2, names.size())) {
+        fleet.peerWire(far, "a1").delay(page * MS / 5, 0);
+      }
+      reads.addAll(fleet.servers.get("a1").send(media, "k" + keys++, "k" + keys++));
+      fleet.time.pass(2 * MS);
+    }
+    fleet.time.pass(SECOND);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+  }
+
+  @Test
   void aHomeHoldsOnlyItsShareOfTheBudgetForAPeerThatItCannotKeepUpWith() {
     origin.paddingBytes = key -> 100_000;
     Server home = cell.servers.get("b");

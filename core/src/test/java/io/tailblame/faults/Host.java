@@ -15,6 +15,7 @@ final class Host implements Scheduler {
   boolean noticesSuspends = true;
   private boolean paused;
   private boolean dead;
+  private long busyUntilNanos;
   private long resumedNanos = -1;
   private long uncountedNanos;
   private long wokeNanos = Long.MIN_VALUE;
@@ -43,6 +44,16 @@ final class Host implements Scheduler {
       backlog.add(task);
     } else if (!dead) {
       task.run();
+    }
+  }
+
+  /** Runs a task that takes so long of the process's one loop, after those that came before it. */
+  void work(long nanos, Runnable task) {
+    if (nanos == 0) {
+      run(task);
+    } else {
+      busyUntilNanos = Math.max(busyUntilNanos, time.now()) + nanos;
+      time.after(busyUntilNanos - time.now(), () -> run(task));
     }
   }
 

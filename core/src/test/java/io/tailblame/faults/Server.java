@@ -105,6 +105,9 @@ final class Server {
   final Nic sending;
   final Nic receiving;
 
+  /** How long its loop takes over each frame from a peer. */
+  long frameNanos;
+
   Function<Origin, ChangeFeed> feeds = Origin::log;
 
   /** The shares of fetches that the backend refuses, and whose connection breaks. */
@@ -509,7 +512,7 @@ final class Server {
     if (to != null && to.pool != null) {
       Runnable receive =
           () -> to.pool.receive(to.aliases.getOrDefault(name, name), ByteBuffer.wrap(message));
-      to.receiving.carry(message.length, () -> to.host.run(receive));
+      to.receiving.carry(message.length, () -> to.host.work(to.frameNanos, receive));
     }
   }
 

@@ -58,8 +58,8 @@ final class Inflow {
 
   private long owedBytes;
 
-  private final long[] trips = new long[15];
-  private int nextTrip;
+  private final LatestTrips withinCell = new LatestTrips();
+  private final LatestTrips betweenCells = new LatestTrips();
   private long overtakenNanos;
 
   private long sampledNanos;
@@ -115,11 +115,10 @@ final class Inflow {
   }
 
   /** Notes the first reply to an ask. That of a peer which was silent says nothing of the link. */
-  void acknowledged(long sentNanos, boolean awaited, long nowNanos) {
-    overtakenNanos = Math.max(overtakenNanos, sentNanos);
-    if (awaited) {
-      trips[nextTrip] = nowNanos - sentNanos;
-      nextTrip = (nextTrip + 1) % trips.length;
+  void acknowledged(Ask ask, long nowNanos) {
+    overtakenNanos = Math.max(overtakenNanos, ask.sentNanos);
+    if (ask.awaited) {
+      (ask.peer.inCell ? withinCell : betweenCells).add(nowNanos - ask.sentNanos, nowNanos);
     }
   }
 
@@ -146,14 +145,15 @@ final class Inflow {
     }
     long sinceNanos = nowNanos - sampledNanos;
     measureRate(nowNanos);
-    if (flowedNanos < nowNanos - (isLimited(nowNanos) ? TARGET_NANOS : GAP_NANOS)) {
+    if (flowedNanos < nowNanos - (isLimited(nowNanos) ? 2 * TARGET_NANOS : GAP_NANOS)) {
       stoodNanos = 0;
       return 0;
     }
     double bytesANano = Math.max(LEAST_BYTES_A_NANO, arrivedBytes / arrivingNanos);
     long queueNanos = (long) (owedBytes / bytesANano);
     // A large answer takes long to bear the queue out, and meanwhile nothing overtakes it.
-    long seenNanos = Math.max(medianTripNanos(), Math.min(queueNanos, nowNanos - overtakenNanos));
+    long seenNanos =
+        Math.max(medianTripNanos(nowNanos), Math.min(queueNanos, nowNanos - overtakenNanos));
     long targetNanos = TARGET_NANOS + LATENESSES_A_TRIP * lateNanos.getAsLong();
     // One pause of this process counts for no more than one sample.
     boolean stands = Math.min(queueNanos, seenNanos) > targetNanos / 2;
@@ -165,6 +165,7 @@ final class Inflow {
     if (isLimited(nowNanos)) {
       limitBytes = bytesANano * targetNanos;
       owe(0, nowNanos);
+      seenNanos = Math.max(seenNanos, TARGET_NANOS);
     }
     return 2 * Math.min(seenNanos, LONGEST_QUEUE_NANOS);
   }
@@ -182,10 +183,10 @@ final class Inflow {
     }
   }
 
-  private long medianTripNanos() {
-    long[] sorted = trips.clone();
-    Arrays.sort(sorted);
-    return sorted[sorted.length / 2];
+  /** This server's own link delays every answer. One between zones leaves the cell's prompt. */
+  private long medianTripNanos(long nowNanos) {
+    long nanos = Math.min(withinCell.medianNanos(nowNanos), betweenCells.medianNanos(nowNanos));
+    return nanos == LatestTrips.NONE ? 0 : nanos;
   }
 
   private void warn(double bytesANano, long nowNanos) {
@@ -195,6 +196,31 @@ final class Inflow {
           "Pages need more from peers than the {} Mbit/s that reach this server, so some are being"
               + " refused. Give it fewer pages, a larger cache or a faster link",
           Math.round(bytesANano * 8000));
+    }
+  }
+
+  /** The last few round trips to the peers at one distance. */
+  private static final class LatestTrips {
+    static final long NONE = Long.MAX_VALUE;
+
+    private final long[] nanos = new long[15];
+    private int next;
+    private long addedNanos = Long.MIN_VALUE;
+
+    void add(long tripNanos, long nowNanos) {
+      nanos[next] = tripNanos;
+      next = (next + 1) % nanos.length;
+      addedNanos = nowNanos;
+    }
+
+    /** Returns {@link #NONE} if none is recent. */
+    long medianNanos(long nowNanos) {
+      if (addedNanos < nowNanos - LIMIT_LASTS_NANOS) {
+        return NONE;
+      }
+      long[] sorted = nanos.clone();
+      Arrays.sort(sorted);
+      return sorted[sorted.length / 2];
     }
   }
 }

@@ -157,7 +157,7 @@ final class PeerClient {
       ask.acknowledge(nowNanos);
       if (ask.kind == MessageKind.ASK) {
         members.roundTripsTo(ask.peer).add(nowNanos - ask.sentNanos);
-        inflow.acknowledged(ask.sentNanos, ask.awaited, nowNanos);
+        inflow.acknowledged(ask, nowNanos);
       }
     }
     ask.heardThrough =

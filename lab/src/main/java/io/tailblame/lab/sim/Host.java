@@ -33,6 +33,8 @@ final class Host implements Scheduler {
   private boolean gathering;
   private boolean paused;
   private boolean dead;
+  private long busyUntilNanos;
+  private boolean waking;
 
   /** Makes a machine, from a number of its own and the rule for when gathered tasks are due. */
   Host(int number, LongUnaryOperator gathered) {
@@ -101,17 +103,51 @@ final class Host implements Scheduler {
     return task;
   }
 
-  void execute(Task task) {
-    if (paused) {
-      backlog.add(task);
-    } else if (!dead && !task.cancelled) {
-      task.run();
+  /** Takes time from its one loop, during which its other tasks queue. */
+  void spend(long nanos) {
+    if (nanos > 0) {
+      busyUntilNanos = Math.max(busyUntilNanos, nanos()) + nanos;
     }
+  }
+
+  void execute(Task task) {
+    if (dead || task.cancelled) {
+      return;
+    }
+    if (running()) {
+      task.run();
+    } else {
+      backlog.add(task);
+      wakeWhenFree();
+    }
+  }
+
+  private void wakeWhenFree() {
+    if (!waking && !paused && !backlog.isEmpty()) {
+      waking = true;
+      spawn()
+          .at(
+              busyUntilNanos,
+              () -> {
+                waking = false;
+                catchUp();
+              });
+    }
+  }
+
+  private void catchUp() {
+    while (!paused && !backlog.isEmpty() && (dead || nanos() >= busyUntilNanos)) {
+      Task task = backlog.remove();
+      if (!dead && !task.cancelled) {
+        task.run();
+      }
+    }
+    wakeWhenFree();
   }
 
   /** Whether a task would run at once. */
   boolean running() {
-    return !paused && !dead;
+    return !paused && !dead && !waking && nanos() >= busyUntilNanos;
   }
 
   boolean isDead() {
@@ -121,9 +157,7 @@ final class Host implements Scheduler {
   /** Freezes the process, or wakes it to do at once all that fell due meanwhile. */
   void setPaused(boolean nowPaused) {
     paused = nowPaused && !dead;
-    while (!paused && !backlog.isEmpty()) {
-      execute(backlog.remove());
-    }
+    catchUp();
   }
 
   void kill() {

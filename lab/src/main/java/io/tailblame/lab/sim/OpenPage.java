@@ -80,6 +80,13 @@ final class OpenPage extends Task implements ValueSink {
     @Nullable Miss[] misses = new Miss[keys.length];
     Page page = run.engine().openPage(server.world.kinds.all().get(request.kind()), atNanos);
     Round round = page.round();
+    Capacity capacity = server.world.setup.capacity();
+    run.host().spend(keys.length * capacity.lookupNanos());
+    long nowNanos = host.nanos();
+    if (capacity.codeTakesTime()
+        && !run.engine().gate().admits(page.rank(), nowNanos - atNanos, nowNanos)) {
+      round.shed();
+    }
     for (int i = 0; i < keys.length; i++) {
       int backend = request.backends()[i];
       Backend from = run.backends()[backend];

@@ -56,7 +56,8 @@ final class PresentCache {
         LruStore::new,
         settings -> expiring(settings, requireNonNull(lives.get(settings.name()))),
         Prefetch.OFF,
-        ours.stepNanos());
+        ours.stepNanos(),
+        ours.capacity());
   }
 
   /** With no feed, an entry lasts for its bound less the deadline. */

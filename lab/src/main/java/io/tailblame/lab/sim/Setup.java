@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
  * @param backends changes each backend's settings, as by turning its refresh off
  * @param prefetch whether servers fetch changed keys that they do not hold
  * @param stepNanos how old a view of a backend's queue its fetches get. See {@link VirtualTime}.
+ * @param capacity that of each server's link and loop
  */
 public record Setup(
     String policy,
@@ -25,7 +26,20 @@ public record Setup(
     LongFunction<Store> stores,
     UnaryOperator<BackendSettings> backends,
     Prefetch prefetch,
-    long stepNanos) {
+    long stepNanos,
+    Capacity capacity) {
+
+  /** Describes servers of the usual capacity. */
+  public Setup(
+      String policy,
+      AllocatorSettings allocator,
+      int cycleSeconds,
+      LongFunction<Store> stores,
+      UnaryOperator<BackendSettings> backends,
+      Prefetch prefetch,
+      long stepNanos) {
+    this(policy, allocator, cycleSeconds, stores, backends, prefetch, stepNanos, Capacity.USUAL);
+  }
 
   /** Returns whether a server's messages must reach other machines within a step. */
   static boolean serversTalk(Scenario scenario, boolean pooled) {

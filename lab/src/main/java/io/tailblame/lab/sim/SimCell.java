@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.peer.Frame;
+import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.internal.peer.Pool;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -11,9 +12,6 @@ import java.util.function.Consumer;
 
 /** One cell's servers, and the network between them and the rest of the fleet. */
 final class SimCell {
-  /** What a server can send, and what it can receive: 1 GB a second. */
-  private static final double NANOS_A_BYTE = 1e9 / (1 << 30);
-
   /** How long a message between zones takes. */
   private static final long ZONE_HOP_NANOS = 1_000_000;
 
@@ -31,10 +29,8 @@ final class SimCell {
     members.add(server, name);
   }
 
-  Pool join(SimServer server, Engine engine) {
-    Pool pool =
-        engine.joinCell(
-            server.name(), (peer, frame) -> send(server, peer, frame), engine.scheduler());
+  Pool join(SimServer server, Host process, Engine engine) {
+    Pool pool = engine.joinCell(server.name(), new Network(server, process), engine.scheduler());
     members.nameMembers(server, pool);
     return pool;
   }
@@ -53,42 +49,75 @@ final class SimCell {
     }
   }
 
-  private void send(SimServer from, String peer, Frame frame) {
-    from.tally.peerBytes += frame.sizeBytes();
-    SimServer to = members.find(peer);
-    if (to != null && from.reaches(to)) {
-      boolean crossesZones = from.zone() != to.zone();
-      from.tally.zoneBytes += crossesZones ? frame.sizeBytes() : 0;
-      long wireNanos = (long) (frame.sizeBytes() * NANOS_A_BYTE);
-      long leavesNanos = Math.max(from.machine.nanos(), from.sendingUntilNanos);
-      from.sendingUntilNanos = leavesNanos + wireNanos;
-      byte[] bytes = Arrays.copyOf(frame.array(), frame.length());
-      from.machine.send(
-          new Delivery(from.name(), to, bytes, wireNanos),
-          leavesNanos + (crossesZones ? ZONE_HOP_NANOS - VirtualTime.HOP_NANOS : 0));
+  /** The network as one process sees it. */
+  private final class Network implements PeerNetwork {
+    private final SimServer from;
+    private final Host process;
+
+    Network(SimServer from, Host process) {
+      this.from = from;
+      this.process = process;
+    }
+
+    @Override
+    public void send(String peer, Frame frame) {
+      from.tally.peerBytes += frame.sizeBytes();
+      process.spend(from.world.setup.capacity().frameNanos());
+      SimServer to = members.find(peer);
+      if (to != null && from.reaches(to)) {
+        boolean crossesZones = from.zone() != to.zone();
+        from.tally.zoneBytes += crossesZones ? frame.sizeBytes() : 0;
+        long leavesNanos = from.sending.carry(peer, frame.sizeBytes(), from.machine.nanos());
+        byte[] bytes = Arrays.copyOf(frame.array(), frame.length());
+        from.machine.send(
+            new Delivery(from.name(), to, bytes, frame.sizeBytes()),
+            leavesNanos + (crossesZones ? ZONE_HOP_NANOS - VirtualTime.HOP_NANOS : 0));
+      }
+    }
+
+    @Override
+    public long receivedBytes() {
+      return from.receiving.carriedBytes(process.nanos());
+    }
+
+    @Override
+    public long backlogBytes() {
+      return from.sending.backlogBytes(process.nanos());
+    }
+
+    @Override
+    public long backlogBytes(String peer) {
+      return from.sending.backlogBytes(peer, process.nanos());
+    }
+
+    /** Drops have a connection of their own. */
+    @Override
+    public long dropBacklogBytes(String peer) {
+      return 0;
     }
   }
 
-  /** A frame waits for those ahead of it at each end. Its own time is in the fixed delay. */
+  /** A frame waits for those ahead of it at each end. A short one's own time is in the delay. */
   private static final class Delivery extends Task implements Consumer<SimServer.Run> {
     private final String from;
     private final SimServer to;
     private final byte[] bytes;
-    private final long wireNanos;
+    private final long sizeBytes;
 
-    Delivery(String from, SimServer to, byte[] bytes, long wireNanos) {
+    Delivery(String from, SimServer to, byte[] bytes, long sizeBytes) {
       super(to.machine);
       this.from = from;
       this.to = to;
       this.bytes = bytes;
-      this.wireNanos = wireNanos;
+      this.sizeBytes = sizeBytes;
     }
 
     @Override
     void run() {
       long nowNanos = to.machine.nanos();
-      long takenNanos = Math.max(nowNanos, to.receivingUntilNanos);
-      to.receivingUntilNanos = takenNanos + wireNanos;
+      long takenNanos =
+          to.receiving.carry(from, sizeBytes, nowNanos)
+              + Math.max(0, to.receiving.nanosFor(sizeBytes) - VirtualTime.HOP_NANOS);
       if (takenNanos - nowNanos < VirtualTime.HOP_NANOS) {
         to.receive(this);
       } else {
@@ -98,6 +127,7 @@ final class SimCell {
 
     @Override
     public void accept(SimServer.Run run) {
+      run.host().spend(to.world.setup.capacity().frameNanos());
       requireNonNull(run.pool()).receive(from, ByteBuffer.wrap(bytes));
     }
   }

@@ -61,9 +61,8 @@ final class SimServer {
   final Tally tally;
   final Set<OpenPage> open = new LinkedHashSet<>();
 
-  // When its network will have carried what it has been given.
-  long sendingUntilNanos;
-  long receivingUntilNanos;
+  final SimNic sending;
+  final SimNic receiving;
 
   private final List<SimBackend> backends;
   private final SimFeeds feeds;
@@ -101,6 +100,8 @@ final class SimServer {
     this.feeds = feeds;
     this.cell = cell;
     this.control = control;
+    sending = new SimNic(world.setup.capacity().linkBytesASecond());
+    receiving = new SimNic(world.setup.capacity().linkBytesASecond());
     memory = new SharedMemory(world, index);
     disk = new SimDisk(world.scenario);
     name = "server-" + index;
@@ -199,7 +200,7 @@ final class SimServer {
         backends.stream()
             .map(backend -> engine.addBackend(settings(host, backend, feedOf, service)))
             .toArray(Backend[]::new);
-    Pool pool = world.setup.allocator().pooling() ? cell.join(this, engine) : null;
+    Pool pool = world.setup.allocator().pooling() ? cell.join(this, host, engine) : null;
     Address peerAddress = pool == null ? null : new Address(name, 0);
     Reporter reporter = new Reporter(new ServerId(name, incarnation, cell.name, peerAddress));
     listening = false;

@@ -78,11 +78,23 @@ final class SimSource implements Source {
               @Override
               void run() {
                 watched.end();
-                batch.answer(place, value);
+                if (server.world.setup.capacity().linkCarriesFetches()) {
+                  afterLink(sizeBytes, () -> batch.answer(place, value));
+                } else {
+                  batch.answer(place, value);
+                }
               }
             });
       }
     }
+  }
+
+  private void afterLink(int sizeBytes, Runnable answer) {
+    SimNic link = server.receiving;
+    long beginsNanos = link.carry(backend.spec.name(), sizeBytes, process.nanos());
+    long endsNanos = beginsNanos + link.nanosFor(sizeBytes);
+    server.machine.at(endsNanos, () -> link.leaveOut(sizeBytes));
+    process.at(endsNanos, answer);
   }
 
   private long admit(Workers workers, long id, long arrivalNanos, long intoNanos) {

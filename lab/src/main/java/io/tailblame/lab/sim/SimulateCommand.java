@@ -147,6 +147,24 @@ public final class SimulateCommand implements Callable<Integer> {
   private @Nullable String step;
 
   @Option(
+      names = "--link",
+      paramLabel = "SIZE",
+      description = "What a server's link to its peers carries in a second. Default: 1GB.")
+  private String link = "1GB";
+
+  @Option(
+      names = "--frame-time",
+      paramLabel = "T",
+      description = "What a frame to or from a peer costs a server's loop. Default: 0ms.")
+  private String frameTime = "0ms";
+
+  @Option(
+      names = "--lookup-time",
+      paramLabel = "T",
+      description = "What a lookup costs a server's loop. Default: 0ms.")
+  private String lookupTime = "0ms";
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Changes the speed, never the result. Default: by the traffic, up to 8.")
@@ -276,7 +294,21 @@ public final class SimulateCommand implements Callable<Integer> {
         ours ? ArenaStore::sizesOnly : rival,
         each -> each.withRefresh(refreshes),
         prefetch,
-        stepNanos(scenario));
+        stepNanos(scenario),
+        capacity());
+  }
+
+  private Capacity capacity() {
+    long linkBytes;
+    try {
+      linkBytes = ScenarioReader.cacheBytes(link);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--link: cannot use '" + link + "'; " + e.getMessage());
+    }
+    return new Capacity(
+        linkBytes,
+        RunFlags.nanos("--frame-time", frameTime),
+        RunFlags.nanos("--lookup-time", lookupTime));
   }
 
   private long stepNanos(Scenario scenario) {
@@ -284,7 +316,11 @@ public final class SimulateCommand implements Callable<Integer> {
     boolean hidesFaults =
         Setup.serversTalk(scenario, flags.pooled())
             && scenario.events().stream().anyMatch(event -> event.effect().hitsServers());
-    boolean gains = scenario.servers() >= SERVERS_FOR_LONG_STEPS && !hidesFaults;
+    // And gathered pages would queue for a link or a loop that has room for them.
+    boolean gains =
+        scenario.servers() >= SERVERS_FOR_LONG_STEPS
+            && !hidesFaults
+            && capacity().equals(Capacity.USUAL);
     long nanos = RunFlags.nanos("--step", step != null ? step : gains ? "50ms" : "10ms");
     if (nanos < VirtualTime.HOP_NANOS || Controller.TICK_NANOS % nanos != 0) {
       throw new ConfigException("--step: write 0.25ms or more that divides 250ms, such as 1ms");
