@@ -161,6 +161,16 @@ class FullLinkTest {
   }
 
   @Test
+  void aPeerThatHandsItsEntriesOverTakesNoneOfAFullLink() {
+    offer(2, 4, PRODUCT);
+    var unused = cell.servers.get("b").pool.handOver();
+    List<Page> pages = offer(2, 1, PRODUCT);
+    cell.time.pass(100 * MS);
+    assertThat(count(pages, Page::isServed)).isGreaterThan((long) (0.9 * CARRIED));
+    assertThat(pages).allMatch(page -> page.reads.get(0).tookNanos < PRODUCT.goalNanos());
+  }
+
+  @Test
   void aHomeHoldsOnlyItsShareOfTheBudgetForAPeerThatItCannotKeepUpWith() {
     origin.paddingBytes = key -> 100_000;
     Server home = cell.servers.get("b");

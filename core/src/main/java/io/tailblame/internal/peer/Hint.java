@@ -65,7 +65,7 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
         Purpose usual = kind == MessageKind.TRANSFER ? Purpose.HANDOVER : Purpose.SPARE;
         Pull pull = new Pull(backend, key, uses < 0 ? Purpose.RESERVE : usual, nowNanos);
         // A transfer's sender sets the pace, and may be about to stop.
-        if (kind == MessageKind.TRANSFER && !client.inflow.isLimited(nowNanos)) {
+        if (kind == MessageKind.TRANSFER && !client.inflow.isNarrow(nowNanos)) {
           client.ask(MessageKind.PULL, from, pull, nowNanos);
         } else {
           client.pulls.add(from, pull, sizeBytes);

@@ -45,7 +45,9 @@ final class Inflow {
   private static final long STANDING_NANOS = 3 * SAMPLE_NANOS;
   private static final long LIMIT_LASTS_NANOS = MILLISECONDS.toNanos(500);
   private static final long LONGEST_QUEUE_NANOS = MILLISECONDS.toNanos(500);
-  private static final long WARNING_GAP_NANOS = MINUTES.toNanos(1);
+  private static final long MEMORY_NANOS = MINUTES.toNanos(1);
+
+  private static final int BACKGROUND_BYTES = 512 << 10;
 
   /** 4 Mbit/s. A trickle under this, such as upkeep, is no sign of a full link. */
   private static final double LEAST_BYTES_A_NANO = 0.0005;
@@ -77,6 +79,8 @@ final class Inflow {
   /** Is 0 while there is no limit. */
   private double limitBytes;
 
+  private double lastLimitBytes;
+
   /** What is owed, over the limit. */
   private volatile double fullness;
 
@@ -94,6 +98,19 @@ final class Inflow {
 
   boolean isLimited(long nowNanos) {
     return nowNanos < limitedUntilNanos;
+  }
+
+  /** Returns whether the link has been full within the last minute. */
+  boolean isNarrow(long nowNanos) {
+    return nowNanos - MEMORY_NANOS < limitedUntilNanos;
+  }
+
+  /** Returns how much may be asked for at once that no page waits for. */
+  long backgroundBytes(long nowNanos) {
+    if (!isNarrow(nowNanos)) {
+      return BACKGROUND_BYTES;
+    }
+    return isLimited(nowNanos) ? 0 : Math.min(BACKGROUND_BYTES, (long) lastLimitBytes / 4);
   }
 
   /** Returns when the latest ask that any peer has acknowledged was sent. */
@@ -164,6 +181,7 @@ final class Inflow {
     }
     if (isLimited(nowNanos)) {
       limitBytes = bytesANano * targetNanos;
+      lastLimitBytes = limitBytes;
       owe(0, nowNanos);
       seenNanos = Math.max(seenNanos, TARGET_NANOS);
     }
@@ -191,7 +209,7 @@ final class Inflow {
 
   private void warn(double bytesANano, long nowNanos) {
     if (nowNanos >= warnsFromNanos) {
-      warnsFromNanos = nowNanos + WARNING_GAP_NANOS;
+      warnsFromNanos = nowNanos + MEMORY_NANOS;
       LOG.warn(
           "Pages need more from peers than the {} Mbit/s that reach this server, so some are being"
               + " refused. Give it fewer pages, a larger cache or a faster link",

@@ -112,7 +112,7 @@ final class PeerClient {
   /** Sends what has been lined up, as one frame for each peer. */
   void send(long nowNanos) {
     if (!pulls.isEmpty()) {
-      pulls.lineUp(inflow.isLimited(nowNanos), nowNanos);
+      pulls.lineUp(inflow.backgroundBytes(nowNanos), nowNanos);
     }
     for (int i = 0; i < forming.size(); i++) {
       Ask ask = forming.get(i);

@@ -12,7 +12,6 @@ import java.util.function.BiFunction;
  * Guarded by the pool's lock.
  */
 final class Pulls {
-  private static final int WINDOW_BYTES = 512 << 10;
   private static final int MAX_WAITING = 65_536;
 
   /** After this long, a pull that is unanswered makes way for others. */
@@ -43,15 +42,15 @@ final class Pulls {
     return waiting.isEmpty();
   }
 
-  /** Lines up as many as the window has room for, or none if pages need the whole link. */
-  void lineUp(boolean linkIsFull, long nowNanos) {
+  /** Lines up as many as a window of this size has room for. */
+  void lineUp(long windowBytes, long nowNanos) {
     while (!sent.isEmpty() && isOver(sent.element().ask, nowNanos)) {
       sentBytes -= sent.remove().sizeBytes;
     }
     while (!waiting.isEmpty()) {
       Waiting next = waiting.element();
       if (next.pull.waiting(nowNanos)) {
-        if (linkIsFull || sentBytes >= WINDOW_BYTES) {
+        if (sentBytes >= windowBytes) {
           return;
         }
         Ask ask = forming.apply(next.from, nowNanos);
