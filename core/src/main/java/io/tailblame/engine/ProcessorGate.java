@@ -53,6 +53,12 @@ public final class ProcessorGate {
   /** No probe counts as later than this, so one pause cannot pass for an overload. */
   private static final long LATEST_NANOS = MILLISECONDS.toNanos(50);
 
+  /**
+   * A later loop is probed even if no page comes. A server that stalls loses its pages but not its
+   * peers' asks, and would otherwise go on treating those as if it were late.
+   */
+  private static final long PROMPT_NANOS = TARGET_NANOS / 2;
+
   private static final int SMOOTHING = 16;
 
   /**
@@ -205,12 +211,11 @@ public final class ProcessorGate {
       return;
     }
     sample(dueNanos, nowNanos);
-    if (isStrict(nowNanos)) {
-      if (nowNanos - behindNanos < CALM_NANOS) {
-        replaceProbe(NO_PROBE, nowNanos);
-      } else {
-        strictUntilNanos = Long.MIN_VALUE;
-      }
+    if (isStrict(nowNanos) && nowNanos - behindNanos >= CALM_NANOS) {
+      strictUntilNanos = Long.MIN_VALUE;
+    }
+    if (isStrict(nowNanos) || lateNanos.get() > PROMPT_NANOS) {
+      replaceProbe(NO_PROBE, nowNanos);
     }
   }
 

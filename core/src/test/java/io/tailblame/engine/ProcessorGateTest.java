@@ -123,6 +123,19 @@ class ProcessorGateTest {
   }
 
   @Test
+  void aLoopThatHasLostItsPagesCountsAsLateOnlyUntilItIsPromptAgain() {
+    loop.wakingNanos = MILLISECONDS.toNanos(20);
+    offer(200, 2);
+    loop.runUntil(loop.nanos + SECONDS.toNanos(2));
+    assertThat(gate.isLate(loop.nanos)).isTrue();
+
+    loop.wakingNanos = 0;
+    loop.runUntil(loop.nanos + SECONDS.toNanos(1));
+
+    assertThat(gate.lateNanos()).isLessThanOrEqualTo(MILLISECONDS.toNanos(3));
+  }
+
+  @Test
   void aPauseAloneRefusesNothing() {
     backendNanos = MILLISECONDS.toNanos(300);
     offer(1000, 2);
