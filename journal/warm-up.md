@@ -199,6 +199,8 @@ The JVM now picks the number of compiler threads, since it knows a container's q
 
 When all 18 servers of a fleet crashed, none opened its port for 26 s, and 61% of pages were slow. With a limit of 2 s that was 33%, with no late page. One run each. So 2 s is the default after a crash. Asking the peers whether any is serving would be finer, but a server does not yet know them when it warms up. One crashed server among healthy peers was not measured.
 
+A pooled sidecar [now does ask](warming-in-the-fleet.md), so the 2 s are left only for the others.
+
 ## Rehearsing the disk
 
 On [forty machines](disks-at-scale.md), most of `worst-friday`'s slow pages came in the first seconds of servers that had just returned. A log of one such server showed about 1,100 methods optimised after `ready`. By size, a quarter were the disk's and its cipher's. We nearly left it at that, since the rest were spread thin.
