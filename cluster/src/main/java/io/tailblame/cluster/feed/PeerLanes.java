@@ -10,6 +10,7 @@ import io.tailblame.cluster.link.ForwardingLink;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.time.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ final class PeerLanes implements LinkHandler {
   private final LinkHandler client;
   private final LinkHandler server;
   private final Map<Link, Peer> peers = new LinkedHashMap<>();
+  private final Map<String, List<Peer>> linksByName = new HashMap<>();
   private final Peer self;
   private Candidate own;
   private long[] usualOffers = {};
@@ -104,7 +106,13 @@ final class PeerLanes implements LinkHandler {
 
   @Override
   public void opened(Link link) {
-    scheduler.schedule(0, () -> peers.computeIfAbsent(link, Peer::new).tell(GREETING));
+    scheduler.schedule(0, () -> begin(new Peer(link)));
+  }
+
+  private void begin(Peer peer) {
+    peers.put(peer.link, peer);
+    linksByName.computeIfAbsent(peer.link.remoteName(), name -> new ArrayList<>(1)).add(peer);
+    peer.tell(GREETING);
   }
 
   @Override
@@ -167,11 +175,14 @@ final class PeerLanes implements LinkHandler {
     /** The peer's other link may be dead too, and would take long to show that while it is idle. */
     void end() {
       byName = null;
-      for (Peer other : peers.values()) {
-        if (other != self && other.link.remoteName().equals(link.remoteName())) {
-          other.said = null;
-          other.tell(GREETING);
-        }
+      List<Peer> others = requireNonNull(linksByName.get(link.remoteName()));
+      others.remove(this);
+      if (others.isEmpty()) {
+        linksByName.remove(link.remoteName());
+      }
+      for (Peer other : others) {
+        other.said = null;
+        other.tell(GREETING);
       }
       asking.end();
       answering.end();

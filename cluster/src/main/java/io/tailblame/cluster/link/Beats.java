@@ -29,6 +29,7 @@ final class Beats {
 
   private static final long LATE_NANOS = MILLISECONDS.toNanos(200);
   private static final int REMEMBERED_BEATS = 8;
+  private static final int MANY_LINKS = 256;
 
   private final Set<Connection> links = new LinkedHashSet<>();
   private @Nullable Future<?> timer;
@@ -67,7 +68,7 @@ final class Beats {
             ? REMEMBERED_BEATS
             : Math.max(0, lateBeats - 1);
     for (Connection link : List.copyOf(links)) {
-      link.beat(lateBeats > 0);
+      link.beat(lateBeats > 0, links.size() > MANY_LINKS);
     }
     dueNanos = Clock.SYSTEM.nanos() + MILLISECONDS.toNanos(BEAT_MILLIS);
   }

@@ -182,14 +182,14 @@ final class Connection extends ByteToMessageDecoder implements Link {
     handshake.start(dialling ? channel.remoteAddress() : channel.localAddress());
   }
 
-  void beat(boolean late) {
+  void beat(boolean late, boolean crowded) {
     if (!opened) {
       if (++handshakeBeats >= MAX_HANDSHAKE_BEATS) {
         fail("the handshake took too long");
       }
       return;
     }
-    Pulse.Duty need = pulse.beat(late);
+    Pulse.Duty need = pulse.beat(late, crowded);
     if (need == Pulse.Duty.CLOSING) {
       fail("the other end fell silent");
     } else if (need == Pulse.Duty.HEARTBEAT) {

@@ -17,7 +17,6 @@ public final class DialPace {
 
   private static final long LATELY_NANOS = SECONDS.toNanos(15);
 
-  /** Is for the first tries of those that are {@linkplain DialRule#isOneOfACrowd many}. */
   final DialWindow window = new DialWindow();
 
   /** The latest turn of the machines that were lost lately, and of the rest. */

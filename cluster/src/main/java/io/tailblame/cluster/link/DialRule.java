@@ -1,35 +1,45 @@
 package io.tailblame.cluster.link;
 
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
-/** When a {@link Dialer} dials. It is asked on the dialer's event loop, before each try. */
+/** When a {@link Dialer} dials. It is called on the dialer's event loop. */
 public interface DialRule {
   /** Dials whenever there is no link. */
   DialRule ALWAYS = () -> null;
+
+  /** When a machine is dialled. All but the first two wait for a place in a {@link DialWindow}. */
+  enum Turn {
+    /** Not until the dialer is hurried or reviewed. */
+    NONE,
+
+    NOW,
+    FIRST,
+    USUAL,
+
+    /** For a machine that is likely to dial this one sooner. */
+    LATE,
+
+    /** For one that is likely to fail. */
+    LAST
+  }
 
   /** Returns the pace that it shares with other dialers, if any. */
   @Nullable DialPace pace();
 
   /**
-   * Returns false to leave the machines alone until the dialer is {@linkplain Dialer#hurry
-   * hurried}.
+   * Returns the turn of a machine that has no link, and is asked again before each try. A turn in
+   * the window becomes the first once a link is lost, and the last once a try has failed.
    */
-  default boolean needsLink() {
-    return true;
+  default Turn turnOf(InetSocketAddress machine) {
+    return Turn.NOW;
   }
 
-  /** Returns whether its machines are among hundreds, so that even a first try waits its turn. */
-  default boolean isOneOfACrowd() {
-    return false;
-  }
+  /** Takes how many machines the addresses stand for, before any of them is dialled. */
+  default void found(int machines) {}
 
-  /** Returns whether such a first try goes last, since the other end is likely to dial sooner. */
-  default boolean yields() {
-    return false;
-  }
-
-  /** Returns whether its names may stand for more machines than it has links to. */
-  default boolean seeksMore() {
+  /** Returns whether names are looked up all the time, and not only after a try has failed. */
+  default boolean watchesNames() {
     return true;
   }
 }

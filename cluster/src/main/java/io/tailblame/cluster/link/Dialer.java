@@ -9,8 +9,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.tailblame.cluster.link.DialRule.Turn;
 import io.tailblame.time.Clock;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +28,10 @@ import org.slf4j.LoggerFactory;
  * Keeps one link open to each machine behind some addresses. Any thread may close it; all else
  * happens on one event loop.
  *
- * <p>Names are looked up again every two seconds. A machine that a name no longer stands for keeps
- * its link, but is not dialled again. A failure is logged when its reason changes, not on each try.
- * A {@link DialRule} may hold its tries back. A {@link DialPace} spaces those after the first, and
- * after the first that follows a lost link.
+ * <p>Names are looked up again every two seconds, or as its rule says. A machine that a name no
+ * longer stands for keeps its link, but is not dialled again. A failure is logged when its reason
+ * changes, not on each try. A {@link DialRule} may hold its tries back. A {@link DialPace} spaces
+ * those after the first, and after the first that follows a lost link.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A listener needs no further handling.
 public final class Dialer implements Transport.Endpoint {
@@ -36,6 +39,9 @@ public final class Dialer implements Transport.Endpoint {
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  /** A window limits these tries already, and one that a full network delays should count. */
+  private static final int WINDOWED_TIMEOUT_MILLIS = 6000;
 
   private final Network network;
   private final EventLoop loop;
@@ -47,6 +53,11 @@ public final class Dialer implements Transport.Endpoint {
   private final Map<InetSocketAddress, Target> targets = new HashMap<>();
   private Set<InetSocketAddress> wanted = Set.of();
   private volatile boolean closed;
+
+  /** Whether a lookup is under way or too recent to repeat, and whether another should follow. */
+  private boolean looking;
+
+  private boolean addressesInDoubt;
 
   Dialer(
       Network network,
@@ -65,23 +76,45 @@ public final class Dialer implements Transport.Endpoint {
     this.rule = rule;
   }
 
-  void start() {
-    resolver.follow(loop, () -> !closed, this::needsAddresses, this::follow);
+  void lookUp() {
+    addressesInDoubt = looking;
+    if (!looking && !closed) {
+      looking = true;
+      resolver.lookUp(loop, this::follow, this::lookUpIfDue);
+    }
   }
 
-  private boolean needsAddresses() {
-    return rule.seeksMore()
-        || (rule.needsLink() && targets.values().stream().noneMatch(Target::isOpen));
+  private void lookUpIfDue() {
+    looking = false;
+    if (addressesInDoubt || wanted.isEmpty() || rule.watchesNames()) {
+      lookUp();
+    }
   }
 
   private void follow(Set<InetSocketAddress> machines) {
     wanted = machines;
-    for (InetSocketAddress machine : machines) {
-      if (!targets.containsKey(machine)) {
-        Target target = new Target(machine);
-        targets.put(machine, target);
-        target.connectSoon();
-      }
+    rule.found(machines.size());
+    List<InetSocketAddress> added = new ArrayList<>(machines);
+    added.removeIf(targets::containsKey);
+    // Or every server would dial the same seed first.
+    Collections.shuffle(added, ThreadLocalRandom.current());
+    for (InetSocketAddress machine : added) {
+      Target target = new Target(machine);
+      targets.put(machine, target);
+      target.connect();
+    }
+  }
+
+  /** Looks its names up again, and asks its rule about the machines that it has left alone. */
+  public void review() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(
+          () -> {
+            lookUp();
+            List.copyOf(targets.values()).stream()
+                .filter(it -> it.leftAlone)
+                .forEach(Target::connect);
+          });
     }
   }
 
@@ -110,6 +143,12 @@ public final class Dialer implements Transport.Endpoint {
     private @Nullable Future<?> waiting;
     private boolean leftAlone;
 
+    /** Whether it waits in the window. One that is promoted is in two lines, and leaves both. */
+    private boolean inLine;
+
+    /** The turn that its last try has earned it in the window. */
+    private @Nullable Turn earned;
+
     Target(InetSocketAddress machine) {
       this.machine = machine;
     }
@@ -118,42 +157,48 @@ public final class Dialer implements Transport.Endpoint {
       return connection != null && connection.wasOpened();
     }
 
-    void connectSoon() {
+    void connect() {
       DialPace pace = rule.pace();
-      if (pace == null || !rule.isOneOfACrowd()) {
-        connect();
-      } else if (stillWaits()) {
-        pace.window.await(this, lostNanos == Long.MIN_VALUE && rule.yields(), loop);
+      Turn turn = turn();
+      if (turn == Turn.NONE) {
+        return;
+      }
+      if (pace == null || turn == Turn.NOW) {
+        dial(null);
+      } else {
+        inLine = true;
+        pace.window.await(this, earned == null ? turn : earned, loop);
       }
     }
 
-    private void connect() {
-      if (stillWaits()) {
-        dial(() -> {});
+    private Turn turn() {
+      waiting = null;
+      inLine = false;
+      if (closed || !wanted.contains(machine)) {
+        targets.remove(machine);
+        return Turn.NONE;
       }
+      Turn turn = rule.turnOf(machine);
+      leftAlone = turn == Turn.NONE;
+      earned = leftAlone ? null : earned;
+      return turn;
     }
 
     @Override
     public boolean stillWaits() {
-      waiting = null;
-      if (closed || !wanted.contains(machine)) {
-        targets.remove(machine);
-        return false;
-      }
-      leftAlone = !rule.needsLink();
-      return !leftAlone;
+      return inLine && turn() != Turn.NONE;
     }
 
     @Override
-    public void dial(Runnable opened) {
+    public void dial(DialWindow.@Nullable Place place) {
       if (network.security().allows(machine)) {
-        ChannelFuture connecting = bootstrap(opened).connect(machine);
+        ChannelFuture connecting = bootstrap(place).connect(machine);
         connecting.addListener(
             done -> {
               if (done.isSuccess()) {
-                connecting.channel().closeFuture().addListener(gone -> retry(null));
+                connecting.channel().closeFuture().addListener(gone -> retry(place, null));
               } else {
-                retry(done.cause());
+                retry(place, done.cause());
               }
             });
       } else {
@@ -161,11 +206,13 @@ public final class Dialer implements Transport.Endpoint {
       }
     }
 
-    private Bootstrap bootstrap(Runnable opened) {
+    private Bootstrap bootstrap(DialWindow.@Nullable Place place) {
       return new Bootstrap()
           .group(loop)
           .channel(network.channelType())
-          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+          .option(
+              ChannelOption.CONNECT_TIMEOUT_MILLIS,
+              place == null ? CONNECT_TIMEOUT_MILLIS : WINDOWED_TIMEOUT_MILLIS)
           .handler(
               new ChannelInitializer<>() {
                 @Override
@@ -180,12 +227,17 @@ public final class Dialer implements Transport.Endpoint {
                           network.identity(),
                           true,
                           handler);
-                  connection.whenOpened(opened);
+                  if (place != null) {
+                    connection.whenOpened(place::opened);
+                  }
                 }
               });
     }
 
-    private void retry(@Nullable Throwable connectFailure) {
+    private void retry(DialWindow.@Nullable Place place, @Nullable Throwable connectFailure) {
+      if (place != null && !loop.isShuttingDown()) {
+        place.closed();
+      }
       if (closed || loop.isShuttingDown()) {
         return;
       }
@@ -207,8 +259,9 @@ public final class Dialer implements Transport.Endpoint {
       // A machine that keeps hanging up waits its turn too.
       boolean atOnce = wasOpened && lostNanos < nowNanos - MILLISECONDS.toNanos(MAX_BACKOFF_MILLIS);
       lostNanos = wasOpened ? nowNanos : lostNanos;
-      waiting =
-          loop.schedule(atOnce ? this::connectSoon : this::awaitTurn, delayMillis, MILLISECONDS);
+      earned = wasOpened ? Turn.FIRST : Turn.LAST;
+      lookUp();
+      waiting = loop.schedule(atOnce ? this::connect : this::awaitTurn, delayMillis, MILLISECONDS);
     }
 
     private void awaitTurn() {
@@ -218,8 +271,10 @@ public final class Dialer implements Transport.Endpoint {
     }
 
     void hurry() {
-      if (leftAlone || (waiting != null && waiting.cancel(false))) {
-        connectSoon();
+      boolean promoted = earned == Turn.LAST;
+      earned = promoted ? null : earned;
+      if (leftAlone || (promoted && inLine) || (waiting != null && waiting.cancel(false))) {
+        connect();
       }
     }
 

@@ -19,14 +19,14 @@ final class LinkWarnings {
   private final Map<String, Spell> spells = new HashMap<>();
 
   void warn(String what, Protocol protocol, Address machine, String reason, long nowNanos) {
-    int count = count(protocol.name(), nowNanos);
+    // A peer protocol's name ends with a cell's, and a fleet has dozens of those.
+    String family = protocol.name().split("/", 2)[0];
+    int count = count(family, nowNanos);
     if (count <= MOST_A_SPELL) {
       LOG.warn("{} {} link to {}: {}", what, protocol.name(), machine, reason);
     } else if (count == MOST_A_SPELL + 1) {
       LOG.warn(
-          "More {} links are failing, and are not logged for up to {} s",
-          protocol.name(),
-          SPELL_SECONDS);
+          "More {} links are failing, and are not logged for up to {} s", family, SPELL_SECONDS);
     }
   }
 

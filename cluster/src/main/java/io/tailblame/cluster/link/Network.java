@@ -257,8 +257,7 @@ public final class Network implements AutoCloseable {
         listed.stream().filter(each -> each.onLoopback() || !each.isName()).toList();
     Identity own = Identity.ofServer(controllers, seeds, otherSeeds).afterResolving(plain);
     if (identity.compareAndSet(Identity.UNKNOWN, own) && !plain.equals(listed)) {
-      new Resolver(listed, dns, dnsThreads)
-          .follow(upkeepLoop(), () -> true, () -> true, this::resolvedTo);
+      new Resolver(listed, dns, dnsThreads).follow(upkeepLoop(), this::resolvedTo);
     }
   }
 
@@ -323,7 +322,7 @@ public final class Network implements AutoCloseable {
       DialRule rule) {
     Resolver resolver = new Resolver(addresses, dns, dnsThreads);
     Dialer dialer = new Dialer(this, loop, resolver, protocol, name, handler, rule);
-    loop.execute(dialer::start);
+    loop.execute(dialer::lookUp);
     return dialer;
   }
 

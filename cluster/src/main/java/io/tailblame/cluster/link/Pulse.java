@@ -23,6 +23,9 @@ public final class Pulse {
   private static final int IDLE_BEATS = 15;
   private static final int MAX_SILENT_BEATS = IDLE_BEATS + 5;
 
+  /** After much longer, TCP would wait for many seconds to resend once a cut had healed. */
+  private static final int CROWDED_FACTOR = 3;
+
   // Often enough for the NATs and balancers that forget a connection after four minutes.
   private static final int FEWEST_QUIET_BEATS = 120;
   private static final int MOST_QUIET_BEATS = 180;
@@ -44,7 +47,7 @@ public final class Pulse {
   private int silentBeats;
 
   private int idleBeats = IDLE_BEATS;
-  private int maxSilentBeats = MAX_SILENT_BEATS;
+  private boolean isQuiet;
 
   /**
    * Makes an idle link beat only every two or three minutes, which both ends must agree on. Each
@@ -52,7 +55,7 @@ public final class Pulse {
    */
   void quiet(RandomGenerator random) {
     idleBeats = random.nextInt(FEWEST_QUIET_BEATS, MOST_QUIET_BEATS);
-    maxSilentBeats = MAX_SILENT_QUIET_BEATS;
+    isQuiet = true;
   }
 
   /** Data has been sent. */
@@ -74,15 +77,21 @@ public final class Pulse {
   }
 
   public Duty beat() {
-    return beat(false);
+    return beat(false, false);
   }
 
-  /** Beats a link whose loop may have been running late. */
-  Duty beat(boolean late) {
+  /**
+   * Does the same, on a loop that may have been running late.
+   *
+   * @param crowded whether the loop has so many links that dialling them again would be a storm
+   */
+  Duty beat(boolean late, boolean crowded) {
+    int patience =
+        MAX_UNANSWERED_BEATS * (late ? 2 : 1) * (crowded && isQuiet ? CROWDED_FACTOR : 1);
     quietBeats = sentSinceBeat ? 0 : quietBeats + 1;
     sentSinceBeat = false;
-    if (++silentBeats >= maxSilentBeats
-        || (unanswered && ++unansweredBeats >= (late ? 2 : 1) * MAX_UNANSWERED_BEATS)) {
+    if (++silentBeats >= (isQuiet ? MAX_SILENT_QUIET_BEATS : MAX_SILENT_BEATS)
+        || (unanswered && ++unansweredBeats >= patience)) {
       return Duty.CLOSING;
     }
     if (quietBeats >= idleBeats || (owing && ++owingBeats >= (late ? 1 : ANSWER_BEATS))) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +27,7 @@ final class Resolver {
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final int MAX_MACHINES_A_NAME = 128;
   private static final long EVERY_SECONDS = 2;
+  private static final int NAMES_A_SECOND = 32;
 
   private final List<Address> addresses;
   private final Network.Dns dns;
@@ -40,34 +40,25 @@ final class Resolver {
     this.blocking = blocking;
   }
 
+  /** Gives the answer on {@code loop}, and again every two seconds if any address is a name. */
+  void follow(EventLoop loop, Consumer<Set<InetSocketAddress>> onAnswer) {
+    lookUp(loop, onAnswer, () -> follow(loop, onAnswer));
+  }
+
   /**
-   * Gives the answer on {@code loop}, and again every two seconds if any address is a name.
-   *
-   * @param wanted is false once no more answers will be wanted
-   * @param due is false while the next would be of no use
+   * Gives the answer on {@code loop}. If any address is a name, it runs {@code rested} once it is
+   * time to ask again: after two seconds, or longer for a long list.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The timer asks if it is wanted.
-  void follow(
-      EventLoop loop,
-      BooleanSupplier wanted,
-      BooleanSupplier due,
-      Consumer<Set<InetSocketAddress>> onAnswer) {
-    if (!wanted.getAsBoolean()) {
-      return;
-    }
-    Runnable again =
-        () -> loop.schedule(() -> follow(loop, wanted, due, onAnswer), EVERY_SECONDS, SECONDS);
-    if (!known.isEmpty() && !due.getAsBoolean()) {
-      again.run();
-      return;
-    }
-    boolean hasNames = addresses.stream().anyMatch(Address::isName);
-    CompletableFuture.supplyAsync(this::lookUpAll, hasNames ? blocking : Runnable::run)
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop.
+  void lookUp(EventLoop loop, Consumer<Set<InetSocketAddress>> onAnswer, Runnable rested) {
+    long names = addresses.stream().filter(Address::isName).count();
+    long restSeconds = Math.max(EVERY_SECONDS, names / NAMES_A_SECOND);
+    CompletableFuture.supplyAsync(this::lookUpAll, names > 0 ? blocking : Runnable::run)
         .thenAcceptAsync(
             machines -> {
               Tasks.runLogged(() -> onAnswer.accept(machines));
-              if (hasNames) {
-                again.run();
+              if (names > 0) {
+                loop.schedule(rested, restSeconds, SECONDS);
               }
             },
             loop);

@@ -60,7 +60,7 @@ public final class Cell implements AutoCloseable {
   /** Naming the members to the pool takes the longer the more there are, and so waits longer. */
   private static final long GATHER_MILLIS = 10;
 
-  private static final int PEERS_A_GATHERED_MILLI = 4;
+  private static final int PEERS_A_GATHERED_MILLI = 2;
 
   /** With no more peers than this, a change in its own cell is not gathered. */
   private static final int FEW_PEERS = 128;

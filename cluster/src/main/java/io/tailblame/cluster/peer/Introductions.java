@@ -55,6 +55,7 @@ final class Introductions {
     }
   }
 
+  private final String self;
   private final Sender sender;
   private final Map<String, Linked> linked = new HashMap<>();
   private final Map<String, Integer> serversByCell = new HashMap<>();
@@ -64,12 +65,16 @@ final class Introductions {
   private long askedNanos = Long.MIN_VALUE;
 
   Introductions(String self, Sender sender) {
+    this.self = self;
     this.sender = sender;
     toggle(Neighbour.idOf(self));
   }
 
   /** Takes what the server at the other end of a link says of itself. */
   void add(PeerLink link, String cell, Address address, long nowNanos) {
+    if (link.peer.name.equals(self)) {
+      return; // A server may be its own seed.
+    }
     Linked server = linked.get(link.peer.name);
     if (server == null) {
       server = new Linked(cell, address);

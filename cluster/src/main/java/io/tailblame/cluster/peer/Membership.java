@@ -12,6 +12,7 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.time.Clock;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +37,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Lost peers take turns to be dialled again. A peer that dials in, or that a controller or a
  * peer names, does not wait for such a turn.
+ *
+ * <p>A fleet of over 128 servers is a <em>crowd</em>, which would fill its network if all dialled
+ * at once. There every dial waits for a place in a window, and a seed is dialled only if no known
+ * server has its address.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int MAX_DISCOVERED = Pool.MAX_SERVERS - 1;
   private static final long FORGOTTEN_NANOS = MINUTES.toNanos(10);
+
+  private static final int CROWD = 128;
 
   @FunctionalInterface
   interface Dialling {
@@ -62,6 +70,13 @@ final class Membership {
   private final Set<String> seeded = new HashSet<>();
   private final List<Dialer> seeds = new ArrayList<>();
   private final DialPace pace = new DialPace();
+
+  /** The machines that discovered servers' addresses stand for. */
+  private final Map<InetSocketAddress, Discovered> byMachine = new HashMap<>();
+
+  /** How many machines the seeds stand for, or how many are listed while that is unknown. */
+  private int seedMachines;
+
   private boolean closed;
   private boolean warned;
 
@@ -82,11 +97,16 @@ final class Membership {
     this.clock = clock;
     this.dialling = dialling;
     this.links = links;
+    seedMachines = seedsByCell.values().stream().mapToInt(List::size).sum();
     seedsByCell.forEach(
-        (listing, addresses) ->
-            seeds.add(
-                dialling.dial(
-                    addresses, Records.protocolOfSeeds(listing), new Seed(), () -> pace)));
+        (listing, addresses) -> {
+          Seeds listed = new Seeds(addresses.size());
+          seeds.add(dialling.dial(addresses, Records.protocolOfSeeds(listing), listed, listed));
+        });
+  }
+
+  private synchronized boolean isCrowd() {
+    return Math.max(seedMachines, discovered.size() + seeded.size()) > CROWD;
   }
 
   /** Takes the word of a controller. */
@@ -158,6 +178,7 @@ final class Membership {
 
   void forgetDeparted() {
     forgetUnlinked(FORGOTTEN_NANOS);
+    seeds.forEach(Dialer::review);
   }
 
   private synchronized void forgetUnlinked(long forNanos) {
@@ -173,6 +194,7 @@ final class Membership {
     Discovered gone = discovered.remove(name);
     if (gone != null) {
       gone.dialer.close();
+      gone.release();
     }
   }
 
@@ -182,7 +204,39 @@ final class Membership {
     List.copyOf(discovered.keySet()).forEach(this::forget);
   }
 
-  private final class Seed implements LinkHandler {
+  /** The seeds that are listed under one name. */
+  private final class Seeds implements LinkHandler, DialRule {
+    private int machines;
+
+    Seeds(int listed) {
+      machines = listed;
+    }
+
+    @Override
+    public DialPace pace() {
+      return pace;
+    }
+
+    @Override
+    public void found(int count) {
+      synchronized (Membership.this) {
+        seedMachines += count - machines;
+        machines = count;
+      }
+    }
+
+    @Override
+    public Turn turnOf(InetSocketAddress machine) {
+      synchronized (Membership.this) {
+        return !isCrowd() ? Turn.NOW : byMachine.containsKey(machine) ? Turn.NONE : Turn.LAST;
+      }
+    }
+
+    @Override
+    public boolean watchesNames() {
+      return !isCrowd();
+    }
+
     @Override
     public void opened(Link link) {
       links.opened(link);
@@ -217,6 +271,8 @@ final class Membership {
     /** Whether its dialer has been told that there is no need to dial. */
     private boolean unneeded;
 
+    private @Nullable InetSocketAddress machine;
+
     Discovered(String name, String cell, Address address) {
       this.name = name;
       this.cell = cell;
@@ -240,29 +296,39 @@ final class Membership {
       return pace;
     }
 
+    boolean needsLink() {
+      return !callers.containsKey(name) || dialledBack.contains(name) || inCell.test(name, cell);
+    }
+
     @Override
-    public boolean needsLink() {
+    public Turn turnOf(InetSocketAddress found) {
       synchronized (Membership.this) {
-        boolean needed =
-            !callers.containsKey(name) || dialledBack.contains(name) || inCell.test(name, cell);
-        unneeded |= !needed;
-        return needed;
+        if (discovered.get(name) == this) {
+          release();
+          machine = found;
+          byMachine.put(found, this);
+        }
+        unneeded = !needsLink();
+        if (unneeded || !isCrowd()) {
+          return unneeded ? Turn.NONE : Turn.NOW;
+        }
+        if (callers.containsKey(name)) {
+          return Turn.LATE;
+        }
+        // Of two servers that start together just one is late, and each is to half of its peers.
+        boolean late = Neighbour.idOf(self) - Neighbour.idOf(name) < 0;
+        return late && !inCell.test(name, cell) ? Turn.LATE : Turn.USUAL;
+      }
+    }
+
+    void release() {
+      if (machine != null) {
+        byMachine.remove(machine, this);
       }
     }
 
     @Override
-    public boolean isOneOfACrowd() {
-      return !inCell.test(name, cell);
-    }
-
-    /** Of two servers that start together just one yields, and each yields to half of its peers. */
-    @Override
-    public boolean yields() {
-      return Neighbour.idOf(self) - Neighbour.idOf(name) < 0;
-    }
-
-    @Override
-    public boolean seeksMore() {
+    public boolean watchesNames() {
       return false;
     }
 

@@ -72,13 +72,13 @@ class PulseTest {
   @Test
   void aLoopThatRunsLateAnswersSoonerAndWaitsTwiceAsLong() {
     ends[1].heard(true);
-    assertThat(ends[1].beat(/* late= */ true)).isEqualTo(Duty.HEARTBEAT);
+    assertThat(ends[1].beat(/* late= */ true, /* crowded= */ false)).isEqualTo(Duty.HEARTBEAT);
 
     ends[0].sent();
     for (int beats = 1; beats < 8; beats++) {
-      assertThat(ends[0].beat(/* late= */ true)).isEqualTo(Duty.NOTHING);
+      assertThat(ends[0].beat(/* late= */ true, /* crowded= */ false)).isEqualTo(Duty.NOTHING);
     }
-    assertThat(ends[0].beat(/* late= */ true)).isEqualTo(Duty.CLOSING);
+    assertThat(ends[0].beat(/* late= */ true, /* crowded= */ false)).isEqualTo(Duty.CLOSING);
   }
 
   @Test

@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a server dials the peers that it has lost. Each of those hangs up at once. */
 class RedialTest {
@@ -50,10 +52,10 @@ class RedialTest {
     assertThat(NANOSECONDS.toMillis(System.nanoTime() - beganNanos)).isGreaterThan(1900);
   }
 
-  @Test
-  void aLostPeerThatDialsInIsDialledAheadOfTheRest() {
-    lose(900);
-    Await.until("the rest are waiting their turns", () -> dials.get() >= 900 + 8);
+  @ParameterizedTest
+  @ValueSource(ints = {120, 900})
+  void aLostPeerThatDialsInIsDialledAheadOfTheRest(int lost) {
+    int before = loseAndAwaitTurns(lost);
     AtomicInteger itsDials = new AtomicInteger();
     Address address = hangingUp(itsDials);
     membership.discover("back", "east", address);
@@ -65,12 +67,13 @@ class RedialTest {
           membership.discover("back", "east", address);
           return itsDials.get() > 1;
         });
+    assertThat(dials.get() - before).isLessThan(lost - 20);
   }
 
-  @Test
-  void aPeerWhoseLinkHasJustClosedIsDialledAheadOfThoseThatLeftLongAgo() {
-    lose(900);
-    Await.until("the rest are waiting their turns", () -> dials.get() >= 900 + 8);
+  @ParameterizedTest
+  @ValueSource(ints = {120, 900})
+  void aPeerWhoseLinkHasJustClosedIsDialledAheadOfThoseThatLeftLongAgo(int lost) {
+    int before = loseAndAwaitTurns(lost);
     AtomicInteger itsLinks = new AtomicInteger();
     LinkHandler resetsThrice =
         new LinkHandler() {
@@ -92,6 +95,7 @@ class RedialTest {
     membership.discover("live", "east", address);
 
     Await.until("it has been dialled again each time", () -> itsLinks.get() == 4);
+    assertThat(dials.get() - before).isLessThan(lost - 20);
   }
 
   @Test
@@ -112,6 +116,13 @@ class RedialTest {
     Await.until("it has been dialled", () -> itsDials.get() > 0);
 
     assertThat(dials.get()).isLessThan(450);
+  }
+
+  /** A small fleet's peers are each dialled once before they take turns. Returns the dials. */
+  private int loseAndAwaitTurns(int peers) {
+    lose(peers);
+    Await.until("the rest are waiting their turns", () -> dials.get() >= 120 + 8);
+    return dials.get();
   }
 
   private void lose(int peers) {

@@ -423,6 +423,9 @@ final class Members implements Pings.Pinger {
   /** Returns whether the peer has become prompt. */
   private boolean onPong(Peer peer, long token, long nowNanos) {
     boolean wasPrompt = peer.health.isPrompt();
+    if (token != PeerHealth.NO_PING) {
+      pings.ponged(nowNanos - token > roundTripsTo(peer).patienceNanos());
+    }
     if (peer.health.ponged(token, roundTripsTo(peer), nowNanos)) {
       ping(peer, nowNanos);
     }

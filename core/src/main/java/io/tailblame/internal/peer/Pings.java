@@ -32,8 +32,11 @@ final class Pings {
 
   private static final int LOOKS_A_LINE = 64;
 
-  /** To a server whose own ticks come late every peer seems slow, so it doubts itself first. */
-  private static final int PINGS_IF_STALLING = 2;
+  /**
+   * A server whose own ticks come late, or half of whose pongs do, doubts itself and its network
+   * before its peers. More pings would only make both slower.
+   */
+  private static final int PINGS_IN_TROUBLE = 1;
 
   /** Servers are lost together, so each that stops answering casts doubt on so many of its zone. */
   private static final int SUSPECTS = 8;
@@ -60,6 +63,10 @@ final class Pings {
 
   private List<Peer> all = List.of();
   private Map<String, List<Peer>> zones = Map.of();
+
+  /** A bit for each of the latest pongs, set if it was late. */
+  private int latePongs;
+
   private int nextProbed;
   private int nextSuspected;
 
@@ -100,6 +107,10 @@ final class Pings {
     lineUp(peer);
   }
 
+  void ponged(boolean late) {
+    latePongs = (latePongs << 1) | (late ? 1 : 0);
+  }
+
   /** Spends the ping that a peer has earned by turning prompt. */
   void pingNext(long nowNanos) {
     Set<Peer> line = slow.isEmpty() ? silent : slow;
@@ -107,7 +118,8 @@ final class Pings {
   }
 
   void tick(boolean steady, long nowNanos) {
-    int budget = steady ? PINGS_A_LINE : PINGS_IF_STALLING;
+    int budget =
+        steady && Integer.bitCount(latePongs) < Integer.SIZE / 2 ? PINGS_A_LINE : PINGS_IN_TROUBLE;
     findLapses(nowNanos);
     serve(silent, budget, peer -> true, nowNanos);
     serve(slow, budget, peer -> peer.health.hasBackedOff(nowNanos), nowNanos);

@@ -100,11 +100,11 @@ class PingsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 500, 1000})
-  void aSlowNetworkIsPingedWithinTheBudgetAndSweptAtOnceWhenItHeals(int servers) {
+  void aSlowNetworkIsPingedNoMoreThanAtRestAndSweptAtOnceWhenItHeals(int servers) {
     tripNanos = name -> SLOW;
     join(servers);
 
-    assertThat(pass(30)).isLessThanOrEqualTo(32);
+    assertThat(pass(30)).isLessThanOrEqualTo(4);
     assertThat(members.peers()).noneMatch(peer -> members.isGone(peer, nowNanos));
 
     tripNanos = name -> QUICK;
