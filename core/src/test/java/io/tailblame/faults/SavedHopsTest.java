@@ -72,6 +72,17 @@ class SavedHopsTest {
   }
 
   @Test
+  void anAskThatGoesStraightIsReportedAsItsMissesFirstHop() {
+    readNewKeys(40, /* byBoth= */ false);
+    long before = firstHops();
+
+    read("a1", newKeys());
+
+    // Half of the keys are at home on a1, and so make no first hop.
+    assertThat(firstHops() - before).isGreaterThan(KEYS_A_PAGE * 4 / 10);
+  }
+
+  @Test
   void aKeyThatSkipsItsCellsHomeIsServedPromptlyWhenItsFleetHomeHangs() {
     readNewKeys(40, /* byBoth= */ false);
     fleet.servers.get("b1").host.pause();
@@ -97,6 +108,13 @@ class SavedHopsTest {
     long before = count("a2", Counter.HOME_LOOKUPS);
     read("a1", newKeys());
     return (count("a2", Counter.HOME_LOOKUPS) - before) / (double) KEYS_A_PAGE;
+  }
+
+  private long firstHops() {
+    return NAMES.stream()
+        .mapToLong(
+            name -> count(name, Counter.HOME_LOOKUPS) - count(name, Counter.FLEET_HOME_LOOKUPS))
+        .sum();
   }
 
   private double partHeldAfterOneRead() {
