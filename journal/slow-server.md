@@ -1,5 +1,7 @@
 # How can one slow server be kept from slowing the whole fleet's pages?
 
+[The intake](intake.md) has since replaced the rests that this chose.
+
 ## The problem
 
 On [forty machines](own-cores.md), a host often withheld half the cores of one server. That server has 2.5% of the pages, and only a fifth of those were slow. Yet 1 to 3% of the fleet's pages were slow.

@@ -1,5 +1,7 @@
 # Should every miss stop at its cell's home?
 
+[Hops and ticks](hops-and-ticks.md) widened this to backends whose misses are often fetched.
+
 ## The problem
 
 In three zones a page took 26.6 messages, and its median was set by keys that are fetched. Most of those are of backends whose keys few pages share. Such a key went to its cell's home, then to its fleet home, and came back the same way.

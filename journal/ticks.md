@@ -1,5 +1,7 @@
 # When a server should work in ticks
 
+Ticks are now [short while most cores are idle](hops-and-ticks.md#the-ticks).
+
 ## The problem
 
 [The hub](hubs.md) took a lookup from 28 to 17 µs, but raised p50 by 5 ms where 3 were allowed. Ten servers on 4 cores held no higher a rate than 0.4.0's, and embedded
