@@ -117,6 +117,20 @@ class PackingTest {
     assertThat(usage(server).entries()).isEqualTo(keys);
   }
 
+  @Test
+  void evictedKeysThatComeBackFromTheDiskShowAShortageToo() {
+    origin.paddingBytes = key -> SMALL_BYTES;
+    Box box = new Box(cell, "a");
+    box.start(1, each -> each.withPooled(false), server -> {});
+    time.pass(6 * SECOND);
+    int keys = 3 * CAPACITY_BYTES / SMALL_BYTES / 2;
+
+    IntStream.range(0, 4).forEach(pass -> readKeys(box.server, 0, keys));
+
+    assertThat(count(box.server, Counter.EVICTION_FETCHES)).isLessThan(keys / 20);
+    assertThat(usage(box.server).entries()).isEqualTo(keys);
+  }
+
   private Server startShortOfSpace() {
     origin.paddingBytes = key -> SMALL_BYTES;
     Server server = cell.start("a", each -> each.withPooled(false));

@@ -12,7 +12,7 @@ import java.util.Objects;
 /**
  * Tells whether a server is missing for want of space. A full store does not show that, since it
  * may be full of values that nobody will read again. Space is short if a sixteenth of the time
- * spent on fetches is for evicted keys. For one thread at a time.
+ * spent on fetches and on reads of the disk is for evicted keys. For one thread at a time.
  */
 final class Shortage {
   private static final int FETCHES_A_VERDICT = 512;
@@ -20,6 +20,12 @@ final class Shortage {
 
   /** The index usually remembers about this many evicted keys for each entry. */
   private static final double USUALLY_REMEMBERED = 0.5;
+
+  /**
+   * A disk hides evictions from the backend, but not from the server. With its hand-offs between
+   * threads, a read costs this much of a page's time, and ten times the processor time of packing.
+   */
+  private static final double DISK_HIT_MICROS = 1000;
 
   /** Packing may end a shortage, which would come back if packing stopped. */
   private static final long LASTS_NANOS = MINUTES.toNanos(30);
@@ -48,14 +54,15 @@ final class Shortage {
       long all = rise(Counter.FETCHES);
       double evicted = (double) rise(Counter.EVICTION_FETCHES);
       double micros = (double) rise(Counter.FETCH_MICROS);
+      long diskHits = rise(Counter.DISK_HITS);
       long ended = rise(Counter.FETCHES_ENDED);
       microsEach = ended == 0 ? microsEach : micros / ended;
-      if (all > 0 && gainsFromSpace && partition.isTight()) {
+      if (all + diskHits > 0 && gainsFromSpace && partition.isTight()) {
         // A crowded index has forgotten some of the keys that came back.
         double noticed = Math.min(1, partition.rememberedForEachEntry() / USUALLY_REMEMBERED);
-        fetches += all;
-        allMicros += all * microsEach;
-        wastedMicros += evicted / noticed * microsEach;
+        fetches += all + diskHits;
+        allMicros += all * microsEach + diskHits * DISK_HIT_MICROS;
+        wastedMicros += evicted / noticed * microsEach + diskHits * DISK_HIT_MICROS;
       }
     }
 
