@@ -62,6 +62,8 @@ public final class Round {
   private boolean shed;
   private Function<String, LookupException> refusal = LookupException::shed;
   private boolean needsAll;
+  private boolean askedTogether;
+  private long wokeWhenAskedNanos;
   private volatile long cutOffNanos = Long.MAX_VALUE;
   private volatile long retriedUpToNanos = Long.MIN_VALUE;
 
@@ -115,6 +117,15 @@ public final class Round {
     scheduleDeadline();
   }
 
+  /**
+   * Says that all its keys have been asked for by now, as in one request. Its lookups then share
+   * one look for a suspend, which takes two readings of the clock.
+   */
+  public void askedTogether() {
+    askedTogether = true;
+    wokeWhenAskedNanos = scheduler.wokeNanos();
+  }
+
   /** Makes none of its later lookups optional, for a caller that cannot be told of a thin page. */
   public void needAll() {
     needsAll = true;
@@ -151,7 +162,8 @@ public final class Round {
             || (tier == Tier.HOME && backend.pooled.overlooksOwnUse(key, standing));
     Reading entry =
         overlooked ? backend.freshness.peek(key, hit) : backend.freshness.read(key, hit);
-    long wokeNanos = scheduler.wokeNanos(); // A suspend may have come since the round began.
+    // A suspend may have come since the round began.
+    long wokeNanos = askedTogether ? wokeWhenAskedNanos : scheduler.wokeNanos();
     long oldestNanos = Math.max(endsNanos - backend.pooled.leaseNanos(beganNanos), wokeNanos);
     if (entry.satisfies(oldestNanos, endsNanos) && hit.deliver(backend.packer, key, tier)) {
       long untilNanos = entry.evidenceNanos() + backend.freshness.leaseNanos(entry);

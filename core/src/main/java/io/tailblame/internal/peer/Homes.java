@@ -52,10 +52,19 @@ final class Homes {
 
   /** Returns the homes of all the servers that pool one key of a backend. */
   Homes of(PooledBackend backend, Key key) {
-    return cell == this || !backend.leavesCell(key)
-        ? cell
-        : byBackend.computeIfAbsent(backend.id, this::having);
+    if (cell == this || !backend.leavesCell(key)) {
+      return cell;
+    }
+    Having known = backend.homes;
+    if (known == null || known.fleet != this) {
+      known = new Having(this, byBackend.computeIfAbsent(backend.id, this::having));
+      backend.homes = known;
+    }
+    return known.homes;
   }
+
+  /** Those of a fleet's homes that have one backend, which remembers them. */
+  record Having(Homes fleet, Homes homes) {}
 
   private Homes having(long backendId) {
     Homes some = new Homes(this, server -> server.inCell || server.has(backendId));

@@ -264,8 +264,9 @@ final class PeerClient {
       return false;
     }
     Evidenced checked = trusted.checkedAgainst(search.pooled.freshness.appliedDrops());
+    @SuppressWarnings("ReferenceEquality") // No drop has cut its evidence short.
     boolean fromOtherCell =
-        trusted.equals(arrival)
+        trusted == arrival
             && !ask.peer.inCell
             && ask.kind == MessageKind.ASK
             && search.leftBy != Leg.WITNESS;

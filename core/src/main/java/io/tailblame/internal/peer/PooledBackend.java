@@ -67,6 +67,9 @@ public final class PooledBackend implements KeyHomes {
   /** The pool that last named it to peers, even if its misses do not go through that. */
   volatile @Nullable Pooling cell;
 
+  /** See {@link Homes#of}. Threads that race to set it find the same. */
+  volatile Homes.@Nullable Having homes;
+
   /** Whether its keys and values may go to peers. Guarded by the pool's lock. */
   boolean shared;
 

@@ -62,7 +62,7 @@ public final class Counts {
 
   /** Returns the counts at the indexes under {@code length}. */
   Counts first(int length) {
-    return to <= length ? this : of(IntStream.range(0, length).mapToLong(this::get).toArray());
+    return to <= length ? this : of(all(length));
   }
 
   ByteBuffer packed() {
@@ -87,6 +87,16 @@ public final class Counts {
       total += growth;
     }
     return total * weight;
+  }
+
+  /** Returns the counts at the indexes under {@code length}, in one pass. */
+  public long[] all(int length) {
+    long[] all = new long[length];
+    Cursor cursor = new Cursor(this);
+    for (int index = from; index < Math.min(to, length); index++) {
+      all[index] = cursor.next();
+    }
+    return all;
   }
 
   public long sum() {

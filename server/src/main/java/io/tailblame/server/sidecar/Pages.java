@@ -133,6 +133,7 @@ public final class Pages {
 
   private Round beginRound(Page page, long deadlineNanos, boolean mayBeThin, boolean shedding) {
     Round round = page.round(deadlineNanos);
+    round.askedTogether();
     if (!mayBeThin) {
       round.needAll();
     }

@@ -63,8 +63,9 @@ public record ServerStatus(
       Map<String, String> conditions) {
     static BackendTotals of(BackendMeasurements backend) {
       Map<String, Long> counts = new TreeMap<>();
+      long[] all = backend.counters().all(Counter.values().length);
       for (Counter counter : Counter.values()) {
-        long count = counter.isShown() ? backend.count(counter) : 0;
+        long count = counter.isShown() ? all[counter.index()] : 0;
         if (count > 0) {
           counts.put(counter.label(), count);
         }
