@@ -125,7 +125,10 @@ class PackingTest {
     time.pass(6 * SECOND);
     int keys = 3 * CAPACITY_BYTES / SMALL_BYTES / 2;
 
-    IntStream.range(0, 4).forEach(pass -> readKeys(box.server, 0, keys));
+    for (int read = 0; read < 4 * keys; read++) {
+      box.server.read(origin, "k" + read % keys);
+      time.pass(4 * MS); // Slowly enough for the disk's budget to take every value.
+    }
 
     assertThat(count(box.server, Counter.EVICTION_FETCHES)).isLessThan(keys / 20);
     assertThat(usage(box.server).entries()).isEqualTo(keys);

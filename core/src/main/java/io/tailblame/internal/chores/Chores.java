@@ -77,6 +77,7 @@ public final class Chores {
 
   /** Notes that nobody measures the loop any more. */
   public synchronized void forgetLoop() {
+    helper = null;
     busy = false;
     waitsForCores = false;
   }
@@ -89,6 +90,11 @@ public final class Chores {
   /** Returns whether any more work, on whichever thread, would hold pages up. */
   public boolean areCoresShort() {
     return waitsForCores || (!areShared() && loopIsLate.getAsBoolean());
+  }
+
+  /** Returns whether the loop's times show that some core has time to spare. */
+  public boolean areCoresFree() {
+    return helper != null && !areCoresShort();
   }
 
   /**

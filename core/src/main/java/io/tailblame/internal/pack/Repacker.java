@@ -47,7 +47,7 @@ public final class Repacker {
     this.chores = chores;
     this.compressor = compressor;
     this.scheduler = scheduler;
-    this.trainings = new TrainingTurns(scheduler, chores::areCoresShort);
+    this.trainings = new TrainingTurns(scheduler, chores);
   }
 
   /** Starts on whatever has come due for these backends. */

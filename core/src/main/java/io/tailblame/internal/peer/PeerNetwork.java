@@ -2,8 +2,8 @@ package io.tailblame.internal.peer;
 
 /**
  * Carries frames to the other servers of the fleet, which hand them to {@link Pool#receive}. Any
- * frame may be lost, late or out of order. The pool calls it under its lock, so it must not block
- * or call back.
+ * frame may be lost, late or out of order. The pool calls it under its locks, and on several
+ * threads at once, so it must not block or call back.
  */
 @FunctionalInterface
 public interface PeerNetwork {

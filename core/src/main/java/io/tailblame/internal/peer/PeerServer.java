@@ -50,12 +50,20 @@ final class PeerServer {
     }
   }
 
-  private final Object lock;
   private final DropNews drops;
   private final Clock clock;
   private final PeerNetwork network;
   private final Frame frame;
   private final Outcome.Writer out;
+
+  /**
+   * An errand is answered on the thread of a fetch or of the disk, which must not wait for the
+   * pool. So it has a frame of its own, which is also the only lock that it takes.
+   */
+  private final Frame fetched = new Frame();
+
+  private final Outcome.Writer fetchedOut = new Outcome.Writer(fetched);
+
   private final Spares spares;
   private final Members members;
   private final Route route;
@@ -66,7 +74,6 @@ final class PeerServer {
   private boolean stopping;
 
   PeerServer(
-      Object lock,
       DropNews drops,
       Clock clock,
       PeerNetwork network,
@@ -74,7 +81,6 @@ final class PeerServer {
       Spares spares,
       Members members,
       Route route) {
-    this.lock = lock;
     this.drops = drops;
     this.clock = clock;
     this.network = network;
@@ -231,6 +237,7 @@ final class PeerServer {
 
   private void found(Request request, PooledBackend backend, Key key, Reading entry) {
     found(
+        out,
         request,
         backend,
         key,
@@ -240,7 +247,9 @@ final class PeerServer {
         entry.doubtful());
   }
 
+  /** It reads nothing that the pool's lock guards. */
   private void found(
+      Outcome.Writer out,
       Request request,
       PooledBackend backend,
       Key key,
@@ -354,13 +363,14 @@ final class PeerServer {
 
     @Override
     public void answer(Evidenced answer, long backendNanos) {
-      synchronized (lock) {
+      synchronized (fetched) {
         begin();
-        out.accept(answer.value());
+        fetchedOut.accept(answer.value());
         // With the fetch's own start, the peer can tell whether what it holds is newer.
         long ownNanos = answer.fetchedNanos();
         boolean ofFetch = ownNanos >= oldestNanos;
         found(
+            fetchedOut,
             request,
             pooled,
             key,
@@ -368,16 +378,16 @@ final class PeerServer {
             ofFetch,
             answer.goodAt(),
             answer.doubtful());
-        network.send(request.from(), frame);
+        network.send(request.from(), fetched);
       }
     }
 
     @Override
     public void fail(Failure failure) {
-      synchronized (lock) {
+      synchronized (fetched) {
         begin();
-        out.failed(failure);
-        network.send(request.from(), frame);
+        fetchedOut.failed(failure);
+        network.send(request.from(), fetched);
       }
     }
 
@@ -388,22 +398,22 @@ final class PeerServer {
 
     @Override
     public void quoted(double price) {
-      synchronized (lock) {
+      synchronized (fetched) {
         begin();
-        out.quoted(price);
-        network.send(request.from(), frame);
+        fetchedOut.quoted(price);
+        network.send(request.from(), fetched);
       }
     }
 
     private void begin() {
       long waitedNanos = clock.nanos() - request.arrivedNanos();
-      frame
+      fetched
           .begin(MessageKind.FETCHED)
           .putLong(request.id())
           .putLong(Math.max(0, waitedNanos - peerNanos));
-      DropNews.writeProof(request.proof(), frame);
-      frame.setLastChance(waitedNanos > pooled.deadlineNanos() / 5);
-      out.start(index, need);
+      DropNews.writeProof(request.proof(), fetched);
+      fetched.setLastChance(waitedNanos > pooled.deadlineNanos() / 5);
+      fetchedOut.start(index, need);
     }
   }
 }

@@ -123,7 +123,7 @@ public final class Pool implements Pooling {
             disks,
             delay -> scheduler.schedule(delay, this::flushRollCall),
             scheduler);
-    server = new PeerServer(lock, drops, scheduler, network, frame, spares, members, route);
+    server = new PeerServer(drops, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);
     warming = new Warming(lock, members, intake);
     lifecycle = new Lifecycle(members, rebalancer, warming, scheduler.nanos());

@@ -3,6 +3,7 @@ package io.tailblame.internal.pack;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.internal.chores.Chores;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,7 +48,8 @@ class TrainingTurnsTest {
   private static List<Long> startsOfTwoTrainings(long busyUntilMillis, long shortUntilMillis) {
     BusyServer server = new BusyServer();
     server.busyUntilMillis = busyUntilMillis;
-    TrainingTurns turns = new TrainingTurns(server, () -> server.millis() < shortUntilMillis);
+    TrainingTurns turns =
+        new TrainingTurns(server, new Chores(() -> server.millis() < shortUntilMillis));
     List<Long> starts = new ArrayList<>();
     turns.add(() -> starts.add(server.millis()));
     turns.add(() -> starts.add(server.millis()));
@@ -74,6 +76,21 @@ class TrainingTurnsTest {
     assertThat(startsOfTwoTrainings(0, 60_000))
         .hasSize(2)
         .allSatisfy(millis -> assertThat(millis).isBetween(60_000L, 62_000L));
+  }
+
+  @Test
+  void lateTimersHoldUpNoTrainingWhileCoresAreKnownToBeFree() {
+    BusyServer server = new BusyServer();
+    server.busyUntilMillis = Long.MAX_VALUE;
+    Chores chores = new Chores(() -> false);
+    chores.shareWith(server);
+
+    new TrainingTurns(server, chores).add(() -> {});
+    while (!server.timers.isEmpty()) {
+      server.timers.remove().run();
+    }
+
+    assertThat(server.millis()).isLessThan(1000);
   }
 
   @Test
