@@ -78,9 +78,13 @@ A server's loop is about equally busy in both places, so its load cannot tell th
 
 So the tick follows the part of the server's cores that anything uses. It is 0.5 ms up to a third, and has its full length from a half. The two limits were chosen from these two workloads, so neither is an independent test.
 
+In a third trial, with that rule, the forty servers chose 0.5 ms or less about nine times in ten. Its p50 was 26 ms on that hour's hosts, against 25 with no ticks, for 0.96 cores against 1.02.
+
 Sending only the fetched keys' messages at once was not built. A page has two such keys, and each wakes a loop four times. That is more wakings than a tick of 0.5 ms makes.
 
 ## What stands in the way of 12 ms
+
+A whole run with these changes, the intake and other work had a p50 of 24 ms. On hosts about as bad, the run before them had 44. Its quietest phase had 16 ms.
 
 The median page still has a key that is fetched. That takes one round trip to its fleet home, one to the backend, and the slower of two services, which is about 4.5 ms.
 An ask's round trip between sound machines takes 4 ms at the median and 7 at p95, with ticks of 1 ms, and a page waits for the slowest of fifteen. With no ticks and no hop before any cold fetch, p50 was still 13 to 16 ms.

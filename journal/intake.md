@@ -54,7 +54,7 @@ Stricter rules, which cut five servers, showed no further gain that could be tol
 ## In the seeded simulation
 
 Three cells of eight served 1,000 pages a second. A page had twelve keys that the pool holds and one new key. A message took 1 to 2 ms, and a fetch 4 to 7. Servers stalled for 3% of the time, and starved ones for half of it.
-Each cell gives p90 and p99 in ms, of the pages of three servers that never stalled. [The patch](hedged-asks.patch) has the program.
+Each cell gives p90 and p99 in ms, of the pages of three servers that never stalled. The patch of [hedged asks](hedged-asks.md) has the program.
 
 | starved servers; the mean stall | no intake | a threshold of 2 ms | 1 ms, with hedged asks | fetches added, at most |
 | --- | --- | --- | --- | --- |
@@ -73,7 +73,8 @@ At 5,000 a second, misses were 3.2 to 3.6% with it and 3.2 to 3.8% without.
 
 ## What is left
 
-- **A starved server's own pages.** Only a balancer can move those, and the lab's balancer does not poll `/ready`.
+- **A starved server's own pages.** In a whole run of `worst-friday.yaml` with the intake, three to five starved servers had 57 to 81% of the pages over 134 ms as the sale began and while the zone was away. Some of them had already given up nine tenths of their asks.
+  Such a page changes threads several times on its own machine, and each waking there can take 10 ms. Only a balancer can move it, and the lab's balancer does not poll `/ready`.
 - **A stall on a sound server.** It still holds up its asks for the patience, or for four times that if it had begun to fetch.
 - **A slow path to a prompt server.** An asker passes over it only while its round trips outlast the patience. Rests also covered a path that stalls again and again.
 

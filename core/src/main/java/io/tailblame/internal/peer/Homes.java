@@ -33,10 +33,10 @@ final class Homes {
   private final Peer self;
   private final Map<Long, Homes> byBackend = new ConcurrentHashMap<>();
 
-  /** Makes a cell's homes or, given those, the fleet's. This server is the first that is ranked. */
-  Homes(Ranking ranking, @Nullable Homes cell, long unusedNanos) {
+  /** Makes a cell's homes or, given those, the fleet's. */
+  Homes(Peer self, Ranking ranking, @Nullable Homes cell) {
     this.cell = cell == null ? this : cell;
-    self = ranking.servers.get(0);
+    this.self = self;
     ranked = new Placement(ranking, server -> true);
     holders = ranked.only(Peer::holdsKeys);
     receivers = ranked.only(Peer::receivesKeys);

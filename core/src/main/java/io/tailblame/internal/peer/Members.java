@@ -109,7 +109,7 @@ final class Members implements Pings.Pinger {
     self.format = PeerStatus.FORMAT;
     self.health.assumePrompt();
     cellRanking = new Ranking(List.of(self));
-    homes = new Homes(cellRanking, null, 0);
+    homes = new Homes(self, cellRanking, null);
   }
 
   /** Returns the fleet's homes as they are now. */
@@ -504,7 +504,7 @@ final class Members implements Pings.Pinger {
     reviewDueNanos = nowNanos;
     walked += peers.size();
     rankCell(nowNanos);
-    Homes cell = new Homes(cellRanking, null, nowNanos);
-    homes = fleetRanking == null ? cell : new Homes(fleetRanking, cell, nowNanos);
+    Homes cell = new Homes(self, cellRanking, null);
+    homes = fleetRanking == null ? cell : new Homes(self, fleetRanking, cell);
   }
 }

@@ -250,8 +250,8 @@ final class Route implements Setback.Listener {
   /** Returns whether this zone has the key's fleet home, while another zone could fetch it. */
   private boolean isFetchedInThisZoneAlone(Search search) {
     Homes fleet = members.homes().of(search.pooled, search.key);
-    Peer abroad = abroad(fleet, search);
-    return abroad != null && abroad != fleet.first(search.key);
+    Peer first = fleet.first(search.key);
+    return first != null && first.zone.equals(members.self.zone) && abroad(fleet, search) != null;
   }
 
   private @Nullable Peer abroad(Homes fleet, Search search) {
