@@ -22,7 +22,7 @@ A wider rehearsal mends only the first, and must be widened again for each new f
 - It is ready once the rehearsal has ended, its compilers are quiet, and it takes all its asks.
 - Since it has met its peers by then, it knows whether it is needed. `Warming.need` has the rule.
 
-The pages can no longer wait for the compiler, since that directive would stop the real loop too. The last turns are played slowly instead, until the compilers have used under a fifth of a core for 0.7 s. That took about 23 core-seconds, against 20 with the directive.
+The pages can no longer wait for the compiler, since that directive would stop the real loop too. The last turns are played slowly instead, until the compilers have been quiet for 0.7 s. That took about 23 core-seconds, against 20 with the directive.
 
 **A first start still rehearses alone,** and then joins and ramps up. With no warm peer, it could not tell a new fleet from a rebooted one. Hurrying every new fleet would start each one cold, though no page is waiting. An embedded server also rehearses alone, since an app's compilers may never be quiet.
 
@@ -54,6 +54,24 @@ The parts were tried one at a time while the machine was quiet, in one run each.
 | A new machine: alone, and then the ramp | 29 | 0.58 | 37 |
 
 The second row was a surprise. With a spare core for the compiler, a third of the rehearsal and a few seconds of real asks did as well as the whole of the old rehearsal. So hurrying a server by mistake costs little, and the rule errs that way.
+
+## Forty machines
+
+`worst-friday.yaml` ran once at `bb1f0621`, on machines of 8 cores, of which several lost 3 to 4 to their hosts. That build also has the intake and other changes, so the gain is not this design's alone. No warm-up was cut short.
+
+| slow pages in the window | 0.9.0, seeds 1 to 3 | `bb1f0621` |
+| --- | --- | --- |
+| The zone returns, 325 s | 3.1, 9.0, 4.0% | 0.11% |
+| 330 s | 2.2, 1.6, 1.1% | 0.15% |
+| The crash, 400 s | 1.1, 0.36, 0.92% | **4.2%** |
+| 405 s | 2.6, 1.5, 0.73% | 0.25% |
+
+The 0.9.0 runs are [from other machines](disks-at-scale.md#forty-machines-of-8-cores), on another day. On these ones, a build from before all those changes had 17% at 400 s.
+
+**The crash's first window is not the new JVMs'.** It had 1,122 failed pages at the survivors, and the next had 178. A quarter of the keys lose both their home and their spare when half the servers die, and `facets` is five times slower just then, so that is probably the backend that fails them.
+The crashed servers had those entries, and were asked from 2.5 to 4.5 s on. But then they took 3 s to ramp up. So a server that kept its entries now starts from a quarter of its keys, if a server of another zone is cold too. The first 3 s remain, and only a second spare would mend them.
+
+**Half the servers took 18 s to be ready.** Their compilers ran on three cores for 7 s, and then on 0.2 to 0.35 for up to 10 s more, on rare paths and scrapes. "Quiet" was then a fifth of a core, as in the runs above. It is now 0.35.
 
 ## A whole fleet reboots
 

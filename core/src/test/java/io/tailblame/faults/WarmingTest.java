@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.peer.Warming.Need;
+import io.tailblame.internal.store.ArenaStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a server with a new JVM and its fleet ask of each other. */
 class WarmingTest {
@@ -16,6 +21,7 @@ class WarmingTest {
 
   private final Cell fleet = new Cell(1);
   private final Origin origin = fleet.addOrigin("stock");
+  private final Map<String, ArenaStore> memories = new HashMap<>();
   private int nextKey;
 
   @Test
@@ -33,6 +39,21 @@ class WarmingTest {
     int keys = readNewKeys(warm, 2 * SECOND);
 
     assertThat(cold.fetches).isGreaterThan(keys / 8).isGreaterThan(20 * atFirst);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a2, false", "b1, true"})
+  void aCrashedServerTakesItsKeysSoonerIfTheirSparesCrashedToo(String other, boolean sooner) {
+    readNewKeys(start(NAMES, false), SECOND);
+    List<String> crashed = List.of("a1", other);
+    crashed.forEach(name -> memories.put(name, fleet.servers.remove(name).crash()));
+    fleet.time.pass(SECOND);
+
+    Server back = start(crashed, true).get(0);
+    assertThat(back.pool.warming().takesAllAsks()).isFalse();
+    fleet.time.pass(1500 * MS);
+
+    assertThat(back.pool.warming().takesAllAsks()).isEqualTo(sooner);
   }
 
   @Test
@@ -85,7 +106,8 @@ class WarmingTest {
 
   /** Starts servers, and returns when they are all home to keys. */
   private List<Server> start(List<String> names, boolean cold) {
-    List<Server> all = names.stream().map(name -> fleet.start(name, same -> same)).toList();
+    List<Server> all =
+        names.stream().map(name -> fleet.start(name, 1, memoryOf(name), same -> same)).toList();
     for (Server server : all) {
       if (cold) {
         server.pool.warming().begin();
@@ -97,6 +119,10 @@ class WarmingTest {
     }
     fleet.time.pass(20 * MS);
     return all;
+  }
+
+  private ArenaStore memoryOf(String name) {
+    return memories.containsKey(name) ? memories.remove(name) : Server.emptyStore();
   }
 
   /** Stalls a server for 30 ms in every 70. */

@@ -12,8 +12,10 @@ final class CompilerWatch {
   /** Longer than any one method takes, since its time shows only once it has been compiled. */
   static final long SPAN_NANOS = MILLISECONDS.toNanos(700);
 
-  /** The part of one core that quiet compilers may use. Rare paths keep them going for minutes. */
-  private static final double QUIET = 0.2;
+  /**
+   * The part of one core that quiet compilers may use. Rare paths keep them near a fifth for long.
+   */
+  private static final double QUIET = 0.35;
 
   private final Clock clock;
   private final LongSupplier compiledMillis;

@@ -57,7 +57,7 @@ class WarmUpTimingTest {
     CompilerWatch watch = new CompilerWatch(() -> nowNanos, () -> compiledMillis);
 
     for (int look = 0; look < 100; look++) {
-      assertThat(isQuietAfter100Millis(watch, 40)).isFalse();
+      assertThat(isQuietAfter100Millis(watch, 50)).isFalse();
     }
     assertThat(isQuietAfter100Millis(watch, 300)).isFalse();
     for (int look = 1; look < 20; look++) {

@@ -95,9 +95,9 @@ final class Intake {
     return members.self.cut == WHOLE;
   }
 
-  /** Starts from the deepest cut, as a new process should. A prompt loop is whole after 3 s. */
-  void beginSlowly() {
-    members.self.cut = mayCut() ? DEEPEST : WHOLE;
+  /** Starts from a cut, as a new process should. A prompt loop undoes the deepest in 3 s. */
+  void beginAt(int cut) {
+    members.self.cut = mayCut() ? cut : WHOLE;
   }
 
   /** Notes an ask, and tells its sender of this server's cut if it may not know. */

@@ -146,7 +146,7 @@ final class Lifecycle {
       }
     }
     if (next == Phase.SERVING) {
-      warming.beginServing();
+      warming.beginServing(warm);
       rebalancer.settle(warm, nowNanos);
       dispatch.later(() -> serving.complete(null));
     }

@@ -26,6 +26,12 @@ public final class Warming {
   /** The cut of a server that keeps up with only half of its asks. */
   private static final int STRAINED_CUT = 2;
 
+  /**
+   * Leaves a quarter of the keys, and is undone in a second. It is for a server that has entries
+   * which no other has, since their backends bear each second of the wait.
+   */
+  private static final int MISSED_CUT = 4;
+
   private final Object lock;
   private final Members members;
   private final Intake intake;
@@ -83,10 +89,19 @@ public final class Warming {
     }
   }
 
-  /** Notes that this server is about to be asked for its keys. */
-  void beginServing() {
+  /**
+   * Notes that this server is about to be asked for its keys, and whether it came back with them.
+   */
+  void beginServing(boolean keptEntries) {
     if (members.self.cold && need() != Need.NOW) {
-      intake.beginSlowly();
+      intake.beginAt(keptEntries && mayHaveLostSpares() ? MISSED_CUT : Intake.DEEPEST);
     }
+  }
+
+  /** Returns whether a server that may keep this one's spares has been away too. */
+  private boolean mayHaveLostSpares() {
+    return members.peers().stream()
+        .anyMatch(
+            peer -> peer.cold && !(members.hasOtherCells() && peer.zone.equals(members.self.zone)));
   }
 }
