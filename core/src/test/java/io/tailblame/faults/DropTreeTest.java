@@ -147,6 +147,24 @@ class DropTreeTest {
     assertNoOldValueAfter(1500 * MS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, b", "a, c", "b, c"})
+  void twoZonesThatCannotReachEachOtherStayJoinedThroughTheThird(String one, String other) {
+    for (String name : names) {
+      String hidden = name.startsWith(one) ? other : name.startsWith(other) ? one : "none";
+      List<String> seen = names.stream().filter(each -> !each.startsWith(hidden)).toList();
+      fleet.servers.get(name).placeAmong(seen);
+    }
+    time.pass(3 * SECOND);
+    for (int nth = 0; nth < KEYS.length; nth++) {
+      living().get(nth).drop(origin, KEYS[nth]);
+    }
+
+    time.pass(150 * MS);
+
+    assertThat(living()).allMatch(server -> server.pool.dropPosition() == KEYS.length);
+  }
+
   @Test
   void aDropIsConfirmedByAnotherZoneThoughItsWitnessHasStalled() {
     List<Boolean> confirmed = new ArrayList<>();

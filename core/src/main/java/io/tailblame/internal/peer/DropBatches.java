@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,7 @@ final class DropBatches {
   private static final long LONGEST_PERIOD_NANOS = MILLISECONDS.toNanos(125);
 
   /**
-   * A server hails the peer that it follows once that has shown no sign of hearing it for this
-   * long.
+   * A server hails a peer that it follows once that has shown no sign of hearing it for this long.
    */
   private static final long QUIET_NANOS = StallHistory.TICK_NANOS - MILLISECONDS.toNanos(10);
 
@@ -87,7 +87,16 @@ final class DropBatches {
   }
 
   private static final class Neighbour {
+    /** It counts as following this server until then. */
     long followsUntilNanos = Long.MIN_VALUE;
+
+    /** Whether this server follows it. */
+    boolean isFollowed;
+
+    /** If so, when the last frame that it has answered was sent, and the hails since then. */
+    long answeredNanos;
+
+    int unanswered;
 
     /** Whether it is to be sent a batch, even with no drops. */
     boolean isOwed;
@@ -117,12 +126,6 @@ final class DropBatches {
   private long flushedNanos;
   private long nextNanos;
 
-  private @Nullable Peer followed;
-
-  /** When the last frame that the followed peer has answered was sent. */
-  private long answeredNanos;
-
-  private int unanswered;
   private long trySilentNanos;
 
   DropBatches(Members members, DropFrames frames, DropLog log, Marks marks) {
@@ -234,9 +237,9 @@ final class DropBatches {
 
   private void begin(Peer peer, int flags, long upTo, long nowNanos) {
     Neighbour neighbour = neighbours.get(peer);
-    int all = flags | (peer == followed ? FOLLOWS : 0);
+    int all = flags;
     if (neighbour != null) {
-      all |= NEIGHBOUR | (neighbour.leftGap ? GAP : 0);
+      all |= NEIGHBOUR | (neighbour.isFollowed ? FOLLOWS : 0) | (neighbour.leftGap ? GAP : 0);
     }
     ByteBuffer out = frames.begin(MessageKind.DROP, DropFrames.BATCH, peer, nowNanos);
     out.put((byte) all).putLong(from).putLong(upTo);
@@ -307,18 +310,19 @@ final class DropBatches {
     if (heading.echoNanos() > nowNanos - QUIET_NANOS) {
       tree.answered(peer);
     }
-    if (peer == followed && heading.isCurrent() && batch.has(NEIGHBOUR)) {
-      hearFollowed(exchange, heading, batch, nowNanos);
+    if (neighbour != null && neighbour.isFollowed && heading.isCurrent() && batch.has(NEIGHBOUR)) {
+      hearFollowed(neighbour, exchange, heading, batch, nowNanos);
     }
     if (batch.has(HAILS)) {
       sendEmpty(peer, 0, nowNanos);
     }
   }
 
-  private void hearFollowed(Exchange exchange, Heading heading, Batch batch, long nowNanos) {
-    if (heading.echoNanos() > Math.max(answeredNanos, nowNanos - PATIENCE_NANOS)) {
-      answeredNanos = heading.echoNanos();
-      unanswered = 0;
+  private void hearFollowed(
+      Neighbour followed, Exchange exchange, Heading heading, Batch batch, long nowNanos) {
+    if (heading.echoNanos() > Math.max(followed.answeredNanos, nowNanos - PATIENCE_NANOS)) {
+      followed.answeredNanos = heading.echoNanos();
+      followed.unanswered = 0;
     }
     if (batch.from < batch.to && !tree.isRoot() && nowNanos - flushedNanos > periodNanos() / 2) {
       nextNanos = nowNanos;
@@ -331,27 +335,21 @@ final class DropBatches {
       news |= marks.learn(mark, exchange.throughAt.at(batch.reaches[i]), holds);
     }
     if (news) {
-      neighbours.forEach(
-          (peer, neighbour) -> {
-            if (peer != followed) {
-              owe(neighbour);
-            }
-          });
+      neighbours.values().stream().filter(it -> it != followed).forEach(this::owe);
     }
   }
 
   void tick(long nowNanos) {
-    if (followed != null && unanswered >= MOST_UNANSWERED) {
-      tree.fellSilent(followed);
-    }
-    follow(tree.choose(nowNanos), nowNanos);
-    neighbours
-        .entrySet()
-        .removeIf(it -> it.getKey() != followed && nowNanos > it.getValue().followsUntilNanos);
-    if (followed != null && nowNanos - answeredNanos > QUIET_NANOS) {
-      unanswered++;
-      hail(followed, nowNanos);
-    }
+    neighbours.forEach(
+        (peer, neighbour) -> {
+          if (neighbour.isFollowed && neighbour.unanswered >= MOST_UNANSWERED) {
+            tree.fellSilent(peer);
+          }
+        });
+    Set<Peer> followed = tree.choose(nowNanos);
+    followed.forEach(this::neighbour);
+    neighbours.forEach((peer, it) -> keepUp(peer, it, followed.contains(peer), nowNanos));
+    neighbours.values().removeIf(it -> !it.isFollowed && nowNanos > it.followsUntilNanos);
     if (nowNanos >= trySilentNanos) {
       trySilentNanos = nowNanos + TRY_SILENT_EVERY_NANOS;
       Peer tried = tree.nextSilent();
@@ -362,14 +360,15 @@ final class DropBatches {
     anyIsOwed |= tree.isRoot() && marks.reach(new Mark(log.id, log.position())) < log.position();
   }
 
-  private void follow(@Nullable Peer next, long nowNanos) {
-    if (next != followed) {
-      followed = next;
-      unanswered = 0;
-      answeredNanos = nowNanos - StallHistory.TICK_NANOS;
-      if (next != null) {
-        neighbour(next);
-      }
+  private void keepUp(Peer peer, Neighbour neighbour, boolean isFollowed, long nowNanos) {
+    if (isFollowed != neighbour.isFollowed) {
+      neighbour.isFollowed = isFollowed;
+      neighbour.unanswered = 0;
+      neighbour.answeredNanos = nowNanos - StallHistory.TICK_NANOS;
+    }
+    if (isFollowed && nowNanos - neighbour.answeredNanos > QUIET_NANOS) {
+      neighbour.unanswered++;
+      hail(peer, nowNanos);
     }
   }
 }

@@ -196,7 +196,9 @@ final class DropNews {
   /** Takes a peer that is new, or is back. */
   void met(Peer peer) {
     plain.met(peer);
-    boolean unused = hasHeard(peer, log.position());
+    long nowNanos = clock.nanos();
+    offers.met(peer, nowNanos);
+    planFlush(nowNanos);
   }
 
   /**

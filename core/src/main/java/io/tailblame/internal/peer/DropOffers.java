@@ -98,6 +98,13 @@ final class DropOffers {
     }
   }
 
+  /** Does the same for a peer that is new or is back. When many come, the tree serves the rest. */
+  void met(Peer peer, long nowNanos) {
+    if (aims.size() < MANY_PEERS) {
+      insist(peer, log.position(), nowNanos);
+    }
+  }
+
   /** Does the same for a peer that is known to lack drops, and is not left to the tree. */
   void repair(Peer peer) {
     if (peer.hearing.through() < log.position()) {

@@ -1,26 +1,28 @@
 package io.tailblame.internal.peer;
 
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the peer that this server <em>follows</em>, and so trades {@link DropBatches} with.
+ * Chooses the peers that this server <em>follows</em>, and so trades {@link DropBatches} with.
  * Guarded by the pool's lock.
  *
  * <p>All servers put the fleet in one order, by a hash of each name. A server follows the first of
  * its cell, which is the cell's <em>head</em>. A head follows the first of the fleet, which is the
  * <em>root</em>. Nothing is agreed or elected. A server passes over a peer that leaves it
  * unanswered, and since it only ever looks up the order, it ends up joined to the first server that
- * works. The root follows the next server in the order, in case that one cannot see it.
+ * works.
+ *
+ * <p>The root follows the first server of each zone, and so does a head that has met silence. So
+ * two zones that cannot reach each other stay joined through a third, and a head does not try the
+ * servers of a lost zone one by one.
  */
 final class DropTree {
-  // What makes a peer a worse choice. So after two failures in its zone, a server turns to another.
-  private static final int OTHER_CELL_COST = 3;
-  private static final int SILENCE_IN_ZONE_COST = 2;
+  /** After this many failures in its cell, a server looks beyond the cell. */
+  private static final int MOST_SILENT_IN_CELL = 2;
 
   private final Members members;
 
@@ -57,36 +59,35 @@ final class DropTree {
     return next;
   }
 
-  /** Returns the peer to follow now. Only a head has to look beyond its cell. */
-  @Nullable Peer choose(long nowNanos) {
+  /** Returns the peers to follow now. Only a head has to look beyond its cell. */
+  Set<Peer> choose(long nowNanos) {
     silent.removeIf(peer -> members.get(peer.name) != peer);
-    Map<String, Integer> costs = new HashMap<>();
-    silent.forEach(peer -> costs.merge(peer.zone, SILENCE_IN_ZONE_COST, Integer::sum));
-    Peer best = null;
-    if (costs.getOrDefault(members.self.zone, 0) < OTHER_CELL_COST) {
-      best = best(members.cellPeers(), true, costs, nowNanos);
-    }
-    if (best == null) {
-      best = best(members.peers(), true, costs, nowNanos);
-    }
-    isRoot = best == null;
-    return isRoot ? best(members.peers(), false, costs, nowNanos) : best;
-  }
-
-  private @Nullable Peer best(
-      Collection<Peer> among, boolean before, Map<String, Integer> costs, long nowNanos) {
-    Peer best = null;
-    int bestCost = Integer.MAX_VALUE;
-    for (Peer peer : among) {
-      if (comesBefore(peer, members.self) == before && isAble(peer, nowNanos)) {
-        int cost = costs.getOrDefault(peer.zone, 0) + (peer.inCell ? 0 : OTHER_CELL_COST);
-        if (best == null || cost < bestCost || (cost == bestCost && comesBefore(peer, best))) {
-          best = peer;
-          bestCost = cost;
+    Peer head = null;
+    if (silent.stream().filter(peer -> peer.inCell).count() < MOST_SILENT_IN_CELL) {
+      for (Peer peer : members.cellPeers()) {
+        if (comesBefore(peer, head == null ? members.self : head) && isAble(peer, nowNanos)) {
+          head = peer;
         }
       }
     }
-    return best;
+    isRoot = false;
+    return head == null ? chooseInFleet(nowNanos) : Set.of(head);
+  }
+
+  private Set<Peer> chooseInFleet(long nowNanos) {
+    Map<String, Peer> firstOfZones = new LinkedHashMap<>();
+    for (Peer peer : members.peers()) {
+      Peer first = firstOfZones.get(peer.zone);
+      if ((first == null || comesBefore(peer, first)) && isAble(peer, nowNanos)) {
+        firstOfZones.put(peer.zone, peer);
+      }
+    }
+    Peer root = members.self;
+    for (Peer first : firstOfZones.values()) {
+      root = comesBefore(first, root) ? first : root;
+    }
+    isRoot = root == members.self;
+    return isRoot || !silent.isEmpty() ? new LinkedHashSet<>(firstOfZones.values()) : Set.of(root);
   }
 
   private boolean isAble(Peer peer, long nowNanos) {
