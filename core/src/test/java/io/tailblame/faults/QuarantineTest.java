@@ -529,6 +529,33 @@ class QuarantineTest {
     assertThat(drop(c)).isFalse();
   }
 
+  @ParameterizedTest(name = "it joins during the stop: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCleanStopDoesNotHideANewcomerThatNoOtherServerHasMet(boolean duringTheStop) {
+    fleet = List.of(a, b, d);
+    fill(a, b);
+    cut(a, d);
+    if (duringTheStop) {
+      var unused = b.server.pool.handOver();
+    }
+    start(d);
+    if (duringTheStop) {
+      kill(b);
+    } else {
+      stop(b);
+    }
+    time.pass(45 * SECOND);
+    keepKeysOnDisksOf(a);
+    cutPower(a);
+    assertThat(drop(d)).isNotEqualTo(duringTheStop);
+    cutPower(d);
+    start(a);
+
+    if (!duringTheStop) {
+      assertNoOldValueAt(a);
+    }
+  }
+
   @Test
   void aServerThatStoppedCleanlyIsSoonNotWaitedFor() {
     fill(a, b, c);

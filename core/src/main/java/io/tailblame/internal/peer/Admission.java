@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A server that is away vouches for nobody, and leaves its saved roll as it is. Only a member
- * has a {@link Tenure}.
+ * has a {@link DiskLease}.
  */
 final class Admission {
   /** A server with no disk gives its entries up if a peer is still missing after this long. */
@@ -40,7 +40,7 @@ final class Admission {
   private final DropLog log;
   private final Roll roll;
   private final UnreadDrops unread;
-  private final Tenure tenure;
+  private final DiskLease lease;
 
   /** It goes by the roll while this server is away. Otherwise it follows a short pause. */
   private @Nullable Inquiry inquiry;
@@ -66,15 +66,15 @@ final class Admission {
     this.log = log;
     this.roll = roll;
     this.unread = unread;
-    this.tenure = new Tenure(clock);
+    this.lease = new DiskLease(clock);
     this.whole = disks.lineage.wasUnbroken() || !disks.quarantine.isClosed();
-    disks.noteInFleet(tenure::isHeld);
+    disks.noteInFleet(lease::isHeld);
     becomeAway(clock.nanos());
     settle(clock.nanos());
   }
 
   private void becomeAway(long nowNanos) {
-    tenure.revoke(nowNanos);
+    lease.revoke(nowNanos);
     awayNanos = nowNanos;
     listers.clear();
     listedByAMember = false;
@@ -104,7 +104,9 @@ final class Admission {
   }
 
   Standing standingFor(String peer, long nowNanos) {
-    boolean present = !isAway() && !hasLapsed(nowNanos);
+    // A server whose peers may soon let it go must be nobody's only way into the fleet.
+    boolean leaving = disks.hasDisk() && members.self.phase == Phase.LEAVING;
+    boolean present = !isAway() && !hasLapsed(nowNanos) && !leaving;
     return new Standing(
         disks.lineage.name(),
         disks.hasDisk(),
@@ -114,12 +116,12 @@ final class Admission {
   }
 
   private boolean hasLapsed(long nowNanos) {
-    return disks.hasDisk() && tenure.hasRunOut(nowNanos);
+    return disks.hasDisk() && lease.hasRunOut(nowNanos);
   }
 
   void tick(long nowNanos) {
     if (members.self.phase != Phase.LEAVING) {
-      tenure.extend(nowNanos);
+      lease.extend(nowNanos);
     }
     if (inquiry != null) {
       inquiry.tick();
@@ -151,7 +153,7 @@ final class Admission {
       roll.save(nowNanos);
     }
     if (roll.isAdmitted()) {
-      tenure.grant();
+      lease.grant();
     }
   }
 

@@ -108,7 +108,7 @@ final class Inquiry {
     return inquiry;
   }
 
-  /** Awaits the peers that this server had before a pause that left it its {@link Tenure}. */
+  /** Awaits the peers that this server had before a pause that left it its {@link DiskLease}. */
   static Inquiry among(Collection<Peer> lastPeers, String self, long nowNanos) {
     Map<Long, Integer> peers = new HashMap<>();
     lastPeers.forEach(peer -> peers.put(Roll.hashOf(peer.name), Lineage.UNKNOWN));

@@ -403,6 +403,7 @@ public final class Pool implements Pooling {
     owned(
         (nowNanos, dispatch) -> {
           lifecycle.leave(backends.all, nowNanos, dispatch);
+          rollCall.sayFarewell(nowNanos);
           advance(nowNanos, dispatch);
         });
     return lifecycle.handedOver.thenCompose(unused -> finishFetches());

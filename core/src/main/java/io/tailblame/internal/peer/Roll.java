@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -9,6 +10,7 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.disk.DiskTier;
 import io.tailblame.internal.disk.Lineage;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,7 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>A silent peer with no disk may confirm a drop as soon as it is back, so it stays for as long
  * as its shared memory could. A peer with a disk that has been off or paused confirms nothing until
- * it is listed again: see {@link Tenure}. It stays only in case it is running, and is cut off.
+ * it is listed again: see {@link DiskLease}. It stays only in case it is running, and is cut off.
  */
 final class Roll {
   static final int DISK_MINUTES = 10;
@@ -34,8 +36,8 @@ final class Roll {
   private static final int MEMORY_MINUTES = 60;
   private static final int NOT_ADMITTED = 1;
 
-  /** By then, a peer that said that it was stopping has lost its lease. */
-  private static final long STOPPED_NANOS = Tenure.LEASE_NANOS + SECONDS.toNanos(10);
+  /** By then, a peer that has said farewell has lost its lease. */
+  private static final long STOPPED_NANOS = DiskLease.LEASE_NANOS + SECONDS.toNanos(10);
 
   private static final long AGE_EVERY_NANOS = SECONDS.toNanos(10);
 
@@ -55,6 +57,10 @@ final class Roll {
     long countedNanos;
 
     boolean wasMet;
+
+    /** The process that was last seen, and whether it has said a farewell that this roll covers. */
+    long process;
+
     boolean hasStopped;
 
     Entry(long version, Listing listing) {
@@ -161,7 +167,23 @@ final class Roll {
     relist(entry, new Listing(lineage, hasDisk, hasDisk ? DISK_MINUTES : MEMORY_MINUTES));
     entry.countedNanos = ranNanos;
     entry.wasMet = true;
-    entry.hasStopped = peer.phase == Phase.LEAVING;
+    entry.hasStopped &= entry.process == peer.hearing.process;
+    entry.process = peer.hearing.process;
+  }
+
+  /** Returns the peers that might be reached only through this server's roll. */
+  long[] dependants() {
+    return entries.entrySet().stream()
+        .filter(it -> !it.getValue().hasStopped)
+        .mapToLong(Map.Entry::getKey)
+        .toArray();
+  }
+
+  /** A peer that is stopping need not stay, unless it lists a server that this one does not. */
+  void takeFarewell(Peer peer, long[] itsDependants) {
+    list(peer);
+    requireNonNull(entries.get(hashOf(peer.name))).hasStopped =
+        Arrays.stream(itsDependants).allMatch(name -> name == self || entries.containsKey(name));
   }
 
   private void relist(Entry entry, Listing listing) {
@@ -188,7 +210,7 @@ final class Roll {
       entry.countedNanos += MINUTES.toNanos(minutes);
     }
     return (minutes > 0 && entry.listing.minutes <= 0)
-        || (entry.hasStopped && before.hasDisk && silentNanos >= STOPPED_NANOS);
+        || (entry.hasStopped && silentNanos >= STOPPED_NANOS);
   }
 
   /** Brings the note up to date, and sees that it reaches the disk. */

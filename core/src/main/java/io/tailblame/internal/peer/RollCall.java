@@ -11,6 +11,7 @@ import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -23,11 +24,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exchanges {@link Standing}s with each peer, and asks a few for proofs, for the {@link Admission}.
  * Two processes that have nothing new to say exchange nothing. Guarded by the pool's lock. See
- * docs/internals/drops.md. A question and its answer are
+ * docs/internals/drops.md. A question, its answer and a farewell are
  *
  * <pre>
  * version 8 | form 1 | time 8 | the asker's standing | its process 8 | wants a proof 1
  * version 8 | form 1 | that time | that standing | the answerer's, and its time 8 | any proof
+ * version 8 | form 1 | time 8 | the sender's process 8 | the hash of each name on its roll 8
  * </pre>
  *
  * <p>A proof is a roll, streams (id 8, newest number 8) and verdicts, each after its length (4).
@@ -37,6 +39,12 @@ import org.jspecify.annotations.Nullable;
 final class RollCall {
   private static final byte FORM = 4;
   private static final long VERSION = 1;
+
+  /** A farewell has this in the place of the version. */
+  private static final long FAREWELL = 2;
+
+  /** A longer roll would cost too much to send to every peer, so its server is let go as if lost. */
+  private static final int MOST_NAMES_IN_FAREWELL = 256;
 
   /** Peers that come within this time of each other share one write of the roll. */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
@@ -130,7 +138,7 @@ final class RollCall {
     return turns;
   }
 
-  /** Takes note of a peer's ping or pong. It may stop, and be gone, before its turn. */
+  /** Takes note of a peer's ping or pong. */
   void met(Peer peer, long nowNanos) {
     roll.list(peer);
     if (!roll.lists(peer.name) && !admission.isAway()) {
@@ -187,21 +195,44 @@ final class RollCall {
     network.send(peer.name, frame);
   }
 
+  /** Lets the peers forget this server soon, if it has begun to stop. */
+  void sayFarewell(long nowNanos) {
+    long[] names = roll.dependants();
+    boolean leaving = members.self.phase == Phase.LEAVING;
+    if (leaving && disks.hasDisk() && names.length <= MOST_NAMES_IN_FAREWELL) {
+      begin(MessageKind.DROP, FAREWELL, nowNanos).putLong(process(members.self));
+      Arrays.stream(names).forEach(name -> frame.room(Long.BYTES).putLong(name));
+      members.peers().stream().filter(Peer::isCurrent).forEach(it -> network.send(it.name, frame));
+    }
+  }
+
+  private void takeFarewell(@Nullable Peer peer, ByteBuffer in) {
+    long process = in.getLong();
+    if (peer != null && peer.hearing.process == process) {
+      long[] names = new long[in.remaining() / Long.BYTES];
+      in.asLongBuffer().get(names);
+      roll.takeFarewell(peer, names);
+    }
+  }
+
   private static long process(Peer self) {
     return self.run >>> Integer.SIZE;
   }
 
-  /** Returns whether a frame about drops is a question or an answer, and leaves it unread. */
+  /** Returns whether a frame about drops is the roll call's, and leaves it unread. */
   static boolean owns(ByteBuffer in) {
     return in.remaining() > Long.BYTES && in.get(in.position() + Long.BYTES) == FORM;
   }
 
   void receive(String from, MessageKind kind, ByteBuffer in, long nowNanos) {
-    boolean isOld = in.getLong() == 0;
+    long version = in.getLong();
+    boolean isOld = version == 0;
     byte unusedForm = in.get();
     long sentNanos = in.getLong();
     Peer peer = members.get(from);
-    if (kind == MessageKind.DROP && isOld) {
+    if (version == FAREWELL) {
+      takeFarewell(peer, in);
+    } else if (kind == MessageKind.DROP && isOld) {
       answerOldPeer(from, peer, sentNanos, in.getInt(), nowNanos);
     } else if (kind == MessageKind.DROP) {
       answer(from, peer, sentNanos, in, nowNanos);

@@ -13,7 +13,7 @@ import io.tailblame.time.Clock;
  * as a lease which the server's own ticks extend, and which therefore runs out in a pause, in a
  * suspend and in a stop. See docs/internals/drops.md.
  */
-final class Tenure {
+final class DiskLease {
   static final long LEASE_NANOS = SECONDS.toNanos(20);
 
   /** This is four ticks, so a server keeps its lease if it runs for a quarter of the time. */
@@ -24,7 +24,7 @@ final class Tenure {
   private volatile long untilNanos;
   private volatile long heededWokeNanos;
 
-  Tenure(Clock clock) {
+  DiskLease(Clock clock) {
     this.clock = clock;
     revoke(clock.nanos());
   }
