@@ -73,7 +73,7 @@ public final class Clients {
     return lateReplies.sum();
   }
 
-  /** Returns how many pages were given only their hits, or nothing, for want of processor time. */
+  /** Returns how many pages were given only their hits, or nothing, for want of time or of link. */
   public long shedPages() {
     return shedPages.sum();
   }

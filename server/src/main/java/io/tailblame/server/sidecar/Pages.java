@@ -120,6 +120,9 @@ public final class Pages {
     if (reply.waiting()) {
       reply.setRoom(out.room());
       round.send(reply::answered);
+      if (round.isShed() && !shedding) {
+        sidecar.clients().shedPages.increment(); // The link to its peers is full.
+      }
       long askedNanos = request.deadlineNanos();
       if (askedNanos > 0 && askedNanos < deadlineNanos) {
         lookups.cutShort(askedNanos, dueNanos(askedNanos));
