@@ -163,6 +163,31 @@ class PackingTest {
   }
 
   @Test
+  void aPeersHitsLeaveAnEntryPlainOnlyWhileCoresAreShort() {
+    origin.paddingBytes = key -> SMALL_BYTES;
+    Server home = start("a");
+    IntStream.range(0, 3).forEach(pass -> readKeys(home, 0, 2 * CAPACITY_BYTES / SMALL_BYTES));
+    Server asker = start("b");
+    time.pass(10 * SECOND);
+    String key =
+        IntStream.range(5000, 5100)
+            .mapToObj(rank -> "k" + rank)
+            .filter(each -> home.pool.isHome(Key.of(each)))
+            .findFirst()
+            .orElseThrow();
+    asker.engine.chores().shareWith(new Host(time, 1e-9)); // It never gets round to storing a copy.
+    runLoop(asker, 0.7, 0);
+    long liveBytes = usage(home).liveBytes();
+
+    IntStream.range(0, 100).forEach(read -> asker.read(origin, key));
+    assertThat(usage(home).liveBytes()).isEqualTo(liveBytes);
+
+    runLoop(home, 0.5, 0.3);
+    IntStream.range(0, 30).forEach(read -> asker.read(origin, key));
+    assertThat(usage(home).liveBytes()).isGreaterThan(liveBytes + SMALL_BYTES / 2);
+  }
+
+  @Test
   void aBusyLoopLeavesPackingToTheBackground() {
     Server server = startShortOfSpace();
     runLoop(server, 0.7, 0);

@@ -9,6 +9,7 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Now and then, a hit that had to unpack its entry leaves it plain. So an entry is mostly plain
- * if this server's pages read it many times between two visits of a peer or the hand.
+ * if this server's pages read it many times between two visits of a peer or the hand. While cores
+ * are short, that happens sooner, and for peers' hits too.
  */
 public final class Packer {
   /** A longer value would hold up its source's thread for over half a millisecond. */
@@ -40,6 +42,9 @@ public final class Packer {
 
   /** A copy is never packed again, but takes more space. */
   private static final int HITS_TO_UNPACK_A_COPY = 8;
+
+  /** While cores are short, time is dearer than space. Storing costs what a hit or two do. */
+  private static final int HITS_TO_UNPACK_IN_A_HURRY = 4;
 
   private static final int MAX_WAITING = 1024;
 
@@ -197,10 +202,30 @@ public final class Packer {
    */
   public @Nullable Value hit(Key key, Value packed, Tier tier) {
     Value plain = plain(key, packed);
-    if (plain != null
-        && oneIn(tier == Tier.COPY ? HITS_TO_UNPACK_A_COPY : HITS_TO_UNPACK_A_HOME)
-        && (tier == Tier.COPY || !repacker.isBehind())) {
+    if (plain != null && leavesPlain(tier)) {
       recast(key, packed, plain);
+    }
+    return plain;
+  }
+
+  private boolean leavesPlain(Tier tier) {
+    if (repacker.chores.areCoresShort()) {
+      return oneIn(HITS_TO_UNPACK_IN_A_HURRY);
+    }
+    return tier == Tier.COPY
+        ? oneIn(HITS_TO_UNPACK_A_COPY)
+        : oneIn(HITS_TO_UNPACK_A_HOME) && !repacker.isBehind();
+  }
+
+  /**
+   * Does the same for a peer's hit, which leaves its entry plain only while cores are short.
+   *
+   * @param later changes the entry once the caller holds no lock
+   */
+  public @Nullable Value peersHit(Key key, Value packed, Executor later) {
+    Value plain = plain(key, packed);
+    if (plain != null && repacker.chores.areCoresShort() && oneIn(HITS_TO_UNPACK_IN_A_HURRY)) {
+      later.execute(() -> recast(key, packed, plain));
     }
     return plain;
   }

@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.TraceParent;
+import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
@@ -11,9 +12,11 @@ import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.pack.Packer;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +162,7 @@ final class PeerServer {
       Need need,
       long oldestNanos,
       Dispatch dispatch) {
-    if (answerFromStore(request, backend, key, need, oldestNanos)) {
+    if (answerFromStore(request, backend, key, need, oldestNanos, dispatch)) {
       return;
     }
     Errand errand = new Errand(request, index, key, need, oldestNanos, backend);
@@ -181,7 +184,12 @@ final class PeerServer {
   }
 
   private boolean answerFromStore(
-      Request request, PooledBackend backend, Key key, Need need, long oldestNanos) {
+      Request request,
+      PooledBackend backend,
+      Key key,
+      Need need,
+      long oldestNanos,
+      Dispatch dispatch) {
     long nowNanos = request.arrivedNanos();
     boolean cellCopy = need.leg() == Leg.WITNESS || members.homes().isInOtherCell(backend, key);
     boolean overlooked =
@@ -202,9 +210,10 @@ final class PeerServer {
       backend.cellHop.asked(key, cellCopy, held);
     }
     if (hit) {
-      found(request, backend, key, entry);
+      Packer packer = backend.freshness.packer();
+      found(request, backend, entry, packed -> packer.peersHit(key, packed, dispatch::later));
       if (!out.isPacked()) {
-        backend.freshness.packer().sentPlain(key, out.sizeBytes());
+        packer.sentPlain(key, out.sizeBytes());
       }
       if (!cellCopy && !overlooked) {
         spares.used(backend, key, out.sizeBytes());
@@ -224,7 +233,7 @@ final class PeerServer {
     Reading entry = backend.freshness.peek(key, out);
     if (backend.isWorthMoving(entry, request.arrivedNanos())
         && entry.satisfies(oldestNanos, request.arrivedNanos())) {
-      found(request, backend, key, entry);
+      found(request, backend, entry, packed -> backend.freshness.packer().plain(key, packed));
     } else {
       out.declined();
     }
@@ -235,12 +244,16 @@ final class PeerServer {
     DropNews.writeProof(request.proof(), frame);
   }
 
-  private void found(Request request, PooledBackend backend, Key key, Reading entry) {
+  private void found(
+      Request request,
+      PooledBackend backend,
+      Reading entry,
+      Function<Value, @Nullable Value> unpack) {
     found(
         out,
         request,
         backend,
-        key,
+        unpack,
         entry.evidenceNanos(),
         /* ofFetch= */ false,
         entry.goodAt(),
@@ -252,7 +265,7 @@ final class PeerServer {
       Outcome.Writer out,
       Request request,
       PooledBackend backend,
-      Key key,
+      Function<Value, @Nullable Value> unpack,
       long evidenceNanos,
       boolean ofFetch,
       @Nullable Position goodAt,
@@ -262,9 +275,7 @@ final class PeerServer {
     } else {
       boolean mayRestOnFeed = !ofFetch && backend.freshness.mayRestOnFeed(evidenceNanos);
       out.found(
-          Outcome.markedAge(request.ageOf(evidenceNanos), mayRestOnFeed, doubtful),
-          goodAt,
-          packed -> backend.freshness.packer().plain(key, packed));
+          Outcome.markedAge(request.ageOf(evidenceNanos), mayRestOnFeed, doubtful), goodAt, unpack);
     }
   }
 
@@ -373,7 +384,7 @@ final class PeerServer {
             fetchedOut,
             request,
             pooled,
-            key,
+            packed -> pooled.freshness.packer().plain(key, packed),
             ofFetch ? ownNanos : answer.evidenceNanos(),
             ofFetch,
             answer.goodAt(),

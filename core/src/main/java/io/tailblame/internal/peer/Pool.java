@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Any thread may call any method. All of this package's state has one lock, which is taken once
  * for all of a page's misses and once for a frame. It is taken before a fetcher's, never after, and
- * waiters are answered outside it.
+ * peers' values are stored and waiters are answered outside it.
  */
 public final class Pool implements Pooling {
   /** The most servers in one cell. */
