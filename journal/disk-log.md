@@ -49,7 +49,7 @@ These are from `micro disk` with 4 KB values, in two alternating runs of two rou
 | **A thread that only starts reads** | 16 to 17 | 84 to 101 | 50 to 68 | 269 to 353 |
 | The pool | 25 to 28 | 88 to 105 | 88 to 105 | 261 to 317 |
 
-The next section's figures are from before that change.
+The next section's figures are from before that change. The two threads have since become [one, which works in rounds](chores.md#disk-reads-in-rounds).
 
 ### In a whole server
 

@@ -85,3 +85,55 @@ So the longer ticks are now only for cells that can have no hub. That was not ru
 
 That is 0.82 of the time and 0.98 of the median, where the aims were 0.5 and 0.6. With the shorter ticks, the median was 0.8 and the time unchanged.
 What is left is the first table's profile: a third is the kernel's messages and wakings, and the rest is spread over all our code and Netty's.
+
+## What stands in the way of 11 µs
+
+The aim is twice the floor of 5.6 µs. **It is missed, by a factor of two.** We looked again for any one large part, by taking parts away. The fleet was [six servers that ran different builds](chores.md#how-the-figures-below-were-taken), where a lookup takes 26 to 31 µs.
+
+| part of a server's time | | part | |
+| --- | --- | --- | --- |
+| The kernel: sends to peers and backends 10.5, the reply 4.8, receives 4.1, sleeping 4.9 | 28.5% | Statistics | 5.7% |
+| Netty | 14.8% | The sidecar and its protocol | 6.1% |
+| The store | 14.6% | Fetching and freshness | 6.3% |
+| Peers, routes and links | 13.2% | zstd | 1.9% |
+
+Threads other than the loop took 5.8%. The controllers took 0.02 cores each, and as much again to compile.
+
+| change, each by itself | the server's time |
+| --- | --- |
+| One look for a suspend in each request, no boxing to find a key's homes, and a quicker `INFO` | **0.985**, which ships |
+| No miss curves and no shadow cache at all | 0.96 |
+| Ticks of 3 ms, not 1 ms, which halves the wakings | 0.93 |
+| Storing peers' values in batches | 1.00 |
+| No warming of the store before a page | 1.03 |
+| The JVM's usual trap limits | 0.94 |
+| Those, and its usual inlining | 0.93 |
+| The usual inlining alone; half of ours | 0.99; 1.06 |
+| AVX2 in place of AVX-512 | 0.99 |
+| Netty's pooled allocator, with no checks | 0.99 |
+| The serial collector with 16 MB young, and no unrolled loops | 1.01 |
+| The serial collector with 1 MB young, so that allocation stays in the core's cache | 1.19, or 1.07 in the loop |
+
+Most rows are one server beside its control, so under 2% is noise. Three things follow.
+
+- **A waking is not the cost.** Halving the wakings saved 7%, or about 30 µs each. I had expected a third, since a page is three times cheaper at 1,100 pages a second than at 300.
+- **Nor is allocation.** A page allocates about 70 KB, of which 36% is values. Neither collector gained from keeping that in the cache.
+- **Nor are instructions.** With only the quick compiler, a server took about 1.35 times as long. So most of the time is waits for memory, spread over every object that a page touches.
+
+The kernel alone takes 7 to 9 µs of a lookup here, and would take more with forty servers, whose messages go to more sockets. So 11 µs needs all of our code and Netty's to take 3 µs, where they take about 20.
+The bare program does that in 1.6, with no feeds, drops, deadlines, coalescing or statistics. A flat path beside today's would have to repeat all of those rules, and we did not build one.
+The usual trap limits are the one large switch. They stay off, since [a first surge would then throw compiled code away](warm-up.md#what-the-compiler-options-cost).
+
+## Why one zone is slower than in 0.8.0
+
+The two releases ran as alternate servers of one cell of eight, under a profiler. Leaving out the hub, 0.8.0 took 267, 269 and 279 ms a second, and 0.9.0 took 295, 296, 297 and 302. That is 1.10, as on forty servers.
+
+| ms a second in the profile | 0.8.0 | 0.9.0 | |
+| --- | --- | --- | --- |
+| Netty | 40.7 | 47.5 | The same version. The rise is in its pipeline, promises and loop. |
+| The store | 38.8 | 43.5 | Up to 1.8 is the checksum that recovery after a crash needs. |
+| The engine, fetching and freshness | 17.6 | 21.3 | |
+| The server's own module | 0.3 | 3.6 | 1.4 is the core hold's reading of `/proc`, and much of the rest is the clock. |
+| The kernel | 74.7 | 75.4 | |
+
+So no one change caused it, and the messages are not to blame. Netty's part may come from a longer rehearsal, which shows its calls more kinds of handler, so that fewer are inlined. That is a guess, which we did not test.
