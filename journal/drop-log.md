@@ -18,6 +18,8 @@ That led to many [bugs](bugs/README.md), and most fixes added one more rule. Ele
 
 ## The design
 
+The offers to every peer that are described here have since given way to [a tree](drop-tree.md).
+
 One process's drops in one backend are a numbered stream, so one number for each stream says what a server has heard. Four times a second, a server offers its numbers to each peer and gateway that has not yet confirmed them, and sends what is missing.
 The confirmation is also the proof that a peer's value needs. With no proof for a key, the value is not renewed, and its evidence ends at the drop. If a peer is over 2 s behind, none of its values for that backend are taken, and the miss goes on to the next place.
 

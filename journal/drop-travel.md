@@ -7,7 +7,7 @@
 - A burst's frames overtook each other, and the receiver threw the early ones away.
 - A live peer's redial waited behind those of dead peers, for up to 8.4 s.
 
-Drops also cost too much in a large fleet. That is designed below, and not built.
+Drops also cost too much in a large fleet. A first design for that is below. [What was built](drop-tree.md) differs from it in several ways.
 
 ## Confirming
 
@@ -50,9 +50,9 @@ That is over loopback. Between real zones, add their round trip. A pair of serve
 
 Four servers and two controllers, in two zones, rolled from 0.9.0 to this design and back, one process at a time. They took 4,052 drops that no feed named, and refused none. None of 204,470 reads gave a value over 2 s after its drop.
 
-## A thousand servers: the design
+## A thousand servers: the first design
 
-The aim is that 1,000 drops a second cost each of 1,000 servers about 100 segments a second. Today a drop costs each server 19 segments among 12 servers, and 74 among 48. None of what follows has been built or measured.
+The aim is that 1,000 drops a second cost each of 1,000 servers about 100 segments a second. A drop then cost each server 19 segments among 12 servers, and 74 among 48. What follows was written before any of it was built or measured.
 
 Offers do two jobs. They repair losses, which a few partners could do. They also prove to an asker that a peer has heard the asker's drops, which is needed of every peer that is asked. If offers are only thinned, that proof grows old, every peer's values are refused, and the backends take the load. So the proof must be replaced first.
 
@@ -63,7 +63,7 @@ Offers do two jobs. They repair losses, which a few partners could do. They also
 
 By count, a leaf gets ten batches a second from each tree and answers each, so it has about 40 frames. A head of 64 has about 1,300 frames and 5 MB a second. The mean is about 80.
 
-**Why it is not built yet.** A mark takes four hops to reach a server, and a server refuses all of a peer's values when their proof is 2 s old. So a stall at the heads could send the whole fleet's misses to the backends. That window must first be counted from when a drop was heard, and be made longer. It must be tried on a large fleet. And 0.9.0 needs today's frames, so a release would carry both ways. The link for drops and the acknowledgements above suit either way.
+**Why it was not built at once.** A mark takes four hops to reach a server, and a server refuses all of a peer's values when their proof is 2 s old. So a stall at the heads could send the whole fleet's misses to the backends. That window must first be counted from when a drop was heard, and be made longer. It must be tried on a large fleet. And 0.9.0 needs today's frames, so a release would carry both ways. The link for drops and the acknowledgements above suit either way.
 
 | also considered | verdict |
 | --- | --- |
