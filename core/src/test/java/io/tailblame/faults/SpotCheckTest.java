@@ -61,6 +61,25 @@ class SpotCheckTest {
     assertEveryKeyIsFreshFromNowOn();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteIsNoOmissionIfItsDropWasOnItsWay(boolean dropped) {
+    Server server = start(1, settings -> settings);
+    run(10);
+    server.read(origin, "told");
+    run(2);
+
+    origin.writeUnannounced("told");
+    server.sendFresh(origin, "told");
+    time.pass(400 * MS);
+    if (dropped) {
+      server.drop(origin, "told");
+    }
+    run(60);
+
+    assertThat(count(Counter.OMITTED_CHANGES)).isEqualTo(dropped ? 0 : 1);
+  }
+
   @Test
   void aSilentFeedIsCaughtThoughItsBackendAlwaysHasFetchesInFlight() {
     Server server = start(1, settings -> settings);

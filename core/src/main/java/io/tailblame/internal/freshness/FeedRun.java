@@ -179,7 +179,13 @@ final class FeedRun {
     synchronized (notices) {
       long nowNanos = clock.nanos();
       refill.tick(nowNanos);
-      trust = checks.tick(feed, (key, after) -> notices.changedAfter(key, feed, after), nowNanos);
+      trust =
+          checks.tick(
+              feed,
+              (key, after) ->
+                  notices.changedAfter(key, feed, after)
+                      || notices.heardOfDropSince(key, nowNanos - Lease.NANOS),
+              nowNanos);
       lostEntries =
           refill.isUnderWay() || feed.isSilent(nowNanos, leaseNanos) || trust != Trust.BELIEVED;
       notices.changes.trim(nowNanos);

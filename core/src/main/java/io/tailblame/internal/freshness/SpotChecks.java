@@ -281,9 +281,10 @@ public final class SpotChecks {
   }
 
   /**
-   * Clears the suspects that the feed has explained, and picks the next key to fetch.
+   * Clears the suspects that the feed or a drop has explained, and picks the next key to fetch.
    *
-   * @param changedAfter tells whether the feed may have named a key after a position
+   * @param changedAfter tells whether the feed may have named a key after a position, or the key
+   *     has just been dropped
    * @return how far the feed is now believed
    */
   synchronized Trust tick(FeedState feed, BiPredicate<Key, Position> changedAfter, long nowNanos) {

@@ -1,6 +1,7 @@
 package io.tailblame.internal.peer;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
 
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.Wildcards;
@@ -49,7 +50,7 @@ final class DropLog {
     final long number;
     final long position;
     final Drop drop;
-    final Chain.Link<Entry> inLog = new Chain.Link<>(this);
+    final Chain.Link<Entry> inSection = new Chain.Link<>(this);
 
     Entry(Stream stream, Drop drop) {
       this.stream = stream;
@@ -70,6 +71,9 @@ final class DropLog {
     /** The one that grew last comes last. */
     final Chain<Stream> streams = new Chain<>();
 
+    /** Its drops that are here, oldest first. */
+    private final Chain<Entry> entries = new Chain<>();
+
     /** The stream to which this server adds. */
     @Nullable Stream own;
 
@@ -83,27 +87,14 @@ final class DropLog {
      * are written, and give the others as lost.
      */
     List<DropRun> latest(int mostBytes) {
+      int[] leftBytes = {mostBytes};
+      List<Entry> kept =
+          entries.tail(
+              it -> (leftBytes[0] -= Drop.WRITTEN_BYTES + it.drop.key().length()) >= 0,
+              entries.size());
+      long from = kept.isEmpty() ? Long.MAX_VALUE : kept.get(0).position;
       List<DropRun> runs = new ArrayList<>();
-      List<Stream> newestFirst = streams.all();
-      Collections.reverse(newestFirst);
-      int leftBytes = mostBytes;
-      for (Stream stream : newestFirst) {
-        List<Drop> drops = new ArrayList<>();
-        long lostNanos = stream.lostNanos;
-        for (Iterator<Entry> back = stream.entries.descendingIterator(); back.hasNext(); ) {
-          Drop drop = back.next().drop;
-          leftBytes -= Drop.WRITTEN_BYTES + drop.key().length();
-          if (leftBytes < 0) {
-            lostNanos = Math.max(lostNanos, drop.madeNanos()); // The rest were made before it.
-            break;
-          }
-          drops.add(drop);
-        }
-        Collections.reverse(drops);
-        long after = stream.newest - drops.size();
-        runs.add(new DropRun(backendId, stream.id, after, after > 0, lostNanos, drops));
-      }
-      Collections.reverse(runs);
+      streams.all().forEach(stream -> runs.add(stream.from(from)));
       return runs;
     }
   }
@@ -141,6 +132,24 @@ final class DropLog {
           section.backendId, id, newest - drops.size(), number < lost, lostNanos, drops);
     }
 
+    /** Returns its drops from a position on, and gives the others as lost. */
+    private DropRun from(long firstPosition) {
+      List<Drop> drops = new ArrayList<>();
+      long lastLostNanos = lostNanos;
+      for (Iterator<Entry> back = entries.descendingIterator(); back.hasNext(); ) {
+        Entry entry = back.next();
+        if (entry.position < firstPosition) {
+          // The rest were made before it.
+          lastLostNanos = Math.max(lastLostNanos, entry.drop.madeNanos());
+          break;
+        }
+        drops.add(entry.drop);
+      }
+      Collections.reverse(drops);
+      long after = newest - drops.size();
+      return new DropRun(section.backendId, id, after, after > 0, lastLostNanos, drops);
+    }
+
     /** Returns a position that no drop after this number has reached. */
     long positionBefore(long number) {
       if (number < lost) {
@@ -162,9 +171,6 @@ final class DropLog {
 
   /** Oldest first. */
   private final Map<Long, Retired> retired = new LinkedHashMap<>();
-
-  /** Every drop that is here, oldest first. */
-  private final Chain<Entry> entries = new Chain<>();
 
   private long position;
   private int bytes;
@@ -271,15 +277,26 @@ final class DropLog {
     grow(stream, stream.newest + 1);
     stream.section.dates.add(position, drop.key(), drop.earliestNanos());
     Entry entry = new Entry(stream, drop);
-    entries.moveLast(entry.inLog);
+    stream.section.entries.moveLast(entry.inSection);
     stream.entries.add(entry);
     count(entry, 1);
     while (stream.bytes > STREAM_BYTES) {
       lose(stream.entries.getFirst());
     }
     while (bytes > MAX_BYTES) {
-      lose(entries.first());
+      lose(oldest());
     }
+  }
+
+  private Entry oldest() {
+    Entry oldest = null;
+    for (Section section : sections.values()) {
+      Entry first = section.entries.size() == 0 ? null : section.entries.first();
+      if (first != null && (oldest == null || first.position < oldest.position)) {
+        oldest = first;
+      }
+    }
+    return requireNonNull(oldest);
   }
 
   static int heapBytes(DropRun run) {
@@ -312,7 +329,7 @@ final class DropLog {
     stream.lostNanos = Math.max(stream.lostNanos, madeNanos);
     while (!stream.entries.isEmpty() && stream.entries.getFirst().number <= number) {
       Entry gone = stream.entries.removeFirst();
-      entries.remove(gone.inLog);
+      stream.section.entries.remove(gone.inSection);
       count(gone, -1);
       stream.lostNanos = Math.max(stream.lostNanos, gone.drop.madeNanos());
     }

@@ -36,6 +36,16 @@ final class KeptDrops {
   /** That happens once it has doubled, and grown by this much. */
   private static final int LEAST_GROWTH_BYTES = 4 << 10;
 
+  /**
+   * A note that takes this many runs in 10 s, from as many streams as only a large fleet has, would
+   * be rewritten every few seconds. So it is cut to a quarter of those drops, and grows to its full
+   * size in between.
+   */
+  private static final int MANY_RUNS = 4000;
+
+  private static final int MANY_STREAMS = 256;
+  private static final long MANY_RUNS_NANOS = SECONDS.toNanos(10);
+
   /** An empty record is added this often, so that the next process knows each drop's age. */
   private static final long MARK_EVERY_NANOS = SECONDS.toNanos(1);
 
@@ -45,7 +55,13 @@ final class KeptDrops {
     /** Gives the sections of the log that it keeps. */
     final Supplier<List<Section>> sections;
 
-    int rewrittenBytes;
+    /** It is rewritten once it is longer than this. */
+    int fullBytes = LEAST_GROWTH_BYTES;
+
+    /** When it was last rewritten, and the runs that it has taken since. */
+    long rewrittenNanos;
+
+    int runs;
     boolean isWhole = true;
 
     Kept(Note note, Supplier<List<Section>> sections) {
@@ -124,9 +140,10 @@ final class KeptDrops {
   }
 
   private void append(Kept kept, List<DropRun> runs, long nowNanos) {
+    kept.runs += runs.size();
     if (kept.note != Note.NONE
         && (!kept.isWhole
-            || kept.note.length() > 2 * kept.rewrittenBytes + LEAST_GROWTH_BYTES
+            || kept.note.length() > kept.fullBytes
             || !kept.note.append(record(runs, List.of(), nowNanos)))) {
       rewrite(kept, nowNanos);
     }
@@ -134,8 +151,13 @@ final class KeptDrops {
 
   /** Where room is short it keeps fewer drops, and a server that missed those loses its entries. */
   private void rewrite(Kept kept, long nowNanos) {
+    boolean busy =
+        kept.runs >= MANY_RUNS
+            && kept.sections.get().stream().anyMatch(it -> it.streams.size() >= MANY_STREAMS)
+            && (nowNanos - kept.rewrittenNanos) / kept.runs < MANY_RUNS_NANOS / MANY_RUNS;
+    int mostBytes = busy ? MOST_DROP_BYTES / 4 : MOST_DROP_BYTES;
     boolean written = false;
-    for (int bytes = kept.isWhole ? MOST_DROP_BYTES : 0; !written && bytes > 0; bytes /= 16) {
+    for (int bytes = kept.isWhole ? mostBytes : 0; !written && bytes > 0; bytes /= 16) {
       written = kept.note.replace(summary(kept, bytes, nowNanos));
     }
     if (!written) {
@@ -144,7 +166,10 @@ final class KeptDrops {
       written = kept.note.append(summary(kept, 0, nowNanos));
     }
     kept.isWhole = written;
-    kept.rewrittenBytes = kept.note.length();
+    kept.fullBytes =
+        Math.max(2 * kept.note.length() + LEAST_GROWTH_BYTES, busy ? 2 * MOST_DROP_BYTES : 0);
+    kept.rewrittenNanos = nowNanos;
+    kept.runs = 0;
     lineage.noteRecorded(kept, written);
   }
 

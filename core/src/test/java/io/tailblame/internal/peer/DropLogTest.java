@@ -63,6 +63,19 @@ class DropLogTest {
         .isBetween(30_000, 262_144);
   }
 
+  @Test
+  void aSummaryKeepsTheLatestDropsOfEveryStream() {
+    for (int after = 0; after < 50; after++) {
+      for (int stream = 1; stream <= 100; stream++) {
+        hear(BUSY, stream, after);
+      }
+    }
+
+    List<DropRun> runs = log.section(BUSY).latest(300 * (Drop.WRITTEN_BYTES + 1));
+
+    assertThat(runs).hasSize(100).allMatch(run -> run.after() == 47 && run.through() == 50);
+  }
+
   private void hearStreams(int count) {
     LongStream.rangeClosed(1, count).forEach(stream -> hear(BUSY, stream, 0));
   }
