@@ -71,7 +71,7 @@ The 0.9.0 runs are [from other machines](disks-at-scale.md#forty-machines-of-8-c
 **The crash's first window is not the new JVMs'.** It had 1,122 failed pages at the survivors, and the next had 178. A quarter of the keys lose both their home and their spare when half the servers die, and `facets` is five times slower just then, so that is probably the backend that fails them.
 The crashed servers had those entries, and were asked from 2.5 to 4.5 s on. But then they took 3 s to ramp up. So a server that kept its entries now starts from a quarter of its keys, if a server of another zone is cold too. The first 3 s remain, and only a second spare would mend them.
 
-**Half the servers took 18 s to be ready.** Their compilers ran on three cores for 7 s, and then on 0.2 to 0.35 for up to 10 s more, on rare paths and scrapes. "Quiet" was then a fifth of a core, as in the runs above. It is now 0.35.
+**Half the servers took 18 s to be ready.** Their compilers ran on three cores for 7 s, and then on 0.2 to 0.35 for up to 10 s more, on rare paths and scrapes. "Quiet" was then a fifth of a core, as in the runs above. It is now 0.35. Neither change has been run on forty machines.
 
 ## A whole fleet reboots
 
@@ -81,7 +81,7 @@ Two servers on four cores had `power-cuts.yaml`'s backends, disks, and 250 pages
 | --- | --- |
 | As it was, once | 20 |
 | **Hurried: 40 turns, beside the join** | **3.0, 3.0, 3.0** |
-| That, on a busier machine | 5.1, 3.5, 3.9 |
+| That, twice on a busier machine | 5.1, 3.5, 3.9; 3.5, 3.3, 3.9 |
 | With a class-data archive | 2.5, 2.7, 2.6 |
 | Java 25 | 3.3, 3.2, 3.4 |
 | Java 25, with an ahead-of-time cache | 4.5, 3.6, 2.6 |
@@ -90,9 +90,14 @@ Of one start of 3.4 s, 1.2 s went to the JVM, the fleet file and the cache's fil
 
 **Neither archive was adopted.** On Java 17 one saves 0.4 s, for 40 MB that must be made for each JDK and build, in a place that a server may write and then runs code from. Java 25's cache is 58 MB, holds no compiled code, and showed no gain through the noise. Either can be named in `TAILBLAME_JAVA_OPTS`.
 
+## Embedded servers
+
+Two apps on four cores started together, and got 400 pages a second at once. The whole run took 24.5 and 23.5 s before, and 24.3 and 23.0 s after. Its first second's p99 was 131 and 212 ms before, and 105 and 103 ms after. An app that joins a running fleet was not timed.
+
 ## What is left
 
 - A server that lost its memory has no copies of hot keys, so its first pages ask its peers for nearly every key. Peers could hint their hottest keys to it. That was not built.
 - A path's first use still undoes a little code. In one run, the first overload of a backend loaded 14 classes and threw away about ten methods. Loading every class at the start was not tried.
+- The reboot has not been timed on machines of their own, nor with an empty page cache.
 - A fleet with no `--state` directories takes a reboot for a first start, and warms up in full.
 - An `http` backend still rehearses its client's 600 pages before the server joins, even in a hurry. That was not timed.
