@@ -43,7 +43,9 @@ final class RollCall {
   /** A farewell has this in the place of the version. */
   private static final long FAREWELL = 2;
 
-  /** A longer roll would cost too much to send to every peer, so its server is let go as if lost. */
+  /**
+   * A longer roll would cost too much to send to every peer, so its server is let go as if lost.
+   */
   private static final int MOST_NAMES_IN_FAREWELL = 256;
 
   /** Peers that come within this time of each other share one write of the roll. */

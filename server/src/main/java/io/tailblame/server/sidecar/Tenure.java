@@ -12,6 +12,8 @@ final class Tenure {
   /** How long a refusal or a stop waits for a client's first bytes, which tell its protocol. */
   private static final Duration FIRST_BYTES = Duration.ofMillis(100);
 
+  private static final Duration NEXT_READ = Duration.ofMillis(5);
+
   private final Connection connection;
   private final Sidecar sidecar;
   private boolean admitted;
@@ -63,12 +65,29 @@ final class Tenure {
 
   /** A client that can be asked to leave is served until it has, or until the time is up. */
   private void leave() {
+    connection.after(sidecar.leftToFetch(), connection::end);
     if (!connection.isEnding() && connection.conversation().askToLeave(true)) {
-      connection.after(sidecar.leftToFetch(), connection::end);
       connection.pump();
     } else {
-      connection.end();
+      endOnceRead();
     }
+  }
+
+  /**
+   * Requests may lie unread in the socket, because the loop was held up or the client is far ahead.
+   * A loop reads its sockets before it runs a timer, unless the connection has had enough.
+   */
+  private void endOnceRead() {
+    boolean wasReading = connection.channel().config().isAutoRead();
+    connection.after(
+        NEXT_READ,
+        () -> {
+          if (wasReading && connection.channel().config().isAutoRead()) {
+            connection.end();
+          } else {
+            endOnceRead();
+          }
+        });
   }
 
   private void retireLater() {

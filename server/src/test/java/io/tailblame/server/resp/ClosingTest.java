@@ -13,6 +13,7 @@ import io.tailblame.server.sidecar.Limits;
 import io.tailblame.server.sidecar.Rig;
 import io.tailblame.server.sidecar.Sidecar;
 import io.tailblame.server.sidecar.SidecarPort;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -227,6 +228,27 @@ class ClosingTest {
         assertThat(round.get(1)).asString().startsWith(i == 0 ? "-TIMEOUT" : "-OVERLOADED");
       }
       assertThat(client.read()).isEqualTo("+OK");
+      assertThat(client.atEnd()).isTrue();
+    }
+  }
+
+  /** The longer pipeline is more than the server reads ahead. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 2500})
+  void aStoppingServerAnswersTheCommandsThatLayUnread(int commands) throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.reviews.put("1", "one");
+      RawClient client = rig.connect();
+      assertThat(client.call("GET", "reviews:1")).isEqualTo("one");
+
+      Closeable held = rig.holdLoops();
+      client.send(frame("GET", "reviews:1").repeat(commands));
+      rig.sidecar.drain();
+      held.close();
+
+      for (int i = 0; i < commands; i++) {
+        assertThat(client.read()).isEqualTo("one");
+      }
       assertThat(client.atEnd()).isTrue();
     }
   }
