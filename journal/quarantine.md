@@ -9,7 +9,7 @@
 | How a server knows that it has heard a peer | Wait 400 ms for the peer's offers, as 0.9.0 did. Have the peer say that the server has caught up. Have the peer list its streams. | The list. Silence proves nothing, and the second option waits for the peer's next tick, which a woken server cannot afford. The list is empty if the server is up to date, and the verdicts ride with it. |
 | Who may vouch | Only a process that lived on. Any listed peer that has its own proof. An id for the whole fleet's history. | The second. The first made a server wait for all its peers once each had restarted. The third would also let a fleet of new names vouch, but two fleets that merge would have to agree on it. |
 | A silent peer with no disk | Let a majority drop it, and have it refuse drops until it is listed again. Keep it for an hour. | The hour. An embedded `invalidate` has no reply in which to refuse, and two of five servers get round a majority rule. |
-| A silent peer with a disk | Keep it for an hour too. Let a majority drop it after 30 s. | The majority. Otherwise one retired server and a power cut would discard every disk. Such a peer can refuse, and does. |
+| A silent peer with a disk | Keep it for an hour too. Let a majority drop it after 30 s. | The majority. Otherwise one retired server and a power cut would discard every disk. Such a peer can refuse, and does. [Time and a lease have since replaced it](letting-go.md). |
 | A note with no room | Reserve room. Refuse the drop. End the lineage. | End the lineage, which is safe whatever filled the notes. |
 | A peer of 0.9.0 | Keep the timed rule for it. Take its answer as no proof. | No proof. This release discards 0.9.0's entries anyway, so the first server of an upgrade gives up at once, and loses nothing by it. |
 

@@ -32,6 +32,9 @@ final class Admission {
   /** A server with no disk gives its entries up if a peer is still missing after this long. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
+  /** It waits this much longer for each hundred peers, whose links take a while to form. */
+  private static final long PATIENCE_A_HUNDRED_NANOS = SECONDS.toNanos(10);
+
   /** Machines take longer to come back than processes do, and a disk has far more to lose. */
   private static final long DISK_PATIENCE_NANOS = MINUTES.toNanos(Roll.DISK_MINUTES);
 
@@ -174,15 +177,20 @@ final class Admission {
 
   private void settle(long nowNanos) {
     Result result = inquiry == null ? Result.UNSETTLED : inquiry.settle(log);
-    long patienceNanos = disks.hasDisk() ? DISK_PATIENCE_NANOS : PATIENCE_NANOS;
     if (result == Result.PROVED) {
       inquiry = null;
       whole = true;
       unread.caughtUp();
       disks.quarantine.open();
-    } else if (result == Result.BROKEN || nowNanos - awayNanos > patienceNanos) {
+    } else if (result == Result.BROKEN || nowNanos - awayNanos > patienceNanos()) {
       giveUp();
     }
+  }
+
+  private long patienceNanos() {
+    return disks.hasDisk()
+        ? DISK_PATIENCE_NANOS
+        : PATIENCE_NANOS + roll.size() / 100 * PATIENCE_A_HUNDRED_NANOS;
   }
 
   /** Takes the news that a server which is away will get no proof. */

@@ -123,6 +123,10 @@ final class Roll {
     return peer.health.answers() || peer.hearing.metNanos > nowNanos - PeerHealth.GONE_NANOS;
   }
 
+  int size() {
+    return entries.size();
+  }
+
   boolean isEmpty() {
     return entries.isEmpty();
   }
