@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,6 +80,25 @@ class MeshTest {
     visitor.awaitEcho();
 
     assertThat(visitor.named).isEmpty();
+  }
+
+  @Test
+  void anyCensusIsAnsweredUnlessItIsCutShortWhichClosesTheLink() {
+    startFleet();
+    Visitor visitor = new Visitor(Records.FORMAT);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 100; round++) {
+      byte[] census = new byte[random.nextInt(256, 400)];
+      random.nextBytes(census);
+      visitor.send(Records.CENSUS, Unpooled.wrappedBuffer(census));
+    }
+    visitor.awaitEcho();
+    assertThat(visitor.named).hasSize(5 * 100);
+
+    Link first = visitor.link;
+    visitor.send(Records.CENSUS, Unpooled.wrappedBuffer(new byte[255]));
+
+    Await.until("its link has been replaced", () -> visitor.link != first);
   }
 
   @Test

@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.Await;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.DialRule;
+import io.tailblame.cluster.link.DialRule.Turn;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.time.Clock;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -116,6 +122,31 @@ class RedialTest {
     Await.until("it has been dialled", () -> itsDials.get() > 0);
 
     assertThat(dials.get()).isLessThan(450);
+  }
+
+  @Test
+  void aLongListOfSeedsIsDialledInTurnAndLeavesOutAServerThatHasDialledIn() {
+    Map<Address, DialRule> rules = new ConcurrentHashMap<>();
+    List<Address> seeds = IntStream.range(1, 200).mapToObj(Address::loopback).toList();
+    Membership seeded =
+        new Membership(
+            "self",
+            Map.of("east", seeds),
+            (name, cell) -> false,
+            Clock.SYSTEM,
+            (addresses, protocol, handler, rule) -> {
+              rules.put(addresses.get(0), rule);
+              return network.dial(List.of(), protocol, "self", handler);
+            },
+            (link, frame) -> {});
+    DialRule ofSeeds = rules.get(seeds.get(0));
+    var machine = new InetSocketAddress(InetAddress.getLoopbackAddress(), 7);
+    assertThat(ofSeeds.turnOf(machine)).isEqualTo(Turn.LAST);
+
+    seeded.called("caller", "east", Address.loopback(7));
+
+    assertThat(rules.get(Address.loopback(7)).turnOf(machine)).isEqualTo(Turn.NONE);
+    assertThat(ofSeeds.turnOf(machine)).isEqualTo(Turn.NONE);
   }
 
   /** A small fleet's peers are each dialled once before they take turns. Returns the dials. */

@@ -165,8 +165,9 @@ final class PeerHealth {
     return !owesPong() || nowNanos - pingedNanos >= StallHistory.TICK_NANOS;
   }
 
-  boolean needsProbe(long nowNanos) {
-    return prompt && !owesPong() && nowNanos - heardNanos >= QUIET_NANOS;
+  /** Takes when it last gave its status. Its own probe tests the link for both ends. */
+  boolean needsProbe(long metNanos, long nowNanos) {
+    return prompt && !owesPong() && nowNanos - Math.max(heardNanos, metNanos) >= QUIET_NANOS;
   }
 
   /** Returns whether it is too long that an ask has waited for its first reply. */

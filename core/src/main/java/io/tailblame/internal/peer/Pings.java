@@ -132,7 +132,7 @@ final class Pings {
         nowNanos);
     for (int looks = Math.min(LOOKS_A_LINE, all.size()); looks > 0; looks--) {
       Peer peer = all.get(Math.floorMod(nextProbed++, all.size()));
-      if (peer.health.needsProbe(nowNanos)) {
+      if (peer.health.needsProbe(peer.hearing.metNanos, nowNanos)) {
         peer.health.doubt(nowNanos);
         pinger.ping(peer, nowNanos);
         break;
