@@ -32,9 +32,6 @@ final class DialWindow {
   private static final long QUICK_NANOS = MILLISECONDS.toNanos(250);
   private static final long HELD_MILLIS = 1000;
 
-  /** A refusal costs little, and shows that the network works. */
-  private static final long REFUSED_MILLIS = 100;
-
   /** A machine that waits to be dialled. */
   interface Waiter {
     /** Returns false if it no longer needs to be. */
@@ -95,12 +92,6 @@ final class DialWindow {
     void opened() {
       if (held.cancel(false)) {
         release(isQuick() ? Math.min(places + 1, MOST_PLACES) : places / 2);
-      }
-    }
-
-    void closed() {
-      if (isQuick() && held.cancel(false)) {
-        var unused = loop.schedule(() -> release(places), REFUSED_MILLIS, MILLISECONDS);
       }
     }
 

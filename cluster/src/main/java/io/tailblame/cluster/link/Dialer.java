@@ -196,9 +196,9 @@ public final class Dialer implements Transport.Endpoint {
         connecting.addListener(
             done -> {
               if (done.isSuccess()) {
-                connecting.channel().closeFuture().addListener(gone -> retry(place, null));
+                connecting.channel().closeFuture().addListener(gone -> retry(null));
               } else {
-                retry(place, done.cause());
+                retry(done.cause());
               }
             });
       } else {
@@ -234,10 +234,7 @@ public final class Dialer implements Transport.Endpoint {
               });
     }
 
-    private void retry(DialWindow.@Nullable Place place, @Nullable Throwable connectFailure) {
-      if (place != null && !loop.isShuttingDown()) {
-        place.closed();
-      }
+    private void retry(@Nullable Throwable connectFailure) {
       if (closed || loop.isShuttingDown()) {
         return;
       }

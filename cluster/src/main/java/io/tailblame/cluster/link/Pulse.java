@@ -27,9 +27,8 @@ public final class Pulse {
   private static final int CROWDED_FACTOR = 3;
 
   // Often enough for the NATs and balancers that forget a connection after four minutes.
-  private static final int FEWEST_QUIET_BEATS = 120;
-  private static final int MOST_QUIET_BEATS = 180;
-  private static final int MAX_SILENT_QUIET_BEATS = MOST_QUIET_BEATS + 30;
+  private static final int QUIET_BEATS = 180;
+  private static final int MAX_SILENT_QUIET_BEATS = QUIET_BEATS + 30;
 
   /** What a beat asks of its link. */
   public enum Duty {
@@ -47,14 +46,20 @@ public final class Pulse {
   private int silentBeats;
 
   private int idleBeats = IDLE_BEATS;
+  private int maxSilentBeats = MAX_SILENT_BEATS;
+  private int earlyBeats;
   private boolean isQuiet;
 
   /**
-   * Makes an idle link beat only every two or three minutes, which both ends must agree on. Each
-   * link has its own gap, or those that opened together would beat together.
+   * Makes an idle link beat only every three minutes. Both ends must agree on that.
+   *
+   * @param random brings the first heartbeat forward, or links that opened together would beat
+   *     together
    */
   void quiet(RandomGenerator random) {
-    idleBeats = random.nextInt(FEWEST_QUIET_BEATS, MOST_QUIET_BEATS);
+    idleBeats = QUIET_BEATS;
+    maxSilentBeats = MAX_SILENT_QUIET_BEATS;
+    earlyBeats = random.nextInt(QUIET_BEATS - IDLE_BEATS);
     isQuiet = true;
   }
 
@@ -90,11 +95,12 @@ public final class Pulse {
         MAX_UNANSWERED_BEATS * (late ? 2 : 1) * (crowded && isQuiet ? CROWDED_FACTOR : 1);
     quietBeats = sentSinceBeat ? 0 : quietBeats + 1;
     sentSinceBeat = false;
-    if (++silentBeats >= (isQuiet ? MAX_SILENT_QUIET_BEATS : MAX_SILENT_BEATS)
-        || (unanswered && ++unansweredBeats >= patience)) {
+    if (++silentBeats >= maxSilentBeats || (unanswered && ++unansweredBeats >= patience)) {
       return Duty.CLOSING;
     }
-    if (quietBeats >= idleBeats || (owing && ++owingBeats >= (late ? 1 : ANSWER_BEATS))) {
+    boolean idle = quietBeats >= idleBeats - earlyBeats;
+    earlyBeats = idle ? 0 : earlyBeats;
+    if (idle || (owing && ++owingBeats >= (late ? 1 : ANSWER_BEATS))) {
       quietBeats = 0;
       owing = false;
       return Duty.HEARTBEAT;

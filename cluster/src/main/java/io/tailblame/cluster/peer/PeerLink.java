@@ -32,6 +32,9 @@ final class PeerLink {
   /** The bytes of the records that it has carried, either way. */
   long carriedBytes;
 
+  /** Whether any request has come on it through a hub. */
+  boolean hasRelayed;
+
   /** Whether it is lined up for the end of this turn. */
   boolean unflushed;
 

@@ -132,9 +132,11 @@ final class Router implements PeerNetwork {
       peer.lane.close();
     }
     peer.lane.closed(link);
-    for (Neighbour other : byName.values()) {
-      other.replyVia = other.replyVia == link ? null : other.replyVia;
-      other.lastVia = other.lastVia == link ? null : other.lastVia;
+    if (link.hasRelayed) {
+      for (Neighbour other : byName.values()) {
+        other.replyVia = other.replyVia == link ? null : other.replyVia;
+        other.lastVia = other.lastVia == link ? null : other.lastVia;
+      }
     }
     hubs.setPeers(peersForHubs(), clock.nanos());
     return byName.containsKey(peer.name);
@@ -340,6 +342,7 @@ final class Router implements PeerNetwork {
     } else {
       from.replyVia = link;
       from.lastVia = link;
+      link.hasRelayed = true;
     }
     return from.name;
   }

@@ -65,8 +65,18 @@ class PulseTest {
       heartbeats += beat(0) + beat(1);
     }
 
-    assertThat(heartbeats).isBetween(40, 60);
+    assertThat(heartbeats).isBetween(40, 42);
     assertThat(beatsToClose(true)).isEqualTo(4);
+  }
+
+  @Test
+  void aQuietLinkAmongHundredsWaitsTwelveBeatsForAnAnswer() {
+    ends[0].quiet(new SplittableRandom(1));
+    ends[0].sent();
+    for (int beats = 1; beats < 12; beats++) {
+      assertThat(ends[0].beat(/* late= */ false, /* crowded= */ true)).isEqualTo(Duty.NOTHING);
+    }
+    assertThat(ends[0].beat(/* late= */ false, /* crowded= */ true)).isEqualTo(Duty.CLOSING);
   }
 
   @Test

@@ -152,7 +152,8 @@ class RedialTest {
   /** A small fleet's peers are each dialled once before they take turns. Returns the dials. */
   private int loseAndAwaitTurns(int peers) {
     lose(peers);
-    Await.until("the rest are waiting their turns", () -> dials.get() >= 120 + 8);
+    int begun = peers > 128 ? 8 : peers + 8;
+    Await.until("the rest are waiting their turns", () -> dials.get() >= begun);
     return dials.get();
   }
 

@@ -40,8 +40,8 @@ final class Members implements Pings.Pinger {
   private static final long STOPPED_RANK_NANOS = MINUTES.toNanos(1);
 
   /**
-   * Placing keys walks the fleet. Good news comes by the hundred in a large one, so once so many
-   * servers have been walked, the rest of it waits for the next tick.
+   * Placing keys walks the fleet. A large one's servers come and go by the hundred, so once so many
+   * have been walked, further changes wait for the next tick.
    */
   private static final int WALKED_A_TICK = 8192;
 
@@ -343,15 +343,27 @@ final class Members implements Pings.Pinger {
   void fellSilent(Peer peer, long nowNanos) {
     peer.health.fellSilent(nowNanos);
     lineUp(peer);
-    place(nowNanos);
+    placeSoon(nowNanos);
+  }
+
+  /** Until then, an ask to a silent peer is given up within its patience. */
+  private void placeSoon(long nowNanos) {
+    if (walked < WALKED_A_TICK || peers.size() < Pool.MAX_MEMBERS) {
+      place(nowNanos);
+    } else {
+      misplaced = true;
+      reviewDueNanos = nowNanos;
+    }
   }
 
   @Override
   public void lapsed(Peer peer, long nowNanos) {
-    misplaced |= peer.health.isPrompt();
+    if (peer.health.isPrompt()) {
+      misplaced = true;
+      reviewDueNanos = nowNanos;
+    }
     peer.health.fellSilent(nowNanos);
     pings.lineUp(peer);
-    reviewDueNanos = nowNanos;
   }
 
   /** An ask may outlive its peer's membership. */
@@ -411,11 +423,8 @@ final class Members implements Pings.Pinger {
     if (peer != null) {
       pings.lineUp(peer);
     }
-    if (moved && (walked < WALKED_A_TICK || peers.size() < Pool.MAX_MEMBERS)) {
-      place(nowNanos);
-    } else if (moved) {
-      misplaced = true;
-      reviewDueNanos = nowNanos;
+    if (moved) {
+      placeSoon(nowNanos);
     }
     return peer != null && peer.inCell && (moved || self.phase == Phase.FILLING);
   }

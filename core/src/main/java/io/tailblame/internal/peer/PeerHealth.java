@@ -44,9 +44,6 @@ final class PeerHealth {
   /** Whether it is to be pinged until it answers, though it is prompt. */
   private boolean doubted;
 
-  /** Whether it has left its pings unanswered for long, and answered nothing since. */
-  private boolean lapsed;
-
   /** When the first of its late pongs came. */
   private long slowSinceNanos = NOT_SLOW;
 
@@ -99,13 +96,6 @@ final class PeerHealth {
     slowSinceNanos = NOT_SLOW;
   }
 
-  /** Notes that it {@link #ignoresUpkeep}, and returns whether that is news. */
-  boolean lapse() {
-    boolean news = !lapsed;
-    lapsed = true;
-    return news;
-  }
-
   void doubt(long nowNanos) {
     doubted |= nowNanos - heardNanos >= GONE_NANOS;
   }
@@ -122,7 +112,6 @@ final class PeerHealth {
   void heard(long nowNanos) {
     heardNanos = nowNanos;
     doubted = false;
-    lapsed = false;
     excusePing();
   }
 

@@ -1,14 +1,11 @@
 package io.tailblame.internal.peer;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,8 +16,8 @@ import java.util.function.Predicate;
  *
  * <p>Peers that need a ping wait in one of three lines: the silent, the slow, and the prompt ones
  * that are being followed. Each line has its own budget, so a lost zone does not delay a live peer.
- * Beyond those, one peer a tick is probed, if it has answered nothing for a while. A busy server's
- * asks so stand in for all its probes.
+ * Beyond those, one peer is probed on every other tick, if it has answered nothing for a while. A
+ * busy server's asks so stand in for all its probes.
  *
  * <p>Only good news makes pings go faster. Each peer that turns prompt earns one for the next in
  * line, so a network that has healed is swept at the pace of its round trips, and a full one is not
@@ -38,8 +35,7 @@ final class Pings {
    */
   private static final int PINGS_IN_TROUBLE = 1;
 
-  /** Servers are lost together, so each that stops answering casts doubt on so many of its zone. */
-  private static final int SUSPECTS = 8;
+  private static final int TICKS_A_PROBE = 2;
 
   /** What the pings are for. */
   interface Pinger {
@@ -62,24 +58,22 @@ final class Pings {
   private final Set<Peer> awaited = new LinkedHashSet<>();
 
   private List<Peer> all = List.of();
-  private Map<String, List<Peer>> zones = Map.of();
 
   /** A bit for each of the latest pongs, set if it was late. */
   private int latePongs;
 
   private int nextProbed;
-  private int nextSuspected;
+  private int ticks;
 
   Pings(Pinger pinger, long seed) {
     this.pinger = pinger;
     random = new Random(seed);
   }
 
-  /** Shuffles them, so that probes meet every zone soon, and servers do not probe in step. */
+  /** Shuffles them, so that servers do not probe in step. */
   void setPeers(Collection<Peer> peers) {
     all = new ArrayList<>(peers);
     Collections.shuffle(all, random);
-    zones = all.stream().collect(groupingBy(peer -> peer.zone));
   }
 
   void forget(Peer peer) {
@@ -130,6 +124,12 @@ final class Pings {
         left,
         peer -> isFollowed(peer) && peer.health.mayBePingedAgain(nowNanos),
         nowNanos);
+    if (++ticks % TICKS_A_PROBE == 0) {
+      probe(nowNanos);
+    }
+  }
+
+  private void probe(long nowNanos) {
     for (int looks = Math.min(LOOKS_A_LINE, all.size()); looks > 0; looks--) {
       Peer peer = all.get(Math.floorMod(nextProbed++, all.size()));
       if (peer.health.needsProbe(peer.hearing.metNanos, nowNanos)) {
@@ -167,22 +167,10 @@ final class Pings {
     for (int looks = Math.min(LOOKS_A_LINE, awaited.size()); looks > 0; looks--) {
       Peer peer = takeFirst(awaited);
       if (peer.health.ignoresUpkeep(nowNanos)) {
-        if (peer.health.lapse()) {
-          pinger.lapsed(peer, nowNanos);
-          suspectZoneOf(peer, nowNanos);
-        }
+        pinger.lapsed(peer, nowNanos);
       } else if (peer.health.owesPong()) {
         awaited.add(peer);
       }
-    }
-  }
-
-  private void suspectZoneOf(Peer lost, long nowNanos) {
-    List<Peer> zone = zones.getOrDefault(lost.zone, List.of());
-    for (int i = Math.min(SUSPECTS, zone.size()); i > 0; i--) {
-      Peer suspect = zone.get(Math.floorMod(nextSuspected++, zone.size()));
-      suspect.health.doubt(nowNanos);
-      lineUp(suspect);
     }
   }
 

@@ -8,9 +8,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,10 +93,10 @@ class PingsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 500, 1000})
-  void aServerAtRestSendsFourPingsASecondInAFleetOfAnySize(int servers) {
+  void aServerAtRestSendsTwoPingsASecondInAFleetOfAnySize(int servers) {
     join(servers);
 
-    assertThat(pass(60)).isBetween(3.0, 4.0);
+    assertThat(pass(60)).isEqualTo(2);
     assertThat(holders("z")).isEqualTo(servers - 1);
   }
 
@@ -114,11 +116,20 @@ class PingsTest {
   }
 
   @Test
-  void aLostZoneThatIsAskedNothingIsFoundWithinTheBudgetAndTakenBackAtOnce() {
+  void aLostZoneIsPingedWithinTheBudgetAndTakenBackAtOnce() {
     join(1000);
 
     tripNanos = name -> name.startsWith("z1") ? NEVER : QUICK;
-    assertThat(pass(25)).isLessThanOrEqualTo(68);
+    pongs.removeIf(pong -> pong.from().startsWith("z1"));
+    Set<Homes> made = new HashSet<>();
+    for (Peer peer : members.peers()) {
+      if (peer.zone.equals("z1")) {
+        members.fellSilent(peer, nowNanos);
+        made.add(members.homes());
+      }
+    }
+    assertThat(made).hasSizeLessThan(12);
+    assertThat(pass(25)).isLessThanOrEqualTo(34);
     assertThat(holders("z1")).isZero();
     assertThat(holders("z")).isEqualTo(666);
 
@@ -126,6 +137,17 @@ class PingsTest {
     pass(2);
     assertThat(holders("z")).isEqualTo(999);
     assertThat(pass(10)).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void aDeadPeerThatIsAskedNothingIsFoundByAProbe() {
+    join(40);
+
+    tripNanos = name -> name.equals("z1-1") ? NEVER : QUICK;
+    pass(25);
+
+    assertThat(members.get("z1-1").health.isGone(nowNanos)).isTrue();
+    assertThat(holders("z")).isEqualTo(38);
   }
 
   @Test
