@@ -66,6 +66,17 @@ Each cell gives p90 and p99 in ms, of the pages of three servers that never stal
 
 Every key that the pool holds had a spare or a copy there. A backend without spares fetches a cut server's keys again, as it would if that server were lost.
 
+## Against rests, on real processes
+
+Six servers in three zones served 500 pages a second on four cores. One was stopped for half the time, in stalls of 12 ms on average. Release 0.9.0 and the new build ran alternately, three times each. The new build had other changes too.
+
+| | p50, ms | p99, ms | misses, % |
+| --- | --- | --- | --- |
+| 0.9.0 | 10.0, 10.2, 10.0 | 57, 58, 59 | 11.9, 11.9, 11.8 |
+| The intake | 9.0, 9.8, 9.4 | 48, 55, 51 | 11.9, 11.8, 11.8 |
+
+A sixth of those pages are the stopped server's own, which probably sets the p99. No scored page was slow. Two runs of 0.9.0 and one of the new build had 7 to 10 late pages.
+
 ## When every server is short of cores
 
 Nine real servers in three zones shared four cores with their load and backends. The intake was switched off and on every 10 s, from 1,400 to 7,000 pages a second. Neither the misses nor the slow pages followed the switch.
