@@ -75,7 +75,7 @@ Six servers in three zones served 500 pages a second on four cores. One was stop
 | 0.9.0 | 10.0, 10.2, 10.0 | 57, 58, 59 | 11.9, 11.9, 11.8 |
 | The intake | 9.0, 9.8, 9.4 | 48, 55, 51 | 11.9, 11.8, 11.8 |
 
-A sixth of those pages are the stopped server's own, which probably sets the p99. No scored page was slow. Two runs of 0.9.0 and one of the new build had 7 to 10 late pages.
+A sixth of those pages are the stopped server's own, which probably sets the p99. No scored page was slow. Two runs of 0.9.0 and one of the new build had 7 to 10 late pages. In the two that I checked, those came in the first seconds of the warm-up, before any stall.
 
 ## When every server is short of cores
 
