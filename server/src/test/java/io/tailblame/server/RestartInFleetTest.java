@@ -107,6 +107,7 @@ class RestartInFleetTest {
       }
     }
     first.awaitReady();
+    assertThat(first.log()).contains(HURRIED);
   }
 
   private void startBoth(String warmUp, String sharedMemory) throws IOException {
