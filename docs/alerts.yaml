@@ -88,7 +88,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is short of processor time. Give it more cores or --threads, or fewer pages."
+          summary: "{{ $labels.instance }} is short of processor time, or its link is full, which its log would say. Give it more cores, --threads or network, or fewer pages."
       - alert: TailblameDiskFails
         expr: max(tailblame_fleet_condition_servers{condition="disk_failing"}) > 0
         for: 2m
