@@ -54,10 +54,11 @@ Three more faults showed on the machines. Their fixes were measured only in the 
 - A dead peer that is asked nothing is found within 210 s in a large fleet, where it took 20 s. Its spares are replaced that much later.
 - A link in use that is cut alone is replaced after 12 s in a large fleet, and not 4 s.
 - A large fleet that starts all at once takes 30 to 50 s to link up, and serves meanwhile.
-- Sixty idle servers send more than before, since each probes and follows a parent for drops. With the network capped at 12 Mbit/s they used 2.5, against 1.3, before probes were halved.
+- Sixty idle servers send more than before, since each probes and follows a parent for drops. With the network capped at 12 Mbit/s they use 2.2, against 1.3.
 
 ## What is left
 
 - A zone whose links were all in use must still dial them all when it returns. That is about 1.5 core-seconds for each server at 1,000.
+- Those sixty servers fill their 12 Mbit/s for 15 to 20 s after a paused zone returns, in two runs of two, and the aim is 10 s. A fleet of that size still closes links after 4 s, and dials without a window. With no cap, 72 servers in the crowd took under 10 s.
 - Every answer draws a heartbeat if nothing follows it, so a lone ask or probe takes five segments where three would do.
 - The ranking has 16,384 slots, which is 16 for each of 1,000 servers. So shares of keys differ by about a quarter, and more in a larger fleet. Changing that would move keys between releases.
