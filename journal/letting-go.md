@@ -74,4 +74,6 @@ We keep the third, and it now needs each side to have run for 10 minutes without
 
 The first row is the price. A fleet that loses a machine without warning once a day is in that state for 0.7% of the time, and once an hour for 15%. A replacement with the same `--id` ends it. A machine that does not survive the power cut has always cost the same.
 
+In simulation, `power-cuts` with disks of 192 MB has one window over and 0.46% slow pages for seed 1, before and after. On real processes, a fleet of three kept its disks through a power cut 45 s after one server had stopped cleanly.
+
 The decisions are fewer, but the code is not shorter, because [it is also paced now](roll-call-at-scale.md).
