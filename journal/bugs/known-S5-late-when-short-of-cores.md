@@ -26,3 +26,5 @@ A third was the loop, which woke for every waiting miss and now wakes once for a
 
 **Since 0.7.0**, on a busy machine: 908 and 375 of 5,966 pages were late, the longest taking 2.1 s and 0.9 s. Just before [the excess got its hits again](sidecar-refuses-hits-with-misses.md), 487 of 5,975 were.
 A sidecar has no [thread for deadlines](busy-timer-makes-callbacks-late.md), since only a connection's event loop can write its reply.
+
+**Since the peers have [a loop of their own](../loops.md#what-it-gains)**: 2,469 and 402 of about 5,900 pages were late, beside 2,685 just before.

@@ -52,3 +52,5 @@ with [known-S5-late-when-short-of-cores](known-S5-late-when-short-of-cores.md). 
 **Since the [longer warm-up](../warm-up.md)**: no page was late in five surges, and the longest took 520 ms, in one run on eight cores.
 
 **In 0.7.0**: ten servers on four quiet cores had no late page in five half-second surges from 8,000 to 30,000 pages a second. The longest page took 571 ms. A run whose cores were shared with other work had 1,847 late pages.
+
+**Since [refusing at the read](../refusals.md)**: at half the size, on two cores, no page was late in five surges, before or after. The longest took 561 and 543 ms. Steps to five times a fleet's capacity still have late pages.

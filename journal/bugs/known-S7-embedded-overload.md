@@ -58,3 +58,5 @@ These are single runs at 8,000 pages a second, on a very busy machine. The load 
 
 **Still open.** The longest page is shorter, but about as many are late. The 14 s are nearly all spent before a page opens, probably in waiting for the app to accept a connection.
 In the last run, few sampled threads were at a lock. Two were at `CallbackQueue`'s, so try that next. Others were making an exception for each overdue miss, which a backend's misses could share.
+
+**Since an app's threads [leave their searches to the peers' loop](../loops.md)**, none waits for the pool's lock to send them. That did not mend it: 3,811 of 70,000 pages were late in one run, the longest taking 15 s.
