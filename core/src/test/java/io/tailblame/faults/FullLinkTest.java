@@ -176,7 +176,7 @@ class FullLinkTest {
     Server home = cell.servers.get("b");
     home.sending.limit(1e6);
     String[] many =
-        IntStream.range(0, 400).mapToObj(i -> keyAt("b"::equals)).toArray(String[]::new);
+        IntStream.range(0, 1000).mapToObj(i -> keyAt("b"::equals)).toArray(String[]::new);
     narrow.send(origin, many);
     cell.time.pass(100 * MS);
     assertThat(home.sending.backlogBytes()).isBetween(1L << 20, PeerNetwork.MAX_BACKLOG_BYTES / 8);

@@ -46,6 +46,7 @@ class RetryAcrossZonesTest {
     Server.Read second = alone.sendFresh(origin, "k");
     fleet.time.pass(SECOND);
     assertThat(second.content).isEqualTo("v0");
+    assertThat(second.tookNanos).isLessThan(200 * MS);
   }
 
   private List<String> readsOnceZoneIsAiling(Consumer<Server> fault) {
