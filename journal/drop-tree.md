@@ -49,6 +49,8 @@ So the drops added about 95 segments and 0.012 cores, which includes serving `TB
 
 A busy note is now cut to 64 KB of drops, and left to grow to 512 KB. By count, that rewrites 0.5 drops for each new drop, where it was over 2. It came after that run, and its gain is not measured. What is left is mostly the system's cost for each frame. A longer period would cut that, at the price of the 2 s.
 
+`DropTreeTest` was also run once with 150 servers, which have the longest period. Every drop held within 1.5 s with a head or the root paused, killed or cut off, with all three heads paused, and with a zone cut off. Pages kept the pool. With two zones that could not reach each other, drops took 0.3 s. Five cases failed on limits that are set for 27 servers: three allow 150 ms for that, one counts idle frames before the turns have gone round, and one asks only once whether peers have heard, while they are counting up their runs.
+
 Ten real servers in three zones rolled from 0.9.0 to this design and back, one at a time, with two in ten killed and the rest stopped. In between, each zone was paused for 6 s. They confirmed 8,599 drops that no feed named, and refused none. None of 22,077 pages, of ten keys each, had a value over 2 s after its drop. For 30 s of the way back [the feed was not believed](bugs/spot-check-outruns-drop.md), which would have hidden a lost drop.
 
 ## What it costs
@@ -56,7 +58,7 @@ Ten real servers in three zones rolled from 0.9.0 to this design and back, one a
 - A drop takes up to four periods to arrive under a steady flow: 0.2 s at 40 servers, and 0.6 s from 125 up. It took one period, of 10 to 100 ms. A failed head adds up to 1 s.
 - A head sends each batch to each server of its cell. At 1,000 drops a second and 64 servers, that is about 500 frames and 2.5 MB a second, by count.
 - A reply is 19 to 35 bytes longer, once the fleet has had a drop. The index takes 512 KB.
-- The `drop` command and a clean stop still deal with every peer. In a large, busy fleet they wait for the tree's proof, which takes most of a second.
+- The `drop` command and a clean stop still deal with every peer. In a large, busy fleet they wait for the tree's proof, which took 0.4 to 0.5 s among 150 simulated servers.
 - A server that can reach the fleet only through peers that are not near it in the tree, and that sees enough others to follow one, waits for a turn. In a fleet of over 64, those come every 0.75 s, each for one peer.
 
 ## Wrong guesses

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drops in a fleet of three cells, which is too large for each server to deal with every other. */
 class DropTreeTest {
-  private static final int SERVERS = Integer.getInteger("servers", 27);
+  private static final int SERVERS = 27;
   private static final String[] KEYS = keys("k", 12);
 
   private final Cell fleet = new Cell(1);
