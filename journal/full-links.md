@@ -31,6 +31,16 @@ In simulation, eight servers all have narrow links, and 1,000 pages a second eac
 | `10MB` | 519 | 24 | 432 |
 | `5MB` | 260 | 31 | 188 |
 
+At the usual capacity, no simulated run met a limit. These are seed 1, before and after, though other changes of the same release lie between.
+
+| scenario | slow pages | windows over the goal |
+| --- | --- | --- |
+| `lean-sale`, `lean-zone-loss`, `lean-cut`, `lean-repricing`, `lean-relays`, `flash-big-value`, `true-size` (40 s of warm-up) | 0, and 0 | 0, and 0 |
+| `lean-few-feeds` | 0.063%, and 0.073% | 0, and 0 |
+| `lean-split` | 4.6%, and 4.5% | 6 of 12, and 6 |
+| `lean-crash` | 14.0%, and 14.1% | 5 of 12, and 5 |
+| `lean-dark` | 35.3%, and 34.9% | 10 of 12, and 11 |
+
 ## What each part gains by itself
 
 | part | shown by | without it | with it |
@@ -74,6 +84,7 @@ Neither serves clearly more pages within the goal. The third is the patch below.
 - **The first simulated narrow links made the old code look better than the new:** 933 good pages a second against 207. The old code had left its peers for the backend, with 30 times the fetches, and fetched values did not use the link. Now they do. The same holds on real machines whose peers' network is narrow while their backends' is not: such a server now refuses pages that its backends could have served.
 - **One median of all round trips.** Two thirds of a server's asks can cross zones, so a slow link between zones would have passed for its own. Each distance now has its own median, and the smaller counts.
 - **A miss could follow any ask whose need was stricter.** With fetches of over a second and no feed, the home declined the first miss as too late, and took with it a follower that its fetch would have served. `SlowBackendTest` lost one lookup in two of its cases.
+- **A follower needed no counting.** Homes count the asks that save a fetch, and the controller skips hops by that count. Followers never reach a home, so a herd made its hop look useless. The asker now counts them, as `ReachTest` demands.
 - **An overdue retry was harmless under a limit.** At the start of an overload, 18 lookups were fetched again though their answers were next in the queue.
 
 ## The patch that shares a full link more evenly

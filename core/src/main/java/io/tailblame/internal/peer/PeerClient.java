@@ -80,6 +80,9 @@ final class PeerClient {
     search.pooled.recorder.count(Counter.PEER_ASKS);
     boolean shares = search.mayShareAsk();
     if (shares && asks.follow(home, search, nowNanos)) {
+      // The home never sees it, and the controller must still learn that its hop saved a fetch.
+      search.pooled.recorder.unsampledPeerLookup(/* hit= */ false);
+      search.pooled.recorder.hopServed(search.leftBy != Leg.HOME, /* savedFetch= */ true);
       return;
     }
     keysSinceTick++;
