@@ -124,6 +124,17 @@ The kernel alone takes 7 to 9 µs of a lookup here, and would take more with for
 The bare program does that in 1.6, with no feeds, drops, deadlines, coalescing or statistics. A flat path beside today's would have to repeat all of those rules, and we did not build one.
 The usual trap limits are the one large switch. They stay off, since [a first surge would then throw compiled code away](warm-up.md#what-the-compiler-options-cost).
 
+### On forty servers
+
+`peak.yaml --zones 3` with JSON values ran alternately on 32 idle cores. Its ramp was shortened to 38 s, and 15 s were scored after 55 s. `a92c89a1` has the [chores](chores.md), and many other changes to the peers' path.
+
+| | µs a lookup | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| `a0043e25` | 24.5, 24.5, 24.1 | 12.7, 12.7, 12.6 | 26.9, 27.2, 27.4 |
+| `a92c89a1` | 23.3, 26.9, 24.1 | 12.2, 13.0, 12.3 | 26.0, 27.8, 26.2 |
+
+**That is no gain.** No page was slow, and no value was wrong or stale. We did not trace the dear run. One zone, and caches that had long been full, were not run again.
+
 ## Why one zone is slower than in 0.8.0
 
 The two releases ran as alternate servers of one cell of eight, under a profiler. Leaving out the hub, 0.8.0 took 267, 269 and 279 ms a second, and 0.9.0 took 295, 296, 297 and 302. That is 1.10, as on forty servers.
