@@ -37,6 +37,10 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [the price of a spare](price-of-a-spare.md) | When may a spare copy push out a key's only entry? |
 | | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
 | | [a slow server](slow-server.md) | How can one slow server be kept from slowing the whole fleet's pages? |
+| | [intake](intake.md) | How can a server take only the asks that it keeps up with? |
+| | [hops and ticks](hops-and-ticks.md) | What sets the median page on real machines? |
+| | [hedged asks](hedged-asks.md) | Should a late ask be repeated at another server? |
+| | [full links](full-links.md) | What should a server do when its link to its peers is full? |
 | | [Spring's overload](spring-overload.md) | Can a Spring app shed its oldest requests by default? |
 | | [processor gate](processor-gate.md) | How does a server keep serving past its capacity? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |
@@ -58,7 +62,10 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [contract](contract.md) | What must a source and a feed be able to say? |
 | | [drop log](drop-log.md) | How does a drop reach every server, and stay done? |
 | | [drop travel](drop-travel.md) | When is a drop confirmed, and how does it pass large values? |
+| | [drop tree](drop-tree.md) | How does a drop cost a server no more in a large fleet? |
 | | [quarantine](quarantine.md) | When may a server serve what it kept? |
+| | [letting go](letting-go.md) | When may a fleet stop waiting for a silent server? |
+| | [the roll call at scale](roll-call-at-scale.md) | What does the roll call cost in a large fleet? |
 | | [groups](groups.md) | How does one change reach many keys? |
 | | [carried values](carried-values.md) | When may a change replace an entry with no fetch? |
 | | [private logs](private-logs.md) | What should an app's own change log do in a fleet? |
@@ -93,6 +100,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [operators questions](operators-questions.md) | How does an operator ask a fleet about one key or page? |
 | | [reporting cost](reporting-cost.md) | What do reports cost? |
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
+| | [upkeep](upkeep.md) | How do pings, links and dials keep to a fixed budget? |
 | | [fleet file](fleet-file.md) | How is it read, what may an edit change, and what do its defaults do? |
 | Embedding | [app code](app-code.md) | How is an app's own code kept from hurting other lookups? |
 | | [Spring's annotations](spring-annotations.md) | Can Spring's cache annotations keep the 2 s promise, with no change to the app? |
@@ -106,6 +114,9 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
 | | [page cost](page-cost.md) | What does it add to a page with misses? |
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
+| | [refusals](refusals.md) | What does a fleet serve at five times its capacity, and why not more? |
+| | [loops](loops.md) | Which work runs on which event loop? |
+| | [chores](chores.md) | Who should do the work that no page waits for? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [lean path](lean-path.md) | Where does a lookup's processor time go? This is still open. |
 | | [speed of 0.9.0](speed-of-0.9.0.md) | Is it faster than 0.8.0, and than Caffeine with memcached? |
@@ -124,6 +135,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [deadlines](deadlines.md) | Why were pages late under chaos? |
 | | [cold start](cold-start.md) | What does a just-started server spend its first second on? |
 | | [warm-up](warm-up.md) | Can a server finish compiling before it is ready? |
+| | [warming in the fleet](warming-in-the-fleet.md) | Should a server warm up before it joins its fleet, or after? |
 | | [background work](background-work.md) | When should a server train a dictionary? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [large failures](large-failures-in-the-lab.md) | How are lost relays, cuts, kinds of page and retries played? |
@@ -141,6 +153,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [own cores](own-cores.md) | Does the design hold when each server has its own cores? |
 | | [large failures at scale](large-failures-at-scale.md) | Do large failures cost the same on real processes, and at true size? |
 | | [disks at scale](disks-at-scale.md) | Do the disk and the faster restarts hold on many machines? |
+| | [limits on many machines](limits-on-many-machines.md) | Does the new peers' path hold at a thousand servers, and in `worst-friday`? |
 | | [where the time goes](where-the-time-goes.md) | Where does the time go in `worst-friday`? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [the audit of 0.9.0](audit-of-0.9.0.md), [a record of 0.9.0](record-of-0.9.0.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |

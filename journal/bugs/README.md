@@ -50,6 +50,7 @@
 | [bean-inner-hides-outer-transaction](bean-inner-hides-outer-transaction.md) | Two ways for a Spring transaction to miss its repeat |
 | [before-commit-eviction-lost-in-crash](before-commit-eviction-lost-in-crash.md) | Evictions made just before the commit were not in the transaction |
 | [bench-gives-up-after-four-servers](bench-gives-up-after-four-servers.md) | `bench` failed pages while part of a fleet started |
+| [bench-loses-pages-of-a-dead-fleet](bench-loses-pages-of-a-dead-fleet.md) | `bench` counted no page while every server was down |
 | [big-row-crash-loops-relay](big-row-crash-loops-relay.md) | One large row ended the relay, and again at each restart |
 | [bigint-migration-fails-new-keys](bigint-migration-fails-new-keys.md) | A widened key column failed every large key |
 | [binlog-position-outlives-snapshot](binlog-position-outlives-snapshot.md) | A position in the binary log outlives a machine's snapshot |
@@ -223,6 +224,7 @@
 | [drops-skip-zone-without-controller](drops-skip-zone-without-controller.md) | Drops skipped a zone that had lost its controller |
 | [drops-stay-in-a-named-cell](drops-stay-in-a-named-cell.md) | With no controller, a drop stayed in its cell |
 | [drops-stop-at-32-cells](drops-stop-at-32-cells.md) | A fleet's 33rd cell heard no drops |
+| [each-drop-costs-more-in-a-larger-fleet](each-drop-costs-more-in-a-larger-fleet.md) | Each drop cost every server more in a larger fleet |
 | [early-certificate-is-never-taken](early-certificate-is-never-taken.md) | A certificate that arrived seconds early was never taken |
 | [early-key-lookup-loses-inner-commit](early-key-lookup-loses-inner-commit.md) | A key that was worked out early lost a confirmed inner write |
 | [early-key-lookup-rolls-write-back](early-key-lookup-rolls-write-back.md) | A key that was worked out at a suspension rolled the write back |
@@ -300,6 +302,7 @@
 | [full-database-freezes-app](full-database-freezes-app.md) | With no free connection, a few rollbacks froze the app |
 | [full-disk-doubles-memory](full-disk-doubles-memory.md) | A restart on a full disk held the capacity twice |
 | [full-executor-fails-plain-joins](full-executor-fails-plain-joins.md) | A full executor failed lookups that had no callback |
+| [full-link-fails-nearly-every-page](full-link-fails-nearly-every-page.md) | A full link failed nearly every page |
 | [full-notes-confirm-unrecorded-drop](full-notes-confirm-unrecorded-drop.md) | A drop was confirmed though no note had room for it |
 | [full-pool-stalls-for-minutes](full-pool-stalls-for-minutes.md) | Stages that waited for a full pool stalled it for minutes |
 | [full-redis-loses-open-connections](full-redis-loses-open-connections.md) | A user without INFO lost its connections when Redis was full |
@@ -358,6 +361,7 @@
 | [hit-differs-from-miss](hit-differs-from-miss.md) | A hit behaved differently from its miss |
 | [hit-in-another-zone-is-blamed-on-backend](hit-in-another-zone-is-blamed-on-backend.md) | A hit in another zone was blamed on the backend |
 | [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
+| [home-sends-a-copy-for-each-waiting-page](home-sends-a-copy-for-each-waiting-page.md) | A home sent a copy of a value for each page that waited for it |
 | [hot-large-value](hot-large-value.md) | A hot, large value was never copied |
 | [hot-writes-starve-slow-backend](hot-writes-starve-slow-backend.md) | A few hot keys that were often written cost the slowest backend its space |
 | [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
@@ -389,6 +393,7 @@
 | [idle-clients-get-no-keepalive](idle-clients-get-no-keepalive.md) | An idle client was first probed after two hours |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
 | [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
+| [idle-fleet-keeps-its-network-full](idle-fleet-keeps-its-network-full.md) | An idle fleet kept its network full |
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
 | [immediate-eviction-deletes-later-write](immediate-eviction-deletes-later-write.md) | An immediate eviction was put off, and deleted a later write |
 | [incomplete-watch-is-trusted](incomplete-watch-is-trusted.md) | A watch that omits a table is trusted |
@@ -458,6 +463,7 @@
 | [lagging-feed-is-never-caught](lagging-feed-is-never-caught.md) | A feed that always lagged was never caught omitting changes |
 | [lagging-source-served](lagging-source-served.md) | A source that said it lagged was served anyway |
 | [large-annotated-value-never-hits](large-annotated-value-never-hits.md) | An annotated value of over 2 MB was never cached |
+| [large-fleet-never-settles](large-fleet-never-settles.md) | A fleet of 500 servers or more never settled |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
 | [large-grpc-replies-kill-server](large-grpc-replies-kill-server.md) | Three large gRPC replies filled the heap |
 | [large-records-kill-relays](large-records-kill-relays.md) | A burst of large records killed a relay, again at each restart |
@@ -479,12 +485,14 @@
 | [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
 | [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |
+| [lateness-freezes-when-pages-stop](lateness-freezes-when-pages-stop.md) | A loop counted as late for good once its pages had stopped |
+| [later-rounds-were-refused-like-new-pages](later-rounds-were-refused-like-new-pages.md) | An overloaded sidecar refused a page's later rounds like new pages |
 | [lazy-bean-refuses-puts](lazy-bean-refuses-puts.md) | A put was refused if the cache's only @Cacheable was on a lazy bean |
 | [lazy-datasource-ends-hits](lazy-datasource-ends-hits.md) | A proxy around the pool kept every entry under 2 s |
 | [lazy-proxy-replica-stays-stale](lazy-proxy-replica-stays-stale.md) | A value from a lazy proxy's replica stayed stale |
 | [left-out-part-is-left-out-again](left-out-part-is-left-out-again.md) | A part that had been fetched was left out again |
 | [left-out-twice-drops-fetch](left-out-twice-drops-fetch.md) | A lookup that was left out twice lost its fetch |
-| [let-go-servers-confirm-drop](let-go-servers-confirm-drop.md) | Servers that had been let go confirm a drop that then comes undone |
+| [let-go-servers-confirm-drop](let-go-servers-confirm-drop.md) | Servers that had been let go confirmed a drop that then came undone |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
 | [loader-adds-age-to-cached-value](loader-adds-age-to-cached-value.md) | A loader that called a cached method passed the bound |
@@ -642,6 +650,7 @@
 | [own-commit-unheard-until-reply](own-commit-unheard-until-reply.md) | An instance served the old value while its own commit's reply was held up |
 | [own-executor-is-never-shed](own-executor-is-never-shed.md) | Tomcat on the app's own executor never shed an overload |
 | [own-fetch-gets-no-retry](own-fetch-gets-no-retry.md) | A lookup got no retry if its own server made the fetch |
+| [own-pause-lets-peers-go](own-pause-lets-peers-go.md) | A server's own pause made it let its peers go |
 | [own-transaction-stores-nothing](own-transaction-stores-nothing.md) | A cached method's own transaction turned its cache off |
 | [owner-backup-fails](owner-backup-fails.md) | The owner's pg_dump failed after a superuser ran the set-up |
 | [owner-cannot-add-partitions](owner-cannot-add-partitions.md) | A table's owner could add no partition after a superuser ran the set-up |
@@ -664,6 +673,7 @@
 | [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
 | [paused-server-serves-dropped-key](paused-server-serves-dropped-key.md) | A server that woke from a pause served a dropped key |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
+| [peer-backlogs-pass-memory-allowance](peer-backlogs-pass-memory-allowance.md) | Peers' backlogs took a home past its allowance of memory |
 | [peers-keep-marked-error](peers-keep-marked-error.md) | Peers kept a marked error for the whole of a longer bound |
 | [peers-packed-values-stall-server](peers-packed-values-stall-server.md) | An oversized `MGET` stalled a sidecar when a peer held the compressed values |
 | [pending-edit-blocks-token](pending-edit-blocks-token.md) | An edit that waited for a restart blocked a later token |
@@ -785,6 +795,7 @@
 | [reset-clients-leak-connection-slots](reset-clients-leak-connection-slots.md) | Clients that reset kept their connection slots |
 | [reset-manager-loses-evictions](reset-manager-loses-evictions.md) | After resetCaches, evictions that named the old manager were lost |
 | [resolver-tenants-share-cache](resolver-tenants-share-cache.md) | One tenant got another's cached values |
+| [restart-admits-new-servers](restart-admits-new-servers.md) | A restart let two new servers confirm drops while their fleet was off |
 | [restart-empties-older-peer](restart-empties-older-peer.md) | A clean restart empties a backend on a peer of 0.7.0 |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
@@ -807,6 +818,7 @@
 | [restored-cache-file-revives-drops](restored-cache-file-revives-drops.md) | A cache file that was restored from a copy was reattached |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
+| [retry-never-leaves-its-zone](retry-never-leaves-its-zone.md) | A retry never left its zone |
 | [returning-controller-misdates](returning-controller-misdates.md) | A controller that came back told a false history |
 | [returning-server-revives-policy](returning-server-revives-policy.md) | One server's old policy came into force on the whole fleet |
 | [reused-etag-hides-write](reused-etag-hides-write.md) | With `etags: true`, a reused tag hides a write |
@@ -893,6 +905,7 @@
 | [smaller-cache-empties-disk](smaller-cache-empties-disk.md) | A slightly smaller cache emptied the disk |
 | [spare-events-hide-uncaptured-table](spare-events-hide-uncaptured-table.md) | Spare events hid a table that had left Debezium's list |
 | [spares-crowd-out-only-copies](spares-crowd-out-only-copies.md) | Spares pushed out keys' only copies |
+| [spot-check-outruns-drop](spot-check-outruns-drop.md) | A spot check convicted a feed of a write whose drop was on its way |
 | [spring-app-on-mysql-driver-stops](spring-app-on-mysql-driver-stops.md) | An app on MySQL's own driver could not start where TLS is required |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
@@ -911,6 +924,7 @@
 | [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md) | A loop that kept stalling left pages to wait through two stalls |
 | [stand-in-breaks-native-cast](stand-in-breaks-native-cast.md) | A cast of a stand-in's native cache rolled a write back |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
+| [stand-ins-feeds-wait-behind-values](stand-ins-feeds-wait-behind-values.md) | Stand-ins' feeds waited behind values |
 | [stand-ins-stop-redis-feed](stand-ins-stop-redis-feed.md) | Stand-ins knock the relays off a Redis that is short of room |
 | [standby-names-no-other-zone](standby-names-no-other-zone.md) | A zone that reached only a standby heard no drops |
 | [standby-replaces-leaders-learning](standby-replaces-leaders-learning.md) | A standby that heard one server could replace what the leader had learned |
@@ -935,13 +949,14 @@
 | [steady-delay-gets-a-budget](steady-delay-gets-a-budget.md) | A steady delay past the deadline got a budget |
 | [steady-drops-bypass-pool](steady-drops-bypass-pool.md) | Under a steady flow of drops, other keys skipped the pool |
 | [stop-behind-haproxy-cuts-pages](stop-behind-haproxy-cuts-pages.md) | The manual's HAProxy lines cut pages at each stop |
-| [stop-closes-unread-commands](stop-closes-unread-commands.md) | A clean stop closes connections whose commands are unread |
+| [stop-closes-unread-commands](stop-closes-unread-commands.md) | A clean stop closed connections whose commands were unread |
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
 | [stop-in-another-cell-goes-unheard](stop-in-another-cell-goes-unheard.md) | A server that stopped cleanly in another cell was shown as unheard |
 | [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |
 | [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
 | [stopped-server-misses-confirmed-drop](stopped-server-misses-confirmed-drop.md) | `drop` overlooked a stopped server that had no peers |
 | [stopping-gateway-swallows-drops](stopping-gateway-swallows-drops.md) | A gateway that was stopping swallowed another zone's drops |
+| [straight-asks-hid-a-poor-hop](straight-asks-hid-a-poor-hop.md) | Asks that went straight hid a poor hop from the controller |
 | [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
 | [stream-poisons-cache](stream-poisons-cache.md) | An asynchronous request cached its session's old entity |
 | [streams-move-together-and-drop-entries](streams-move-together-and-drop-entries.md) | A relay's feeds all took a spare sender at once |
@@ -1034,6 +1049,7 @@
 | [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
 | [url-variable-hides-typo](url-variable-hides-typo.md) | A new variable in a URL hid a mistake in the same source |
 | [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
+| [verdicts-go-from-all-to-all](verdicts-go-from-all-to-all.md) | Every server repeated a verdict to every peer |
 | [verified-mysql-dials-old-address](verified-mysql-dials-old-address.md) | With verify-full, an embedded cache dialled a MySQL name's old address |
 | [view-of-joined-numbers-fails-lookups](view-of-joined-numbers-fails-lookups.md) | A MySQL view whose key joins numbers failed every lookup |
 | [view-replaced-during-backup-stays-stale](view-replaced-during-backup-stays-stale.md) | A view that was replaced during a backup stayed stale |

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers with disks that lose power. Any old value would break the cell's invariants. */
 class PowerCutTest {
@@ -329,21 +330,22 @@ class PowerCutTest {
     assertTheNewValueAt(last);
   }
 
-  /** The others have taken {@code c} off their rolls, and so will not wait for it. */
-  private void cutPowerLongAfterLosingOne() {
+  /** After 10 minutes the others have taken {@code c} off their rolls, and will not wait for it. */
+  private void cutPowerAfterLosingOne(int seconds) {
     fill();
     c.cutPower();
     Stream.of(a, b).forEach(box -> box.server.pool.unreachable(c.name));
     time.pass(20 * SECOND);
     // The key's next home puts it on its disk.
     Stream.of(a, b).forEach(box -> box.server.sendFresh(origin, KEY));
-    time.pass(600 * SECOND);
+    time.pass((seconds - 20) * SECOND);
     cutPowerToAll();
   }
 
-  @Test
-  void aServerThatCameBackAloneConfirmsNoDropThatItsNextPowerCutCouldUndo() {
-    cutPowerLongAfterLosingOne();
+  @ParameterizedTest
+  @ValueSource(ints = {40, 620})
+  void aServerThatCameBackAloneConfirmsNoDropThatItsNextPowerCutCouldUndo(int seconds) {
+    cutPowerAfterLosingOne(seconds);
     start(c);
     assertThat(drop(c, KEY, () -> {})).isFalse();
 
@@ -366,7 +368,17 @@ class PowerCutTest {
 
   @Test
   void aFleetThatHadLostAServerKeepsItsDisksAndConfirmsDrops() {
-    cutPowerLongAfterLosingOne();
+    assertTwoKeepTheirDisksAndConfirmDrops(620);
+  }
+
+  @Test
+  @ExpectedToFail("a server that was lost under 10 minutes before a power cut is waited for")
+  void aFleetThatHadJustLostAServerKeepsItsDisksAndConfirmsDrops() {
+    assertTwoKeepTheirDisksAndConfirmDrops(40);
+  }
+
+  private void assertTwoKeepTheirDisksAndConfirmDrops(int secondsAfterTheLoss) {
+    cutPowerAfterLosingOne(secondsAfterTheLoss);
     start(a, b);
 
     assertThat(fetchesToReadOthersAt(a)).isLessThan(OTHERS.length);
