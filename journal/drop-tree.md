@@ -47,7 +47,13 @@ On 42 machines of 8 cores, with 1,000 real servers in three zones and only the q
 
 So the drops added about 95 segments and 0.012 cores, which includes serving `TB.DROP`. None was refused, and the median took 4 ms. **That misses the 0.01 cores.** A profile of four servers had only 102 samples. About a third were in taking frames about drops, and 9 were in rewriting the kept note.
 
-A busy note is now cut to 64 KB of drops, and left to grow to 512 KB. By count, that rewrites 0.5 drops for each new drop, where it was over 2. It came after that run, and its gain is not measured. What is left is mostly the system's cost for each frame. A longer period would cut that, at the price of the 2 s.
+A busy note is now cut to 64 KB of drops, and left to grow to 512 KB. By count, that rewrites 0.5 drops for each new drop, where it was over 2. A second run, after that change, added 100 segments and 0.014 cores, so it showed no gain.
+
+In the second run, one key was dropped every 2 s, and every server was then asked whether it had heard. All 1,000 had by 0.6 s in 13 of 14 rounds, and by 0.86 s in the other. As a zone was lost, 637 of the other 666 had at 1 s, and were not asked again. The next round had all 666.
+
+In both runs, neighbours [sent their frames twice](bugs/two-lanes-double-every-drop.md). That has been mended since, and not measured at 1,000 servers. What is left is mostly the system's cost for each frame. A longer period would cut that, at the price of the 2 s.
+
+On one machine, ten drops a second now cost each server 5 segments a drop among 12 servers, and 7 among 48.
 
 `DropTreeTest` was also run once with 150 servers, which have the longest period. Every drop held within 1.5 s with a head or the root paused, killed or cut off, with all three heads paused, and with a zone cut off. Pages kept the pool. With two zones that could not reach each other, drops took 0.3 s. Five cases failed on limits that are set for 27 servers: three allow 150 ms for that, one counts idle frames before the turns have gone round, and one asks only once whether peers have heard, while they are counting up their runs.
 

@@ -62,8 +62,12 @@ final class Lane {
     }
   }
 
-  void opened(PeerLink link) {
-    links.add(link);
+  /**
+   * Both ends must use the same link, or each would doubt its own and send everything twice. So
+   * both prefer the link that the server with the lower id dialled.
+   */
+  void opened(PeerLink link, boolean dialledByLower) {
+    links.add(dialledByLower ? links.size() : 0, link);
     askedNanos = Long.MIN_VALUE;
   }
 

@@ -32,14 +32,14 @@ final class LaneLinks implements LinkHandler {
   /** Is for a lane that this server dialled. One that it accepted begins with its first frame. */
   @Override
   public void opened(Link link) {
-    PeerLink lane = begin(link);
+    PeerLink lane = begin(link, true);
     if (lane != null) {
       router.send(lane, Records.LANE, 0, Unpooled.EMPTY_BUFFER);
     }
   }
 
-  private @Nullable PeerLink begin(Link link) {
-    PeerLink lane = router.openedLane(link);
+  private @Nullable PeerLink begin(Link link, boolean dialled) {
+    PeerLink lane = router.openedLane(link, dialled);
     open.put(link, lane);
     if (lane == null) {
       link.close();
@@ -49,7 +49,7 @@ final class LaneLinks implements LinkHandler {
 
   @Override
   public void received(Link link, ByteBuf frame) {
-    PeerLink lane = has(link) ? open.get(link) : begin(link);
+    PeerLink lane = has(link) ? open.get(link) : begin(link, false);
     if (lane == null) {
       return;
     }

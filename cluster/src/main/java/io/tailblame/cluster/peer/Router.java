@@ -89,13 +89,13 @@ final class Router implements PeerNetwork {
   }
 
   /** Takes a link that is a {@link Lane}, or returns null if its server has no other link. */
-  synchronized @Nullable PeerLink openedLane(Link link) {
+  synchronized @Nullable PeerLink openedLane(Link link, boolean dialled) {
     Neighbour peer = byName.get(link.remoteName());
     if (peer == null) {
       return null;
     }
     PeerLink opened = new PeerLink(link, peer);
-    peer.lane.opened(opened);
+    peer.lane.opened(opened, dialled == (self.id < peer.id));
     return opened;
   }
 
