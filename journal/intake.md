@@ -64,7 +64,7 @@ Each cell gives p90 and p99 in ms, of the pages of three servers that never stal
 | 6; 6 ms | 22, 39 | 21, 36 | 12.6, 25 | 0.5% |
 | 21, for 30% of the time; 20 ms | 79, 128 | 79, 133 | 76, 125 | 1.4% |
 
-Every key that the pool holds had a spare or a copy there. A backend without spares fetches a cut server's keys again, as it would if that server were lost.
+Every key that the pool holds had a spare or a copy there. Without spares, stand-ins fetched a cut server's keys again, and [flooded a lean backend](bugs/stand-ins-flooded-a-backend.md). They now ask the late home first. The figures on this page are from before that.
 
 ## Against rests, on real processes
 

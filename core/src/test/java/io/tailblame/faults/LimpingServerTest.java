@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one slow server costs the pages of the others. A name's first letter is its cell. */
 class LimpingServerTest {
@@ -107,6 +109,41 @@ class LimpingServerTest {
     assertThat(all.stream().mapToInt(server -> server.fetches).sum()).isBetween(495, 510);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a1 a2 a3 a4 a5 a6 a7", "a1 a2 b1 b2 c1 c2 c3"})
+  void keysThatLateHomesHoldAreNotFetchedAgain(String names) {
+    assertThat(fetchesWithLateHomes(names, /* newKeysInFour= */ 0)).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a1 a2 a3 a4 a5 a6 a7", "a1 a2 b1 b2 c1 c2 c3"})
+  void aBackendThatHasNewKeysTooGetsFewMoreFetchesForLateHomes(String names) {
+    assertThat(fetchesWithLateHomes(names, /* newKeysInFour= */ 1)).isBetween(1000, 1300);
+  }
+
+  /** Counts the fetches for 4,000 pages. Each has a key that is stored once, and some a new one. */
+  private int fetchesWithLateHomes(String names, int newKeysInFour) {
+    List<Server> all = start(names.split(" "));
+    List<Server> prompt = Stream.of(1, 3, 5, 6).map(all::get).toList();
+    int stored = readNewKeys(all.get(0), 12 * SECOND).size();
+    Stream.of(0, 2, 4).map(all::get).forEach(server -> limp(server, 15 * MS, 55 * MS));
+    List<Read> reads = new ArrayList<>();
+    for (int page = 0; page < stored; page++) {
+      if (page == stored - 4000) {
+        all.forEach(server -> server.fetches = 0);
+      }
+      Server asker = prompt.get(fleet.random.nextInt(prompt.size()));
+      reads.addAll(asker.send(origin, "k" + page));
+      if (page % 4 < newKeysInFour) {
+        reads.addAll(asker.send(origin, "new" + page));
+      }
+      fleet.time.pass(PAGE_EVERY_NANOS);
+    }
+    fleet.time.pass(100 * MS);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    return all.stream().mapToInt(server -> server.fetches).sum();
+  }
+
   private List<Server> start(String... names) {
     List<Server> all = Stream.of(names).map(name -> fleet.start(name, same -> same)).toList();
     all.forEach(server -> server.placeAmong(List.of(names)));
@@ -116,10 +153,14 @@ class LimpingServerTest {
 
   /** Stalls a server for 30 ms in every 70. */
   private void limp(Server server) {
+    limp(server, 30 * MS, 70 * MS);
+  }
+
+  private void limp(Server server, long stallNanos, long everyNanos) {
     if (limping) {
       server.host.pause();
-      fleet.time.after(30 * MS, () -> server.host.resume(fleet.random));
-      fleet.time.after(70 * MS, () -> limp(server));
+      fleet.time.after(stallNanos, () -> server.host.resume(fleet.random));
+      fleet.time.after(everyNanos, () -> limp(server, stallNanos, everyNanos));
     }
   }
 

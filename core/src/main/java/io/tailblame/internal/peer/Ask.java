@@ -1,5 +1,7 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.freshness.Evidenced;
@@ -20,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ask {
   private static final long NOT_YET = Long.MIN_VALUE;
+
+  /**
+   * A peer that is known to be late may be silent for this long, or for a quarter of the deadline.
+   * If each of its stalls made it count as silent, its stand-ins would fetch all that it holds.
+   */
+  private static final long LATE_PEER_PATIENCE_NANOS = MILLISECONDS.toNanos(60);
 
   /** Waits for the outcome at one place, which the peer gives up on at {@code untilNanos}. */
   private record Follower(Search search, int index, long untilNanos) {}
@@ -51,6 +59,9 @@ final class Ask {
   /** When one of its searches next needs a look. */
   long dueNanos = Long.MAX_VALUE;
 
+  /** How long its peer may be silent, however prompt the other peers are. */
+  long leastPatienceNanos;
+
   private @Nullable List<Follower> followers;
   private int unanswered;
   private boolean repeat = true;
@@ -73,6 +84,9 @@ final class Ask {
     unanswered++;
     owedBytes += awaited ? search.pooled.meanAnswerBytes() : 0;
     repeat &= search.asked;
+    if (!peer.takesAllAsks() || search.lateHome == peer) {
+      leastPatienceNanos = Math.min(LATE_PEER_PATIENCE_NANOS, search.deadlineNanos() / 4);
+    }
     hold(search);
   }
 

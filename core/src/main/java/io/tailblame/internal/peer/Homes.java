@@ -103,9 +103,18 @@ final class Homes {
   /** Returns the first that passes a test, of the few that a miss may try. */
   @Nullable Peer first(Key key, Predicate<Peer> wanted) {
     Peer first = first(key);
-    return first == null || wanted.test(first)
-        ? first
-        : holders.homes(key, HOMES_TRIED).stream().filter(wanted).findFirst().orElse(null);
+    return first == null || wanted.test(first) ? first : firstHolder(key, wanted);
+  }
+
+  /** Does the same, whether or not they take the key. */
+  @Nullable Peer firstHolder(Key key, Predicate<Peer> wanted) {
+    return holders.homes(key, HOMES_TRIED).stream().filter(wanted).findFirst().orElse(null);
+  }
+
+  /** Returns the key's home if that is another server, which answers but leaves the key out. */
+  @Nullable Peer lateHome(Key key) {
+    Peer best = holders.first(key);
+    return best == null || best == self || Intake.takes(best, key) ? null : best;
   }
 
   /** Returns the best server that is asked for keys and is in neither of two zones. */

@@ -12,7 +12,10 @@ enum Leg {
   /** The server is asked as its cell's home. It may ask the fleet home. */
   HOME,
 
-  /** The server is asked as the fleet home. It may ask a better-ranked server, or a witness. */
+  /**
+   * The server is asked as the fleet home or its stand-in. It may ask a better-ranked server, or a
+   * witness.
+   */
   FLEET,
 
   /** The server is asked as a witness. It may ask a better-ranked server, and never fetches. */

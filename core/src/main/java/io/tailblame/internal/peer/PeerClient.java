@@ -93,6 +93,16 @@ final class PeerClient {
     }
   }
 
+  /** Asks a late home for what it holds. If the search does not wait, it may be fetched at once. */
+  void askLateHome(Peer home, Search search, boolean waits, long nowNanos) {
+    search.leftBy = Leg.WITNESS;
+    search.lateHome = home;
+    askHome(home, search, nowNanos);
+    if (!waits) {
+      requireNonNull(asks.get(search.askId)).release(search, nowNanos);
+    }
+  }
+
   /** Adds a search to what {@link #send} will ask of a peer. */
   void ask(MessageKind kind, Peer peer, Search search, long nowNanos) {
     form(kind, peer, nowNanos).add(search);
@@ -202,6 +212,9 @@ final class PeerClient {
   private void account(Ask ask, Search search, @Nullable Value value) {
     if (ask.kind == MessageKind.ASK) {
       search.pooled.answered(value == null ? 0 : value.sizeBytes());
+      if (search.lateHome == ask.peer) {
+        search.pooled.standIns.heard(value != null);
+      }
       if (value != null) {
         repeats.answered(value.sizeBytes(), search.askId != ask.id || search.retried);
       }
@@ -431,7 +444,7 @@ final class PeerClient {
     long patienceNanos =
         Math.max(
             members.roundTripsTo(ask.peer).patienceNanos(),
-            repeats.hasRoom(nowNanos) ? 0 : LONG_PATIENCE_NANOS);
+            repeats.hasRoom(nowNanos) ? ask.leastPatienceNanos : LONG_PATIENCE_NANOS);
     if (!ask.acknowledged()) {
       // Replies to later asks show how long it has waited, however often this process stalls.
       long waitedNanos =

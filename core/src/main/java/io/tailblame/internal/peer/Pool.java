@@ -610,6 +610,7 @@ public final class Pool implements Pooling {
     for (PooledBackend backend : backends.all) {
       backend.redundancy.tick(
           members.peers().size() + 1, members.hasOtherCells(), backend.freshness.disk().exists());
+      backend.standIns.tick();
       // In one cell, so many copies fill the memory, and packing then costs more than the hops did.
       backend.savingHops = client.isBusy() && members.hasOtherCells();
     }

@@ -61,6 +61,7 @@ public final class PooledBackend implements KeyHomes {
   final Clock clock;
   final RetryBudget retries = new RetryBudget();
   final Redundancy redundancy;
+  final StandInBudget standIns;
   final CellHop cellHop = new CellHop();
   final Donors donors = new Donors();
 
@@ -112,6 +113,7 @@ public final class PooledBackend implements KeyHomes {
     this.clock = scheduler;
     this.recorder = recorder;
     this.redundancy = new Redundancy(recorder);
+    this.standIns = new StandInBudget(recorder);
     this.refreshes = new Refreshes(this, scheduler);
     this.fetcher = fetcher.apply(this);
   }

@@ -6,6 +6,7 @@ import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Prospects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * spare is kept. If only a link is cut, the witness passes the ask on. A server that is still being
  * filled does the same, since its entries are with their spares. So does one that has started
  * during a cut, and cannot rank the far side.
+ *
+ * <p>A server may also be first because it stands in for a home that is {@linkplain Intake late}.
+ * If it lacks the key, it asks that home as a witness, unless the {@link StandInBudget} covers the
+ * fetch. It keeps the value either way.
  *
  * <p>A place whose fetch fails or is overdue has cost a fetch already. The miss then gets one
  * {@link Retry}, if the {@link RetryBudget} allows: here after a peer's fetch, and at a peer after
@@ -81,19 +86,74 @@ final class Route implements Setback.Listener {
       return retrier != null && ask(retrier, Leg.LAST, search, nowNanos);
     }
     Peer home = came == Leg.START ? homeFor(search, nowNanos) : null;
-    if (home != null) {
-      return askStraight(search, home, nowNanos) || ask(home, Leg.HOME, search, nowNanos);
-    }
     Homes fleet = members.homes().of(search.pooled, search.key);
-    if (fleet == fleet.cell || came == Leg.LAST || search.skipsCaches()) {
+    if (home != null) {
+      return askStraight(search, home, nowNanos)
+          || ask(home, legToHome(home, search, fleet), search, nowNanos);
+    }
+    if (came == Leg.LAST || search.skipsCaches()) {
       return false;
     }
-    Peer next = fleet.first(search.key, server -> isOnRoute(server, search));
-    if (next != null && next != members.self && next != search.asker()) {
-      return ask(next, legTo(next, search, fleet), search, nowNanos);
+    Peer next = nextInFleet(search, fleet);
+    Leg leg = next == null ? Leg.LAST : legTo(next, search, fleet);
+    Peer late = leg == Leg.LAST ? lateHomeFor(search, fleet) : null;
+    if (late != null && late != next) {
+      return waitsForLateHome(late, search, nowNanos);
     }
-    Peer witness = came == Leg.WITNESS ? null : witnessFor(search, fleet);
+    if (next != null) {
+      return ask(next, leg, search, nowNanos);
+    }
+    Peer witness = came == Leg.WITNESS || fleet == fleet.cell ? null : witnessFor(search, fleet);
     return witness != null && ask(witness, Leg.WITNESS, search, nowNanos);
+  }
+
+  /** A witness passes an ask to the home itself, since a stand-in could then only fetch. */
+  private @Nullable Peer nextInFleet(Search search, Homes fleet) {
+    if (fleet == fleet.cell) {
+      return null;
+    }
+    Predicate<Peer> onRoute = server -> isOnRoute(server, search);
+    Peer next =
+        search.cameBy() == Leg.WITNESS
+            ? fleet.firstHolder(search.key, onRoute)
+            : fleet.first(search.key, onRoute);
+    return next == members.self || next == search.asker() ? null : next;
+  }
+
+  /** Returns the live home that a search has gone past only because it is late, if there is one. */
+  private @Nullable Peer lateHomeFor(Search search, Homes fleet) {
+    // The asker may have heard that the home is late before this server has.
+    boolean askedAsStandIn = search.cameBy() == Leg.FLEET && fleet == fleet.cell;
+    Peer home = askedAsStandIn ? fleet.holders.first(search.key) : fleet.lateHome(search.key);
+    return home == null
+            || home == members.self
+            || home == search.asker()
+            || search.cameBy() == Leg.WITNESS
+            || search.tried().contains(home.name)
+            || search.pooled.fetcher().prospects().isFetchingFor(search)
+        ? null
+        : home;
+  }
+
+  /** Asks a late home and returns true, unless the backend can bear a fetch in its place. */
+  private boolean waitsForLateHome(Peer home, Search search, long nowNanos) {
+    StandInBudget budget = search.pooled.standIns;
+    boolean fetches =
+        !search.isBackground()
+            && search.pooled.fetcher().prospects().answersWithin(search.quickNanos())
+            && budget.take();
+    if (!fetches || budget.wantsSample()) {
+      client.askLateHome(home, search, /* waits= */ !fetches, nowNanos);
+    }
+    return !fetches;
+  }
+
+  /** Where a cell is the whole fleet, a stand-in must know that it is one. */
+  private static Leg legToHome(Peer home, Search search, Homes fleet) {
+    Peer late = fleet == fleet.cell ? fleet.lateHome(search.key) : null;
+    return late == null || late == home || search.tried().contains(late.name)
+        ? Leg.HOME
+        : Leg.FLEET;
   }
 
   private boolean ask(Peer server, Leg leg, Search search, long nowNanos) {
@@ -133,7 +193,7 @@ final class Route implements Setback.Listener {
     }
     // The fleet home is also its own cell's home, and this is the miss's first hop.
     return ask(
-        first, fleet.rightfulHome(search.key) == null ? Leg.LAST : Leg.HOME, search, nowNanos);
+        first, fleet.rightfulHome(search.key) == null ? Leg.FLEET : Leg.HOME, search, nowNanos);
   }
 
   /** A search that began in this cell has already passed over any better server of the cell. */
@@ -149,9 +209,10 @@ final class Route implements Setback.Listener {
   /** The next server must not go back to a better one that has been passed over on purpose. */
   private static Leg legTo(Peer next, Search search, Homes fleet) {
     boolean leavesFirstCell = !next.inCell && search.cameBy().compareTo(Leg.FLEET) < 0;
+    Peer late = fleet.lateHome(search.key);
     return leavesFirstCell
             && next == fleet.first(search.key)
-            && fleet.rightfulHome(search.key) != null
+            && (late == null || !search.tried().contains(late.name))
         ? Leg.FLEET
         : Leg.LAST;
   }

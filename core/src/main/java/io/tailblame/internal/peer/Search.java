@@ -34,6 +34,9 @@ public abstract class Search extends Waiter {
   /** The leg of that ask. */
   Leg leftBy = Leg.START;
 
+  /** The home that this server has asked for it as a stand-in, if any. */
+  @Nullable Peer lateHome;
+
   boolean asked;
   boolean overdue;
 
@@ -148,6 +151,7 @@ public abstract class Search extends Waiter {
   protected final void startAgain() {
     asked = false;
     leftBy = Leg.START;
+    lateHome = null;
   }
 
   /** Returns the names of the servers that it has left. */
