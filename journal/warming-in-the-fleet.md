@@ -18,6 +18,7 @@ A wider rehearsal mends only the first, and must be widened again for each new f
 ## The design
 
 - A pooled sidecar that has run before opens everything real at once, and rehearses on another thread. So its classes are all loaded before much has been optimised.
+- Its port is closed meanwhile, so it holds [a lock on its id](bugs/second-start-joins-under-running-name.md). The first version had none, and let a second start join too.
 - It says in its status that it is cold, and starts from the deepest cut of its intake. Its peers' asks then grow as its loop keeps up.
 - It is ready once the rehearsal has ended, its compilers are quiet, and it takes all its asks.
 - Since it has met its peers by then, it knows whether it is needed. `Warming.need` has the rule.

@@ -9,6 +9,7 @@ open module tailblame.cluster {
   requires io.netty.handler;
   requires io.netty.transport;
   requires io.netty.transport.classes.epoll;
+  requires io.netty.transport.unix.common;
   requires jdk.management;
   requires org.slf4j;
   requires static org.jspecify;

@@ -53,7 +53,7 @@ public final class EmbeddedServer implements AutoCloseable {
             new Node(id, watcher.first(), network, scheduler, resources),
             options,
             warmUp,
-            (store, noDisk) -> {
+            (store, noDisk, name) -> {
               warmUp.rehearseInApp(
                   store.inheritance().crashed(),
                   pace ->
@@ -199,7 +199,8 @@ public final class EmbeddedServer implements AutoCloseable {
      * cell it also waits up to 5 s for a peer, up to 60 s to take over its keys, and up to 5 s more
      * while its peers' asks come to it gradually.
      *
-     * @throws ConfigException if the file or an option is wrong, with the place and the fix
+     * @throws ConfigException if the file or an option is wrong, with the place and the fix, or if
+     *     a server of this machine has the same id and does not stop within 20 s
      */
     public EmbeddedServer open() {
       ServerOptions options =

@@ -3,6 +3,7 @@ package io.tailblame.server;
 import io.tailblame.BackendOpener;
 import io.tailblame.cluster.FleetMember;
 import io.tailblame.cluster.FleetSettings;
+import io.tailblame.cluster.NameLock;
 import io.tailblame.cluster.memory.CacheMemory;
 import io.tailblame.cluster.peer.Cell;
 import io.tailblame.engine.Backend;
@@ -18,7 +19,6 @@ import io.tailblame.server.status.FailureLog;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,30 +38,29 @@ final class FleetServer {
   private final FleetMember member;
   private final CompletionStage<Void> ready;
 
-  /**
-   * Opens it, leaving everything to the node to close.
-   *
-   * @param newEngine is given the store, once the file and options have been checked, and what
-   *     waits for the disk
-   */
-  FleetServer(
-      Node node,
-      ServerOptions options,
-      WarmUp warmUp,
-      BiFunction<ArenaStore, DiskOpener, Engine> newEngine) {
+  /** Makes the engine, once the file and options have been checked. */
+  interface EngineMaker {
+    Engine make(ArenaStore store, DiskOpener disk, NameLock name);
+  }
+
+  /** Opens it, leaving everything to the node to close. */
+  FleetServer(Node node, ServerOptions options, WarmUp warmUp, EngineMaker newEngine) {
     this.node = node;
     this.options = options;
     Fleet fleet = node.fleet();
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
     FleetSettings membership = options.membership(node);
     long capacityBytes = options.capacityBytes(fleet);
-    var owner = CacheMemory.Owner.of(node.id(), fleet.security().fleetName(), fleet.controllers());
+    String fleetName = fleet.security().fleetName();
+    // It comes first, so that a second start also leaves the running server's files alone.
+    NameLock name = node.own(NameLock.take(membership, fleetName, WarmUp::isCutShort));
+    var owner = CacheMemory.Owner.of(node.id(), fleetName, fleet.controllers());
     DiskOpener disk = node.own(DiskOpener.start(node, options, capacityBytes));
     long storeBytes = capacityBytes - disk.indexBytes();
     CacheMemory memory =
         node.own(
             CacheMemory.open(options.sharedMemory(), owner, storeBytes, disk.indexBytes() > 0));
-    engine = newEngine.apply(memory.store(), disk);
+    engine = newEngine.make(memory.store(), disk, name);
     engine.setPageKinds(fleet.pages());
     engine.allowPooling(fleet.pool());
     membership.identify(node.network());

@@ -1,6 +1,7 @@
 package io.tailblame.server;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tailblame.cluster.NameLock;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.store.ArenaStore;
@@ -42,7 +43,10 @@ final class ServerRole implements Role {
     warmUp = node.own(new WarmUp(node.scheduler()));
     server =
         new FleetServer(
-            node, options, warmUp, (store, disk) -> newEngine(store, disk, options, listen));
+            node,
+            options,
+            warmUp,
+            (store, disk, name) -> newEngine(store, disk, name, options, listen));
     if (trace) {
       CacheTracing.install(server.engine());
     }
@@ -64,17 +68,20 @@ final class ServerRole implements Role {
   }
 
   private Engine newEngine(
-      ArenaStore store, DiskOpener disk, ServerOptions options, Address listen) {
+      ArenaStore store, DiskOpener disk, NameLock name, ServerOptions options, Address listen) {
     boolean hasDisk = disk.indexBytes() > 0;
     Consumer<Pace> rehearsal =
         pace ->
             Rehearsal.play(node.fleet(), hasDisk, node.scheduler(), RehearsedSidecar::new, pace);
-    if (options.pools(node.fleet()) && hasRunBefore(store.inheritance(), options.state())) {
+    // While its port is closed, only the lock keeps a second start out.
+    if (name.isHeld()
+        && options.pools(node.fleet())
+        && hasRunBefore(store.inheritance(), options.state())) {
       warmUp.rehearseInFleet(store.inheritance().crashed(), rehearsal);
     } else {
       warmUp.rehearseAlone(store.inheritance().crashed(), rehearsal);
     }
-    // A second start by mistake must not join the fleet under the running server's name.
+    // This finds a running server that has no lock, such as one of 0.9.0.
     node.network().checkFree(listen);
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
     return node.own(new Engine(store, disk.await(store), timers, new SecureRandom().nextLong()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.cluster.FleetMember;
 import io.tailblame.cluster.FleetSettings;
+import io.tailblame.cluster.NameLock;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
@@ -29,6 +30,7 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
 
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Engine engine;
+  private final NameLock nameLock;
   private final Network network;
   private final FleetMember member;
   private final @Nullable FeedClient relays;
@@ -42,11 +44,14 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
             cell(properties.cell(), requireNonNullElse(properties.zone(), "").strip()));
     this.engine = engine;
     List<Address> relayAddresses = addresses(properties.relays());
-    network = new Network(security(properties), EVENT_LOOPS);
+    Security security = security(properties);
+    nameLock = NameLock.take(settings, security.fleetName(), () -> false);
+    network = new Network(security, EVENT_LOOPS);
     try {
       member = FleetMember.join(engine, network, settings, policyFile);
     } catch (RuntimeException e) {
       network.close();
+      nameLock.close();
       throw e;
     }
     relays = relayAddresses.isEmpty() ? null : new FeedClient(network, relayAddresses);
@@ -127,5 +132,6 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
       relays.close();
     }
     network.close();
+    nameLock.close();
   }
 }
