@@ -548,7 +548,6 @@ class CellSimulationTest {
       offer(server, new Policy(new PolicyVersion(Long.MAX_VALUE, "", 0), Allocation.SHARED));
       // A peer that is still bypassed is pinged on every tick.
       assertThat(server.lastPingNanos).isLessThan(time.now() - SECOND);
-      server.peersAsked.clear();
       assertThat(origins).allMatch(origin -> server.backend(origin).fetchesInFlight() == 0);
     }
     for (Server server : cell.servers.values()) {
@@ -559,8 +558,19 @@ class CellSimulationTest {
         assertThat(server.read(origin, "new").content).isEqualTo("v0");
         time.pass(3 * SECOND / 2);
       }
-      assertThat(server.peersAsked).hasSize(names.size() - 1);
+      assertAsksEveryPeer(server);
     }
+  }
+
+  /** It reads keys that no server has, since a hit shows nothing of whom it would ask. */
+  private void assertAsksEveryPeer(Server server) {
+    server.peersAsked.clear();
+    for (int key = 0; key < 120; key++) {
+      Read read = server.read(cell.origins.get("bare"), "unread" + server.name + key);
+      assertThat(read.content).isEqualTo("v0");
+      assertThat(read.tookNanos).isLessThan(5 * MS);
+    }
+    assertThat(server.peersAsked).hasSize(names.size() - 1);
   }
 
   private void pause(Server server, boolean on) {
