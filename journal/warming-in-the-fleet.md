@@ -101,4 +101,4 @@ Two apps on four cores started together, and got 400 pages a second at once. The
 - A path's first use still undoes a little code. In one run, the first overload of a backend loaded 14 classes and threw away about ten methods. Loading every class at the start was not tried.
 - The reboot has not been timed on machines of their own, nor with an empty page cache.
 - A fleet with no `--state` directories takes a reboot for a first start, and warms up in full.
-- An `http` backend still rehearses its client's 600 pages before the server joins, even in a hurry. That was not timed.
+- An `http` backend still rehearses its client before the server joins, even in a hurry, [for up to 3 s](bugs/http-rehearsal-holds-up-start.md).

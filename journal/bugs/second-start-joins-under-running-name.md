@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of starts. It was never released.
 
-**Showed as** dropped values that a restarted sidecar served after a confirmed drop, when its command line was run again 2 s after the first time.
+**Showed as** dropped values that a restarted sidecar served after a confirmed drop, when its command line was run again 2 s after the first time. That was 9 and 6 of 60 drops, until the second process exited. With the fix it was none of 60, in three runs.
 
 **Cause.** The [guard against a second start](failed-second-start-hides-drops.md) was that the port is free. That was fair while a server opened its port just after it joined. Then a restarted server came to [rehearse in its fleet](../warming-in-the-fleet.md), with its port closed. A second process passed the test, joined for its whole rehearsal, and took the peers' links.
 The guard had older holes too: the seconds between joining and listening, one `--id` with two ports, and apps, which have no such port.

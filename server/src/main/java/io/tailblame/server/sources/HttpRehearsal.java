@@ -1,6 +1,7 @@
 package io.tailblame.server.sources;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,8 +18,10 @@ import io.tailblame.engine.Engine;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.server.net.Port;
+import io.tailblame.source.Source;
 import io.tailblame.sources.http.HttpBackend;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.time.Clock;
 import io.tailblame.time.SystemScheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,7 +33,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class HttpRehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
-  private static final int PAGES = 600;
+
+  static final int PAGES = 600;
+
+  /** So many load the code for each kind of fetch. */
+  static final int FEWEST_PAGES = 12;
+
+  /** The server cannot join or stop meanwhile, and on a starved machine all would take a minute. */
+  static final long LIMIT_NANOS = SECONDS.toNanos(3);
+
   private static final int ANSWERS_A_CONNECTION = 3;
   private static final String BATCH = "tailblame-batch/1\n200 1 0\nv\n404 0 1\n\n200 1 2\nv\n";
   private static final int KEYS_A_BATCH = 3;
@@ -52,19 +63,22 @@ final class HttpRehearsal {
       String url = "http://" + port.address() + "/";
       HttpBackend backend = HttpBackend.at(url + "{key}").batchUrl(url).feedUrl(url);
       try (OpenSource source = backend.openSource(network.loops(), network.channelType())) {
-        fetchFrom(source);
+        fetchFrom(source, Clock.SYSTEM);
       }
     }
   }
 
-  private static void fetchFrom(OpenSource source) {
+  static void fetchFrom(Source source, Clock clock) {
     try (SystemScheduler scheduler = new SystemScheduler();
         Engine engine = new Engine(new ArenaStore(ArenaStore.MIN_CAPACITY_BYTES), scheduler, 0)) {
       var backend =
           engine.addBackend(
               BackendSettings.of("rehearsal", source)
                   .withDeadlineNanos(BackendSettings.MAX_DEADLINE_NANOS));
-      for (int page = 0; page < PAGES; page++) {
+      long start = clock.nanos();
+      for (int page = 0;
+          page < FEWEST_PAGES || (page < PAGES && clock.nanos() - start < LIMIT_NANOS);
+          page++) {
         Round round = engine.openPage().round();
         for (int i = 0; i < (page % 2 == 0 ? 1 : KEYS_A_BATCH); i++) {
           round.lookupFresh(backend, Key.of(Integer.toString(i)));
