@@ -61,7 +61,7 @@ Ten real servers in three zones rolled from 0.9.0 to this design and back, one a
 
 ## What it costs
 
-- A drop takes up to four periods to arrive under a steady flow: 0.2 s at 40 servers, and 0.6 s from 125 up. It took one period, of 10 to 100 ms. A failed head adds up to 1 s.
+- A drop takes up to four periods to arrive under a steady flow: 0.2 s at 40 servers, and 0.6 s from 125 up. It took one period, of 10 to 100 ms. A failed head adds up to 1 s. [Several failed heads first added 0.5 s each.](bugs/paused-heads-make-drop-late.md)
 - A head sends each batch to each server of its cell. At 1,000 drops a second and 64 servers, that is about 500 frames and 2.5 MB a second, by count.
 - A reply is 19 to 35 bytes longer, once the fleet has had a drop. The index takes 512 KB.
 - The `drop` command and a clean stop still deal with every peer. In a large, busy fleet they wait for the tree's proof, which took 0.4 to 0.5 s among 150 simulated servers.

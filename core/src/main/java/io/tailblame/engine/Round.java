@@ -56,6 +56,7 @@ public final class Round {
   boolean continuesPage;
 
   private final List<OpenMiss> misses = new ArrayList<>();
+  private final @Nullable TakenKeys taken;
   private @Nullable HitSink lastSink;
   private long hitsFreshUntilNanos = Long.MAX_VALUE;
   private long lostNanos;
@@ -91,6 +92,7 @@ public final class Round {
     this.traceParent = trace.traceParent();
     this.beganNanos = beganNanos;
     this.endsNanos = beganNanos + kind.deadlineOr(longestDeadlineNanos);
+    this.taken = TakenKeys.of(beganNanos, endsNanos);
     this.weight = trace.reads().weightOf(beganNanos);
   }
 
@@ -155,6 +157,9 @@ public final class Round {
     if (hit == null || hit.target != sink) {
       hit = new HitSink(sink);
       lastSink = hit;
+    }
+    if (taken != null) {
+      taken.add(backend, key);
     }
     Tier tier = backend.pooled.tierOf(key);
     boolean overlooked =
@@ -337,7 +342,8 @@ public final class Round {
 
   /**
    * Returns the instant at which the first of the values given so far stops being fresh. Only a
-   * caller that was held up, as by a pause, can be too late.
+   * caller that was held up, as by a pause, can be too late, or a long round that has just heard of
+   * a late drop.
    */
   public long freshUntilNanos() {
     long untilNanos = hitsFreshUntilNanos;
@@ -345,7 +351,7 @@ public final class Round {
       OpenMiss miss = misses.get(i);
       untilNanos = miss.ended() ? Math.min(untilNanos, miss.freshUntilNanos) : untilNanos;
     }
-    return untilNanos;
+    return taken == null ? untilNanos : Math.min(untilNanos, taken.undroppedUntilNanos());
   }
 
   /** Throws a failure of a lookup to {@code backend} if {@link #freshUntilNanos} has passed. */

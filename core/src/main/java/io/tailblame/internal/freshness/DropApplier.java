@@ -77,6 +77,7 @@ final class DropApplier {
       if (!mayHoldValuesFrom(latestNanos)) {
         return;
       }
+      notices.lateDrops.add(key, earliestNanos, latestNanos, clock.nanos());
       // With no feed, evidence is the time of a fetch, and so shows which values are newer.
       long doubtedUpToNanos = hasFeed ? clock.nanos() : latestNanos;
       OptionalLong hash = WildcardHashes.ofConcealedKey(key);
@@ -116,6 +117,7 @@ final class DropApplier {
       return;
     }
     notices.barOldValues(Wildcards.EVERYTHING, latestNanos);
+    notices.lateDrops.add(Wildcards.EVERYTHING, Lease.NO_EVIDENCE, latestNanos, clock.nanos());
     reader.noteMissedDrops();
     run.restartForMissedDrops();
   }

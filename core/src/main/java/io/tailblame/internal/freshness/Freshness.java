@@ -20,6 +20,7 @@ import io.tailblame.source.Source;
 import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -425,6 +426,11 @@ public final class Freshness {
   /** See {@link Notices#heardOfDropSince}. */
   public boolean heardOfDropSince(Key key, long nanos) {
     return notices.heardOfDropSince(key, nanos);
+  }
+
+  /** See {@link LateDrops#endNanos}. */
+  public long undroppedUntilNanos(List<Key> keys, long sinceNanos) {
+    return notices.lateDrops.endNanos(keys, sinceNanos);
   }
 
   /** See {@link Notices#droppedLately}. */

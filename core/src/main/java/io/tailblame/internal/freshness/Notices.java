@@ -17,6 +17,7 @@ final class Notices {
   final RecentChanges changes;
   final RecentDrops drops;
   final RecentDrops peersDrops;
+  final LateDrops lateDrops;
   final GroupChanges groups;
 
   /** How long after a drop a peer's feed may still be renewing the old value. */
@@ -33,6 +34,7 @@ final class Notices {
     this.drops = new RecentDrops(allowance);
     this.peersDrops = new RecentDrops(allowance);
     this.oldDrops = new RecentDrops(allowance);
+    this.lateDrops = new LateDrops(allowance);
     this.groups = new GroupChanges(allowance);
     this.unheardNanos = hasFeed ? RecentDrops.HEARD_NANOS : 0;
     this.clock = clock;
@@ -126,6 +128,7 @@ final class Notices {
     drops.trim(leaseNanos, nowNanos);
     peersDrops.trim(leaseNanos, nowNanos);
     oldDrops.trim(leaseNanos, nowNanos);
+    lateDrops.trim(nowNanos);
     groups.trim(nowNanos);
   }
 
@@ -134,6 +137,7 @@ final class Notices {
     drops.close();
     peersDrops.close();
     oldDrops.close();
+    lateDrops.close();
     groups.close();
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,6 +110,7 @@ final class DropBatches {
   private final DropLog log;
   private final Marks marks;
   private final DropTree tree;
+  private final DropScouts scouts;
   private final Map<Peer, Neighbour> neighbours = new LinkedHashMap<>();
 
   /** The drops between these positions are pending. */
@@ -134,6 +136,7 @@ final class DropBatches {
     this.log = log;
     this.marks = marks;
     this.tree = new DropTree(members);
+    this.scouts = new DropScouts(members, tree);
   }
 
   private long periodNanos() {
@@ -307,6 +310,7 @@ final class DropBatches {
       }
       neighbour.leftGap = gap;
     }
+    scouts.heard(peer, heading.echoNanos());
     if (heading.echoNanos() > nowNanos - QUIET_NANOS) {
       tree.answered(peer);
     }
@@ -346,7 +350,7 @@ final class DropBatches {
             tree.fellSilent(peer);
           }
         });
-    Set<Peer> followed = tree.choose(nowNanos);
+    Set<Peer> followed = withScouts(tree.choose(nowNanos), nowNanos);
     followed.forEach(this::neighbour);
     neighbours.forEach((peer, it) -> keepUp(peer, it, followed.contains(peer), nowNanos));
     neighbours.values().removeIf(it -> !it.isFollowed && nowNanos > it.followsUntilNanos);
@@ -358,6 +362,25 @@ final class DropBatches {
       }
     }
     anyIsOwed |= tree.isRoot() && marks.reach(new Mark(log.id, log.position())) < log.position();
+  }
+
+  /** Searches from when a chosen peer leaves a hail unanswered, until all the chosen answer. */
+  private Set<Peer> withScouts(Set<Peer> chosen, long nowNanos) {
+    if (chosen.stream().noneMatch(this::isInDoubt)) {
+      scouts.end();
+      return chosen;
+    }
+    scouts.nextWave(nowNanos).forEach(peer -> hail(peer, nowNanos));
+    Set<Peer> followed = new LinkedHashSet<>(chosen);
+    followed.addAll(scouts.found(nowNanos));
+    return followed;
+  }
+
+  private boolean isInDoubt(Peer peer) {
+    Neighbour neighbour = neighbours.get(peer);
+    return neighbour != null && neighbour.isFollowed
+        ? neighbour.unanswered > 0
+        : scouts.isSearching();
   }
 
   private void keepUp(Peer peer, Neighbour neighbour, boolean isFollowed, long nowNanos) {

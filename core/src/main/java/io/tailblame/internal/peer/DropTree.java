@@ -1,9 +1,13 @@
 package io.tailblame.internal.peer;
 
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +22,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The root follows the first server of each zone, and so does a head that has met silence. So
  * two zones that cannot reach each other stay joined through a third, and a head does not try the
- * servers of a lost zone one by one.
+ * servers of a lost zone one by one. {@link DropScouts} cover the time that all this takes.
  */
 final class DropTree {
   /** After this many failures in its cell, a server looks beyond the cell. */
   private static final int MOST_SILENT_IN_CELL = 2;
+
+  /** A server that is starting has yet to catch up, so it comes after all the rest. */
+  private static final Comparator<Peer> ORDER =
+      Comparator.<Peer, Boolean>comparing(peer -> peer.phase == Phase.STARTING)
+          .thenComparingLong(DropTree::rankOf)
+          .thenComparing(peer -> peer.name);
 
   private final Members members;
 
@@ -62,32 +72,58 @@ final class DropTree {
   /** Returns the peers to follow now. Only a head has to look beyond its cell. */
   Set<Peer> choose(long nowNanos) {
     silent.removeIf(peer -> members.get(peer.name) != peer);
-    Peer head = null;
-    if (silent.stream().filter(peer -> peer.inCell).count() < MOST_SILENT_IN_CELL) {
-      for (Peer peer : members.cellPeers()) {
-        if (comesBefore(peer, head == null ? members.self : head) && isAble(peer, nowNanos)) {
-          head = peer;
-        }
-      }
+    boolean triesCell = silent.stream().filter(peer -> peer.inCell).count() < MOST_SILENT_IN_CELL;
+    Peer head = triesCell ? headAmong(members.cellPeers(), nowNanos) : null;
+    if (head != null) {
+      isRoot = false;
+      return Set.of(head);
     }
-    isRoot = false;
-    return head == null ? chooseInFleet(nowNanos) : Set.of(head);
+    Set<Peer> firsts = firstOfZones(members.peers(), nowNanos);
+    Peer root = firsts.stream().filter(this::isAhead).min(ORDER).orElse(null);
+    isRoot = root == null;
+    return root == null || !silent.isEmpty() ? firsts : Set.of(root);
   }
 
-  private Set<Peer> chooseInFleet(long nowNanos) {
-    Map<String, Peer> firstOfZones = new LinkedHashMap<>();
-    for (Peer peer : members.peers()) {
-      Peer first = firstOfZones.get(peer.zone);
-      if ((first == null || comesBefore(peer, first)) && isAble(peer, nowNanos)) {
-        firstOfZones.put(peer.zone, peer);
+  /** Returns the peers that it would follow if it had met silence, and only these were left. */
+  Set<Peer> chooseAmong(Collection<Peer> peers, long nowNanos) {
+    List<Peer> ordered = inOrder(peers, nowNanos).toList();
+    Peer head = headAmong(ordered, nowNanos);
+    return head == null ? firstOfZones(ordered, nowNanos) : Set.of(head);
+  }
+
+  /** Returns those of these peers that may be followed. */
+  Stream<Peer> inOrder(Collection<Peer> peers, long nowNanos) {
+    return peers.stream()
+        .filter(peer -> members.get(peer.name) == peer && isAble(peer, nowNanos))
+        .sorted(ORDER);
+  }
+
+  /** Returns whether a peer comes before this server. */
+  boolean isAhead(Peer peer) {
+    return comesBefore(peer, members.self);
+  }
+
+  private @Nullable Peer headAmong(Collection<Peer> peers, long nowNanos) {
+    Peer head = null;
+    for (Peer peer : peers) {
+      if (peer.inCell
+          && comesBefore(peer, head == null ? members.self : head)
+          && isAble(peer, nowNanos)) {
+        head = peer;
       }
     }
-    Peer root = members.self;
-    for (Peer first : firstOfZones.values()) {
-      root = comesBefore(first, root) ? first : root;
+    return head;
+  }
+
+  private Set<Peer> firstOfZones(Collection<Peer> peers, long nowNanos) {
+    Map<String, Peer> firsts = new LinkedHashMap<>();
+    for (Peer peer : peers) {
+      Peer first = firsts.get(peer.zone);
+      if ((first == null || comesBefore(peer, first)) && isAble(peer, nowNanos)) {
+        firsts.put(peer.zone, peer);
+      }
     }
-    isRoot = root == members.self;
-    return isRoot || !silent.isEmpty() ? new LinkedHashSet<>(firstOfZones.values()) : Set.of(root);
+    return new LinkedHashSet<>(firsts.values());
   }
 
   private boolean isAble(Peer peer, long nowNanos) {
@@ -100,13 +136,7 @@ final class DropTree {
     return (bits ^ (bits >>> Integer.SIZE)) * 0xBF58476D1CE4E5B9L;
   }
 
-  /** A server that is starting has yet to catch up, so it comes after all the rest. */
   private static boolean comesBefore(Peer one, Peer other) {
-    boolean starting = one.phase == Phase.STARTING;
-    if (starting != (other.phase == Phase.STARTING)) {
-      return !starting;
-    }
-    int order = Long.compare(rankOf(one), rankOf(other));
-    return order == 0 ? one.name.compareTo(other.name) < 0 : order < 0;
+    return ORDER.compare(one, other) < 0;
   }
 }
