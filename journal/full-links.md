@@ -53,11 +53,30 @@ At the usual capacity, no simulated run met a limit. These are seed 1, before an
 The budget of repeats and the window for pulls have not been measured alone on real processes.
 A usual ask pays one read and one write in a table of 16 KB, and a few additions. The queue is sampled on the timer that already watched for silent peers. That cost has not been timed.
 
+## Telling a full link from slow peers
+
+The first design [refused pages when peers were only slow or far](bugs/slow-peers-pass-for-a-full-link.md). A queue on a link has a mark that no other delay has: the link delivers without a break, at one rate. So delay that is seen in a lull is put down to something else.
+
+The hard case is a fleet whose links are all full both ways. A server's asks then wait behind its own answers, and what arrives has lulls. These are pages a second within the goal, for eight simulated servers whose load leaps from 100 to 1,000 pages a second, over the 10 s that begin 1 s later. Each page has ten of 2,400 values of 16 KB. Seeds differ by up to a quarter at `10MB`.
+
+| design | seeds | `16MB` | `10MB` | `5MB` |
+| --- | --- | --- | --- | --- |
+| No test for lulls | 4 | 847 | 468 | 254 |
+| Every lull counts | 2 | 650 | 455 | 64 |
+| The same, but no limit is lifted | 2 | 755 | 434 | 210 |
+| No lull counts under a limit while the way out is busy | 2 | 785 | 494 | 234 |
+| Nor for 3 s after the limit (kept) | 4 | 807 | 467 | 247 |
+| Nor at any time | 2 | 830 | 468 | 249 |
+
+With every lull counted, each one excused the queue of the moment, so the queues grew step by step. The last design was left out because a busy server's way out is nearly always busy, so slow peers could start a limit again. The kept one starts its limit later than one with no test, which is what it costs.
+
+**One case is open.** If every peer works through a growing queue at a steady pace, answers come without a lull, and come sooner when less is asked. Only the peers can tell that from a link, and replies do not say how late their loops are. A delay that grows smoothly by over 120 ms also starts a limit, until its trial lifts it.
+
 ## Where the target is missed
 
 **When every server's link is full both ways, a fleet serves 80% of the links' nominal speed,** where the target is 85%. That was four real servers at 1.25 and at 3 times, in two runs each. A saturated link gives 95 of its 100 Mbit/s. In one run the four servers received 94, 90, 95 and 37 Mbit/s, and sent 73, 75, 75 and 93.
 
-So one server starves. Its asks queue behind its own answers on its way out, and refusing its own pages does not shorten that queue. It asks for less, which leaves its peers' links the room to ask it for more. Two cures were tried, while other work shared the cores:
+So one server starves. `FullLinkTest` has the case as an expected failure, in which the four serve 139, 388, 394 and 390 pages. Its asks queue behind its own answers on its way out, and refusing its own pages does not shorten that queue. It asks for less, which leaves its peers' links the room to ask it for more. Two cures were tried, while other work shared the cores:
 
 | design | served, of nominal | served pages over 150 ms |
 | --- | --- | --- |

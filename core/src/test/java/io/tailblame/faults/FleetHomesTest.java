@@ -180,9 +180,7 @@ class FleetHomesTest {
     server("a1").drop(origin, "{group}*");
     time.pass(10 * SECOND);
 
-    servers("").forEach(server -> server.framesToOtherCells = 0);
-    time.pass(5 * SECOND);
-    assertThat(servers("")).extracting(server -> server.framesToOtherCells).containsOnly(0);
+    assertLinksBetweenCellsAreQuiet();
   }
 
   @Test
@@ -192,9 +190,7 @@ class FleetHomesTest {
     time.pass(2 * SECOND);
     assertNoOldValueComesBack();
 
-    servers("").forEach(server -> server.framesToOtherCells = 0);
-    time.pass(5 * SECOND);
-    assertThat(servers("")).allMatch(server -> server.framesToOtherCells == 0);
+    assertLinksBetweenCellsAreQuiet();
   }
 
   @ParameterizedTest
@@ -381,6 +377,19 @@ class FleetHomesTest {
         .get(origin.name)
         .conditions()
         .containsKey(Condition.FEED_NOT_BELIEVED);
+  }
+
+  /** Only probes may cross, and at most 30 a second from any server. */
+  private void assertLinksBetweenCellsAreQuiet() {
+    for (Server server : servers("")) {
+      server.framesToOtherCells = 0;
+      server.probesToOtherCells = 0;
+    }
+    time.pass(5 * SECOND);
+    assertThat(servers("")).extracting(server -> server.framesToOtherCells).containsOnly(0);
+    assertThat(servers(""))
+        .extracting(server -> server.probesToOtherCells)
+        .allMatch(probes -> probes <= 5 * 30);
   }
 
   private void assertNoOldValueComesBack() {

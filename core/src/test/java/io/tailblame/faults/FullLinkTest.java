@@ -11,6 +11,8 @@ import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of four servers reads pages whose values all come from its peers, over a narrow link. */
 class FullLinkTest {
@@ -31,6 +34,8 @@ class FullLinkTest {
 
   /** The pages a second that the link carries. */
   private static final int CARRIED = 125;
+
+  private static final int LINK_BYTES = CARRIED * LOOKUPS * (VALUE_BYTES + 100);
 
   private record Page(PageKind kind, List<Read> reads) {
     boolean isServed() {
@@ -55,7 +60,7 @@ class FullLinkTest {
     cell.join();
     narrow = cell.servers.get("a");
     narrow.engine.setPageKinds(new PageKinds(List.of(PRODUCT, CHECKOUT, CRAWLER)));
-    narrow.receiving.limit(CARRIED * LOOKUPS * (VALUE_BYTES + 100));
+    narrow.receiving.limit(LINK_BYTES);
   }
 
   @ParameterizedTest
@@ -182,6 +187,27 @@ class FullLinkTest {
     assertThat(home.sending.backlogBytes()).isBetween(1L << 20, PeerNetwork.MAX_BACKLOG_BYTES / 8);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A server's asks queue behind its own answers, so it asks for ever less",
+      withExceptions = AssertionError.class)
+  void noServerStarvesWhenEveryLinkIsFullBothWays() {
+    List<Server> servers = List.copyOf(cell.servers.values());
+    for (Server server : servers) {
+      server.sending.limit(LINK_BYTES);
+      server.receiving.limit(LINK_BYTES);
+    }
+    Map<String, List<Page>> pages = new TreeMap<>();
+    for (long end = cell.time.now() + 3 * SECOND; cell.time.now() < end; ) {
+      Server server = servers.get(cell.random.nextInt(servers.size()));
+      pages.computeIfAbsent(server.name, name -> new ArrayList<>()).add(send(server, PRODUCT));
+      cell.time.pass((long) (cell.random.nextExponential() * SECOND / (2 * 4 * CARRIED)));
+    }
+    cell.time.pass(SECOND);
+    List<Long> served = pages.values().stream().map(own -> count(own, Page::isServed)).toList();
+    assertThat(served).allMatch(count -> count > 0.85 * 3 * CARRIED);
+  }
+
   private static long count(List<Page> pages, Predicate<Page> which) {
     return pages.stream().filter(which).count();
   }
@@ -202,11 +228,15 @@ class FullLinkTest {
   }
 
   private Page send(PageKind kind) {
+    return send(narrow, kind);
+  }
+
+  private Page send(Server server, PageKind kind) {
     List<Read> reads =
         IntStream.range(0, LOOKUPS)
-            .mapToObj(i -> new Read(origin, keyAt(home -> !home.equals("a"))))
+            .mapToObj(i -> new Read(origin, keyAt(home -> !home.equals(server.name))))
             .toList();
-    return new Page(kind, narrow.send(kind, reads));
+    return new Page(kind, server.send(kind, reads));
   }
 
   /** Returns a new key whose home passes a test. */

@@ -143,6 +143,9 @@ final class Server {
   /** Leaves out pings and pongs, which take the place of the links' heartbeats. */
   int framesToOtherCells;
 
+  /** The pings, pongs and empty batches of drops that those leave out. */
+  int probesToOtherCells;
+
   final Set<String> peersAsked = new HashSet<>();
   long lastPingNanos;
 
@@ -491,6 +494,7 @@ final class Server {
     boolean probes =
         frame.kind() == MessageKind.PING || frame.kind() == MessageKind.PONG || isEmptyBatch(frame);
     framesToOtherCells += otherCells.contains(peer) && !probes ? 1 : 0;
+    probesToOtherCells += otherCells.contains(peer) && probes ? 1 : 0;
     if (frame.kind() == MessageKind.ASK) {
       asksSent++;
       peersAsked.add(peer);
@@ -525,6 +529,11 @@ final class Server {
     @Override
     public long receivedBytes() {
       return receiving.carriedBytes();
+    }
+
+    @Override
+    public long departedBytes() {
+      return sending.carriedBytes();
     }
 
     @Override

@@ -396,6 +396,11 @@ final class Router implements PeerNetwork {
   }
 
   @Override
+  public synchronized long departedBytes() {
+    return sentBytes() - backlogBytes();
+  }
+
+  @Override
   public boolean hasRoomFor(String name, boolean background) {
     return backlogs.areSmall() || PeerNetwork.super.hasRoomFor(name, background);
   }

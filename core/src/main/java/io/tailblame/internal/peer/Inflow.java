@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
 import java.util.function.LongSupplier;
@@ -25,11 +26,17 @@ import org.slf4j.LoggerFactory;
  *       stays busy at any speed, with nothing to configure.
  * </ul>
  *
- * <p>The limit ends half a second after the queue last stood. See journal/full-links.md.
+ * <p>Slow or distant peers make answers late too. So a limit takes more proof: the queue must have
+ * grown while the link delivered with no {@linkplain Lulls lull}. The limit is also a trial. If
+ * asking for less idles the link and leaves answers as late, it is lifted at once. Otherwise it
+ * ends half a second after the queue last stood. See journal/full-links.md.
  */
 final class Inflow {
   /** It is to be sampled at least this often while anything is owed. */
   static final long SAMPLE_NANOS = MILLISECONDS.toNanos(16);
+
+  /** 4 Mbit/s. A trickle under this, such as upkeep, is no sign of a full link. */
+  static final double LEAST_BYTES_A_NANO = 0.0005;
 
   private static final Logger LOG = LoggerFactory.getLogger(Inflow.class);
 
@@ -44,13 +51,15 @@ final class Inflow {
 
   private static final long STANDING_NANOS = 3 * SAMPLE_NANOS;
   private static final long LIMIT_LASTS_NANOS = MILLISECONDS.toNanos(500);
+  private static final long SUSPECT_NANOS = SECONDS.toNanos(3);
   private static final long LONGEST_QUEUE_NANOS = MILLISECONDS.toNanos(500);
   private static final long MEMORY_NANOS = MINUTES.toNanos(1);
 
   private static final int BACKGROUND_BYTES = 512 << 10;
 
-  /** 4 Mbit/s. A trickle under this, such as upkeep, is no sign of a full link. */
-  private static final double LEAST_BYTES_A_NANO = 0.0005;
+  // Routes change, so the shortest trip grows by 1 ns in so many with no limit, and at each lull.
+  private static final int FORGETTING = 50;
+  private static final long FORGOTTEN_A_LULL_NANOS = MILLISECONDS.toNanos(8);
 
   /** Packets come in bursts, so even a full link has gaps. */
   private static final long GAP_NANOS = MILLISECONDS.toNanos(10);
@@ -63,6 +72,21 @@ final class Inflow {
   private final LatestTrips withinCell = new LatestTrips();
   private final LatestTrips betweenCells = new LatestTrips();
   private long overtakenNanos;
+
+  private final Lulls inward = new Lulls();
+  private final Lulls outward = new Lulls();
+  private long departedBytes;
+  private long departedNanos;
+
+  /** The rate at which bytes arrived when the latest limit began. */
+  private double fullBytesANano;
+
+  /** How late answers were in the last lull, or the least since. The link did not cause that. */
+  private long elsewhereNanos;
+
+  private long shortestTripNanos = TARGET_NANOS;
+  private long acknowledgedNanos;
+  private long owingFromNanos;
 
   private long sampledNanos;
   private long sampledBytes;
@@ -122,8 +146,10 @@ final class Inflow {
     if (owedBytes == 0) {
       sampledNanos = nowNanos;
       sampledBytes = network.receivedBytes();
+      owingFromNanos = nowNanos;
       stoodNanos = 0;
       if (!isLimited(nowNanos)) {
+        inward.forget();
         arrivedBytes = 0;
         arrivingNanos = 0;
       }
@@ -135,7 +161,12 @@ final class Inflow {
   void acknowledged(Ask ask, long nowNanos) {
     overtakenNanos = Math.max(overtakenNanos, ask.sentNanos);
     if (ask.awaited) {
-      (ask.peer.inCell ? withinCell : betweenCells).add(nowNanos - ask.sentNanos, nowNanos);
+      long tripNanos = nowNanos - ask.sentNanos;
+      (ask.peer.inCell ? withinCell : betweenCells).add(tripNanos, nowNanos);
+      long forgottenNanos =
+          isLimited(nowNanos) ? 0 : Math.max(0, nowNanos - acknowledgedNanos) / FORGETTING;
+      shortestTripNanos = Math.min(tripNanos, shortestTripNanos + forgottenNanos);
+      acknowledgedNanos = nowNanos;
     }
   }
 
@@ -161,26 +192,39 @@ final class Inflow {
       return 0;
     }
     long sinceNanos = nowNanos - sampledNanos;
-    measureRate(nowNanos);
-    if (flowedNanos < nowNanos - (isLimited(nowNanos) ? 2 * TARGET_NANOS : GAP_NANOS)) {
-      stoodNanos = 0;
-      return 0;
-    }
-    double bytesANano = Math.max(LEAST_BYTES_A_NANO, arrivedBytes / arrivingNanos);
+    long bytes = measureRate(nowNanos);
+    double bytesANano =
+        arrivingNanos == 0
+            ? LEAST_BYTES_A_NANO
+            : Math.max(LEAST_BYTES_A_NANO, arrivedBytes / arrivingNanos);
     long queueNanos = (long) (owedBytes / bytesANano);
     // A large answer takes long to bear the queue out, and meanwhile nothing overtakes it.
     long seenNanos =
         Math.max(medianTripNanos(nowNanos), Math.min(queueNanos, nowNanos - overtakenNanos));
+    elsewhereNanos = Math.min(elsewhereNanos, seenNanos);
     long targetNanos = TARGET_NANOS + LATENESSES_A_TRIP * lateNanos.getAsLong();
+    boolean isBusyOutward = isBusyOutward(nowNanos);
+    if (inward.add(bytes, sinceNanos) && !isBusyOutward) {
+      onLull(seenNanos, targetNanos, nowNanos);
+    }
+    if (flowedNanos < nowNanos - (isLimited(nowNanos) ? 2 * TARGET_NANOS : GAP_NANOS)) {
+      stoodNanos = 0;
+      return 0;
+    }
+    long baseNanos = isLimited(nowNanos) || isBusyOutward ? distanceNanos() : elsewhereNanos;
+    boolean stands = Math.min(queueNanos, seenNanos) - baseNanos > targetNanos / 2;
     // One pause of this process counts for no more than one sample.
-    boolean stands = Math.min(queueNanos, seenNanos) > targetNanos / 2;
     stoodNanos = stands ? stoodNanos + Math.min(sinceNanos, SAMPLE_NANOS) : 0;
-    if (stoodNanos >= STANDING_NANOS && (isLimited(nowNanos) || queueNanos > 2 * targetNanos)) {
+    boolean isProved =
+        queueNanos - baseNanos > 2 * targetNanos
+            && (isBusyOutward || inward.busyNanos() >= 2 * TARGET_NANOS);
+    if (stoodNanos >= STANDING_NANOS && (isLimited(nowNanos) || isProved)) {
+      fullBytesANano = isLimited(nowNanos) ? fullBytesANano : bytesANano;
       limitedUntilNanos = nowNanos + LIMIT_LASTS_NANOS;
       warn(bytesANano, nowNanos);
     }
     if (isLimited(nowNanos)) {
-      limitBytes = bytesANano * targetNanos;
+      limitBytes = bytesANano * (targetNanos + distanceNanos());
       lastLimitBytes = limitBytes;
       owe(0, nowNanos);
       seenNanos = Math.max(seenNanos, TARGET_NANOS);
@@ -188,7 +232,45 @@ final class Inflow {
     return 2 * Math.min(seenNanos, LONGEST_QUEUE_NANOS);
   }
 
-  private void measureRate(long nowNanos) {
+  /**
+   * Returns whether a link that was just found full is still busy on its way out. Asks then queue
+   * behind this server's own answers, so a lull in what arrives does not clear the link.
+   */
+  private boolean isBusyOutward(long nowNanos) {
+    if (nowNanos - SUSPECT_NANOS >= limitedUntilNanos) {
+      return false;
+    }
+    long bytes = network.departedBytes() - departedBytes;
+    long nanos = nowNanos - departedNanos;
+    departedBytes += bytes;
+    departedNanos = nowNanos;
+    if (nanos > LIMIT_LASTS_NANOS) {
+      outward.forget();
+      return true; // It has yet to be watched.
+    }
+    return !outward.add(bytes, nanos) && outward.bytesANano() > fullBytesANano / 2;
+  }
+
+  /** The link has no queue now, so it is not what keeps the answers. */
+  private void onLull(long seenNanos, long targetNanos, long nowNanos) {
+    if (isLimited(nowNanos) && medianTripNanos(nowNanos) > 2 * targetNanos) {
+      limitedUntilNanos = Long.MIN_VALUE;
+      owe(0, nowNanos);
+    }
+    shortestTripNanos += FORGOTTEN_A_LULL_NANOS;
+    elsewhereNanos = Math.max(elsewhereNanos, Math.min(seenNanos, nowNanos - owingFromNanos));
+  }
+
+  /**
+   * Returns the part of each round trip that no limit can shorten, and the target has no room for.
+   */
+  private long distanceNanos() {
+    long nanos = Math.min(TARGET_NANOS, Math.min(shortestTripNanos, elsewhereNanos));
+    return Math.max(0, nanos - TARGET_NANOS / 4);
+  }
+
+  /** Returns the bytes that have come since it was last called. */
+  private long measureRate(long nowNanos) {
     long nanos = nowNanos - sampledNanos;
     long bytes = network.receivedBytes() - sampledBytes;
     sampledNanos = nowNanos;
@@ -199,6 +281,7 @@ final class Inflow {
     if (bytes > nanos * LEAST_BYTES_A_NANO && nanos > 0) {
       flowedNanos = nowNanos;
     }
+    return bytes;
   }
 
   /** This server's own link delays every answer. One between zones leaves the cell's prompt. */

@@ -33,6 +33,11 @@ public interface PeerNetwork {
     return 0;
   }
 
+  /** Returns how many bytes for peers the network has taken so far. */
+  default long departedBytes() {
+    return 0;
+  }
+
   /**
    * Returns whether a peer may be sent another value, or anything else that can be done without.
    *

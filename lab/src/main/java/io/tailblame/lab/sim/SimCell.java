@@ -81,6 +81,11 @@ final class SimCell {
     }
 
     @Override
+    public long departedBytes() {
+      return from.sending.carriedBytes(process.nanos());
+    }
+
+    @Override
     public long backlogBytes() {
       return from.sending.backlogBytes(process.nanos());
     }
