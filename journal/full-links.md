@@ -70,6 +70,8 @@ The hard case is a fleet whose links are all full both ways. A server's asks the
 
 With every lull counted, each one excused the queue of the moment, so the queues grew step by step. The last design was left out because a busy server's way out is nearly always busy, so slow peers could start a limit again. The kept one starts its limit later than one with no test, which is what it costs.
 
+On real processes with one narrow link, the kept design serves 157 pages a second at 1.25 times, and 72 at 4 times with values of 200 KB, as before. Each is one run. The refusals on loopback did not show again with either design, so only the simulated fits and starts bear that fix out.
+
 **One case is open.** If every peer works through a growing queue at a steady pace, answers come without a lull, and come sooner when less is asked. Only the peers can tell that from a link, and replies do not say how late their loops are. A delay that grows smoothly by over 120 ms also starts a limit, until its trial lifts it.
 
 ## Where the target is missed
