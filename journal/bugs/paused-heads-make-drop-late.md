@@ -16,6 +16,8 @@
 
 **Figures.** The same six rounds now gave no dropped value. Among 30 simulated servers, all heard within 0.54 s with the first 2 or 6 paused, within 0.77 s with the first 20, and within 0.79 s with one server cut from all but one.
 
+**A gap in the first fix.** A second tester found that the sidecar made the check when a page was answered. A page of hits that was pipelined behind a slow page then waited unchecked, and was up to 0.3 s stale. The check now lasts until the reply leaves.
+
 **Cost.** A long page fails where it would have been stale, or nearly so: 2 to 10 of each round's 72 pages failed, for that or any other reason. Such a page also keeps a reference for each key. A search costs a server 8 or 16 hails, and nothing is sent while the tree is well.
 
 **Still open.** In a fleet of over about 170 servers, one that is cut from all its peers but a few, late in the order, can take over 1.5 s to find them: up to 4 s among 1,000, by count.

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -352,6 +353,16 @@ public final class Round {
       untilNanos = miss.ended() ? Math.min(untilNanos, miss.freshUntilNanos) : untilNanos;
     }
     return taken == null ? untilNanos : Math.min(untilNanos, taken.undroppedUntilNanos());
+  }
+
+  /**
+   * Takes the place of {@link #freshUntilNanos} for an answered round whose reply has yet to leave.
+   * It still heeds the drops that arrive, and holds none of the misses.
+   */
+  public LongSupplier freshUntil() {
+    long untilNanos = freshUntilNanos();
+    TakenKeys keys = taken;
+    return keys == null ? () -> untilNanos : () -> Math.min(untilNanos, keys.undroppedUntilNanos());
   }
 
   /** Throws a failure of a lookup to {@code backend} if {@link #freshUntilNanos} has passed. */

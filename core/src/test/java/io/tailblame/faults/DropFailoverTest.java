@@ -11,6 +11,7 @@ import io.tailblame.engine.Round;
 import io.tailblame.internal.peer.MessageKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -133,11 +134,13 @@ class DropFailoverTest {
     time.pass(850 * MS);
     Round withIt = longRoundThatHits(reader, "{g}k");
     Round without = longRoundThatHits(reader, "other");
+    LongSupplier ofQueuedReply = withIt.freshUntil();
     long endsNanos = reader.host.nanos() + 1500 * MS;
 
     time.pass(100 * MS);
 
     assertThat(withIt.freshUntilNanos() - droppedNanos).isBetween(1500 * MS, 2 * SECOND);
+    assertThat(ofQueuedReply.getAsLong()).isEqualTo(withIt.freshUntilNanos());
     assertThat(without.freshUntilNanos()).isGreaterThanOrEqualTo(endsNanos);
   }
 

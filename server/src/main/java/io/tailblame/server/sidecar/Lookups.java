@@ -9,6 +9,7 @@ import io.tailblame.engine.Round;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ final class Lookups {
   private long neededNanos;
   private long askedDeadlineNanos = Long.MAX_VALUE;
   private boolean overdue;
-  private long freshUntilNanos;
+  private LongSupplier freshUntil = () -> 0;
   private long answeredNanos;
   private @Nullable Backend slowest;
   private long slowestEndedNanos = Long.MIN_VALUE;
@@ -106,7 +107,7 @@ final class Lookups {
   /** Lets go of the round, whose misses take far more memory than their errors do. */
   void answered(long nowNanos) {
     answeredNanos = nowNanos;
-    freshUntilNanos = Objects.requireNonNull(round).freshUntilNanos();
+    freshUntil = Objects.requireNonNull(round).freshUntil();
     round = null;
     page.settle();
     if (optionalWaits != null) {
@@ -141,7 +142,7 @@ final class Lookups {
 
   /** Returns when the first of the values that it has been given stops being fresh. */
   long freshUntilNanos() {
-    return round == null ? freshUntilNanos : round.freshUntilNanos();
+    return round == null ? freshUntil.getAsLong() : round.freshUntilNanos();
   }
 
   /** Fails the whole reply if it is too late to send, and returns whether it has just done so. */
