@@ -179,6 +179,8 @@ final class Ask {
 
   void acknowledge(long nowNanos) {
     acknowledgedNanos = nowNanos;
+    // If all its searches have left, it was awaited only for this reply.
+    dueNanos = dueNanos == Long.MAX_VALUE ? nowNanos : dueNanos;
   }
 
   /** Lets a search go elsewhere. A value that this ask brings will still serve it. */

@@ -378,9 +378,10 @@ final class DropBatches {
 
   private boolean isInDoubt(Peer peer) {
     Neighbour neighbour = neighbours.get(peer);
-    return neighbour != null && neighbour.isFollowed
-        ? neighbour.unanswered > 0
-        : scouts.isSearching();
+    if (neighbour == null || !neighbour.isFollowed) {
+      return scouts.isSearching();
+    }
+    return neighbour.unanswered > 0;
   }
 
   private void keepUp(Peer peer, Neighbour neighbour, boolean isFollowed, long nowNanos) {
