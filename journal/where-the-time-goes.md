@@ -112,3 +112,64 @@ In the sale a machine spent 0.69 cores computing and 1.16 sending, lost 0.24 to 
    A fetch of `ads` takes 8.0 ms in the sale, for 3.3 ms of service and a ping of 1.9. So one hop costs 4.7 ms, and three hops and one service come to 17 ms. The page waits for the slowest of its misses, which gives 24.
    Twice the limit is 11 ms, which leaves room for one hop and a half. So it needs a route in which the slowest miss of a page seldom takes more than one. [Skipping hops](reach.md) costs fetches, and these backends have few to spare.
 3. **For the processor, no one thing.** [The profile is flat](lean-path.md). Only one loop holds the links to peers, so a server is full long before its machine is.
+
+## After the new path
+
+These are [two runs with seed 1](limits-on-many-machines.md#worst-friday), one after the other on the same forty machines of 8 cores. The new build is `a92c89a1`, which had our best median. The next two builds had a p50 of 20 and 17 ms there. The limit is counted as above.
+
+| | 0.9.0 | new | the limit | ratio |
+| --- | --- | --- | --- | --- |
+| The typical page, p50 | 27 ms | 15 ms | 6 ms | 2.5 |
+| The slowest 1%, p99 | 88 ms | 71 ms | 18 ms | 3.9 |
+| A server's processor time for a lookup, in the sale | 33 µs | 36 µs | 5.6 µs | 6.4 |
+
+| phase | 0.9.0: p50, p90, p99 | new: p50, p90, p99 | new: p99 of half the machines | of 90% | of the last |
+| --- | --- | --- | --- | --- | --- |
+| Calm | 16, 31, 64 | 14, 25, 69 | 60 | 65 | 155 |
+| The relays are dead | 18, 31, 58 | 15, 31, 76 | 54 | 66 | 171 |
+| The cut | 33, 54, 86 | 21, 42, 76 | 64 | 79 | 143 |
+| The sale | 27, 44, 80 | 13, 25, 74 | 39 | 45 | 184 |
+| A zone is away | 33, 51, 90 | 16, 28, 69 | 43 | 53 | 149 |
+| It returns | 32, 55, 97 | 15, 28, 65 | 52 | 61 | 168 |
+| The crash | 34, 62, 108 | 21, 43, 95 | 93 | 107 | 117 |
+
+| seconds until ready: half, 90%, the last | 0.9.0 | new |
+| --- | --- | --- |
+| The fleet's start | 12, 24, 38 | 15, 22, 49 |
+| The lost zone | 12, 16, 27 | 14, 19, 26 |
+| The crash | 8, 13, 19 | 14, 22, 27 |
+
+| the mean machine in the sale, in cores of 8 | 0.9.0 | new |
+| --- | --- | --- |
+| **Computing:** the server's code | 0.57 | 0.62 |
+| **Sending:** its system calls | 0.23 | 0.25 |
+| Interrupts | 0.28 | 0.28 |
+| The load, the tunnel and the kernel's threads | 1.14 | 1.32 |
+| **Withheld by the host** | 0.64 | 0.50 |
+| **Idle** | 5.14 | 5.03 |
+| The busiest loop runs | 0.45 | 0.43 |
+| **On disk:** its threads run; reads a second | 0.14; 2,460 | 0.11; 860 |
+| TCP segments a second | 42,000 | 55,000 |
+| A fetch takes, with its round trip | 10.1 ms | 6.4 ms |
+
+Machines still mostly wait. The median gained from [shorter ticks and a straight route](hops-and-ticks.md), at the price of a third more segments and bytes between zones.
+
+**The last machine was last because it was slower.** Its host withheld 4 to 5 cores for most of the run. In the sale, 90% of machines had a p99 of 45 ms or less, and the fleet had 74. So that server no longer slows its peers' pages much, but its own pages set the fleet's p99.
+
+What stands in the way of twice the limit now:
+
+1. **For p99, a starved server's own pages.** Only the app's balancer can move them. `/ready` fails for stalls of over 50 ms, and the lab's balancer does not poll it.
+2. **For the crash's window, lost spares.** When half the servers crash, a quarter of the keys lose both their home and its spare, while one backend is five times slower. That is a reading of the failed pages, and is not proved.
+3. **For p50, the network.** [No route that we tried](hops-and-ticks.md#what-stands-in-the-way-of-12-ms) reached 12 ms, even at twice the fetches.
+4. **For the processor, [no one thing](lean-path.md#what-stands-in-the-way-of-11-µs).** The kernel alone takes 7 to 9 µs of a lookup.
+
+## Black Friday on one machine
+
+`black-friday.yaml --zones 3` with JSON values ran once with each build, on 32 idle cores. The host withheld 32 core-seconds from the first run, and 4 from the second. In neither did the load keep up.
+
+| | windows over, of 60 | slow pages | p50; p99, ms | fetches for 100 lookups | µs a lookup |
+| --- | --- | --- | --- | --- | --- |
+| 0.9.0 | 11 | 9.6% | 37; 479 | 4.66 | 34.3 |
+| `d24fa323` | 4 | 6.1% | 23; 397 | 6.56 | 33.1 |
+
+The machine is full in the sale, so [only cheaper lookups can meet the goal](refusals.md#black-friday). The new build fetches two fifths more there, probably because it stops compressing while cores are short.

@@ -4,6 +4,7 @@
 
 | file | bug |
 | --- | --- |
+| [a-hit-asked-no-peer](a-hit-asked-no-peer.md) | A simulation took hits for a peer that was never asked again |
 | [abandoned-handshakes-flood-log](abandoned-handshakes-flood-log.md) | Abandoned TLS handshakes each logged a warning |
 | [abandoned-page-counts-as-served](abandoned-page-counts-as-served.md) | A page whose client had closed its socket counted as served |
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
@@ -373,6 +374,7 @@
 | [http-one-address-takes-every-fetch](http-one-address-takes-every-fetch.md) | One of a name's addresses took every HTTP fetch |
 | [http-pool-queue-fails-all](http-pool-queue-fails-all.md) | A backend that slowed to 200 ms failed every miss |
 | [http-proxy-age-fails-fresh-answers](http-proxy-age-fails-fresh-answers.md) | A fresh answer with `Age: 1` was refused |
+| [http-rehearsal-holds-up-start](http-rehearsal-holds-up-start.md) | The HTTP client's rehearsal held up a starved server's start |
 | [http-relay-other-tenant](http-relay-other-tenant.md) | A relay with another tenant's token renewed a server's entries |
 | [http-reload-fails-lookups](http-reload-fails-lookups.md) | A proxy's graceful reload failed lookups |
 | [http-reset-locks-out](http-reset-locks-out.md) | After a feed went back within its epoch, every fetch was refused |
@@ -669,6 +671,7 @@
 | [paused-feed-fills-redis](paused-feed-fills-redis.md) | A paused feed pushed Redis past its `maxmemory` |
 | [paused-feed-still-fails-redis-writes](paused-feed-still-fails-redis-writes.md) | A paused server with several backends still made Redis refuse writes |
 | [paused-gateway-delays-drops](paused-gateway-delays-drops.md) | A paused gateway held drops up past their 2 s |
+| [paused-heads-make-drop-late](paused-heads-make-drop-late.md) | A drop was over 2 s late when the first servers of the tree froze |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-server-reads-old-primary](paused-server-reads-old-primary.md) | After a pause, a server missed that a distant standby had been promoted |
 | [paused-server-serves-dropped-key](paused-server-serves-dropped-key.md) | A server that woke from a pause served a dropped key |
@@ -849,6 +852,7 @@
 | [second-manager-merges-tenants](second-manager-merges-tenants.md) | Beside a fallback manager, the tenants' manager was not asked |
 | [second-relay-not-dialled-in-upgrade](second-relay-not-dialled-in-upgrade.md) | With one relay, the upgrade's steps could silence every HTTP and PostgreSQL feed |
 | [second-set-local-bars-pooled-fetches](second-set-local-bars-pooled-fetches.md) | Another client's second SET LOCAL failed pooled lookups |
+| [second-start-joins-under-running-name](second-start-joins-under-running-name.md) | A second start joined under the running server's name |
 | [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
 | [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
 | [separate-feed-misses-failover](separate-feed-misses-failover.md) | A Kafka feed renewed values from an old primary |
@@ -896,6 +900,7 @@
 | [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
 | [slow-next-home-is-abandoned](slow-next-home-is-abandoned.md) | At a slow backend, a cut-off home's keys were fetched by every server |
 | [slow-page-outlasts-failover](slow-page-outlasts-failover.md) | A slow page outlasted a failover |
+| [slow-peers-pass-for-a-full-link](slow-peers-pass-for-a-full-link.md) | Slow or distant peers passed for a full link |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
 | [slow-shard-throttles-good-keys](slow-shard-throttles-good-keys.md) | A slow shard got the healthy one throttled |
 | [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still failed the others' lookups |
@@ -925,6 +930,7 @@
 | [stand-in-breaks-native-cast](stand-in-breaks-native-cast.md) | A cast of a stand-in's native cache rolled a write back |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
 | [stand-ins-feeds-wait-behind-values](stand-ins-feeds-wait-behind-values.md) | Stand-ins' feeds waited behind values |
+| [stand-ins-flooded-a-backend](stand-ins-flooded-a-backend.md) | Stand-ins for late homes flooded a backend |
 | [stand-ins-stop-redis-feed](stand-ins-stop-redis-feed.md) | Stand-ins knock the relays off a Redis that is short of room |
 | [standby-names-no-other-zone](standby-names-no-other-zone.md) | A zone that reached only a standby heard no drops |
 | [standby-replaces-leaders-learning](standby-replaces-leaders-learning.md) | A standby that heard one server could replace what the leader had learned |
@@ -995,6 +1001,7 @@
 | [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
 | [two-backends-setup-blocks-writers](two-backends-setup-blocks-writers.md) | Two backends' set-up in one transaction blocked writers for 30 s |
 | [two-empty-scopes-are-watched](two-empty-scopes-are-watched.md) | Two nested empty scopes of templates are taken for a transaction |
+| [two-lanes-double-every-drop](two-lanes-double-every-drop.md) | Two servers used different lanes, and sent every drop twice |
 | [two-renames-reopen-backend](two-renames-reopen-backend.md) | Two edits by rename were taken for a write in place |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
 | [unanswered-rpc-call-is-not-found](unanswered-rpc-call-is-not-found.md) | A JSON-RPC call with no response was "not found" |
