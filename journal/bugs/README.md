@@ -486,6 +486,7 @@
 | [late-probe-stalls-roll-call](late-probe-stalls-roll-call.md) | A roll call waited until the next drop |
 | [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
+| [late-reply-leaves-ask-awaited](late-reply-leaves-ask-awaited.md) | An ask whose first reply came late was awaited for good |
 | [late-resolver-rolls-delete-back](late-resolver-rolls-delete-back.md) | Asking the app's resolver again lost its deletes |
 | [lateness-freezes-when-pages-stop](lateness-freezes-when-pages-stop.md) | A loop counted as late for good once its pages had stopped |
 | [later-rounds-were-refused-like-new-pages](later-rounds-were-refused-like-new-pages.md) | An overloaded sidecar refused a page's later rounds like new pages |
