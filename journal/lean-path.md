@@ -148,3 +148,14 @@ The two releases ran as alternate servers of one cell of eight, under a profiler
 | The kernel | 74.7 | 75.4 | |
 
 So no one change caused it, and the messages are not to blame. Netty's part may come from a longer rehearsal, which shows its calls more kinds of handler, so that fewer are inlined. That is a guess, which we did not test.
+
+## One zone, after the new path
+
+`peak.yaml` with JSON values ran alternately on 32 cores, with 100 s of warm-up. The host withheld hundreds of core-seconds from the first two pairs, and under 2 from the third.
+
+| | µs a lookup | p50, ms | p99, ms | late pages |
+| --- | --- | --- | --- | --- |
+| 0.9.0 | 20.1, 22.4, 17.6 | 13.1, 17.3, 13.3 | 34, 81, 27 | 2,670, 0, 0 |
+| `6dcdd746` | 28.8, 18.3, 19.7 | 16.9, 10.7, 14.6 | 43, 25, 32 | 96, 0, 0 |
+
+**That is no gain, and the one quiet pair is 12% worse.** We did not trace it.

@@ -12,7 +12,7 @@ One machine of 32 cores holds about a hundred servers, and [cannot carry `worst-
 | --- | --- |
 | 1 | [The profile is flat](lean-path.md). That loop had 55% of a server's samples, and the disk's two threads 24%. [Warming in the fleet](warming-in-the-fleet.md) has what was compiled. |
 | 2 | A server rests at 0.02 cores and 175 segments a second, and drops add 0.013 cores and 100 segments. **The lost zone costs a window.** 0.9.0 never settles. |
-| 3 | **Not in every run.** The median page is a quarter to a half quicker than with 0.9.0, but a run still loses up to two windows. [The time has its own entry](where-the-time-goes.md#after-the-new-path). |
+| 3 | **Not in every run.** The median page takes a quarter to a half less time than with 0.9.0, but a run still loses up to two windows. [The time has its own entry](where-the-time-goes.md#after-the-new-path). |
 | 4 | About 2 s, where 0.9.0 takes 9. |
 | 5 | Ten times the drops hold too. More servers, and true value sizes, were not tried. |
 
@@ -21,7 +21,7 @@ One machine of 32 cores holds about a hundred servers, and [cannot carry `worst-
 They were EPYC virtual machines on shared hosts, joined by tunnels: 42 of 8 cores for servers and their pages, eight of 4 for backends and relays, and one for controllers and `bench`.
 We read `/proc` every second or every five, and in `worst-friday` each server's metrics too. The relays' death and the cuts were caused from outside, within about 2 s of their times.
 
-**The hosts decide more of the score than the build does.** We had six sets of machines, and chose none. In the first, nine of the forty lost 3 to 5 cores all the time. So only runs on one set can be compared, and even there a host turns bad or good within minutes.
+**The hosts decide more of the score than the build does.** Each group of runs had a new set of machines, and we chose none. In the first, nine of the forty lost 3 to 5 cores all the time. So only runs on one set can be compared, and even there a host turns bad or good within minutes.
 
 ## `worst-friday`
 
@@ -36,6 +36,7 @@ Every whole run is here, in the order run. None had a wrong or stale read, and e
 | | `d24fa323` | 2 | 2 | 0.17% | 20; 79 | 3.76 | 124 | 0 | 1.0; 2.9 |
 | | 0.9.0 | 2 | 1 | 0.14% | 26; 91 | 3.81 | 91 | 0 | 0.7; 3.8 |
 | | `6dcdd746` | 3 | 1 | 0.06% | 17; 70 | 3.74 | 112 | 0 | 0.7; 3.2 |
+| | 0.9.0 | 3 | 2 | 0.22% | 28; 104 | 4.08 | 86 | 0 | 0.7; 3.5 |
 
 **On sound hosts, 0.9.0 scores about as well as the new path does,** and far better than in [its own release's runs](disks-at-scale.md#forty-machines-of-8-cores). What the new path shows there is the median. Its gain on bad hosts rests on the first two rows, which had different machines, and on [a trial within one fleet](intake.md).
 
@@ -47,20 +48,22 @@ Three more runs had a steady load, and switched designs every 10 s. [Hops and ti
 
 The workload is `thousand-zones.yaml`: 1,000 servers of 16 MB in three zones, at two pages a second each, with a zone lost near the end. Each machine ran 24 servers, with only the quick compiler and no warm-up. The figures are one server's, on the median machine.
 
-| | `6db32686` | `a92c89a1` | `d24fa323`, with a shorter run |
-| --- | --- | --- | --- |
-| Seconds from the start to rest | 50 | 65 | 50 |
-| At rest: cores; segments a second | 0.021; 178 | 0.022; 174 | 0.022; 179 |
-| With 1,000 drops a second | 0.033; 275 | 0.035; 275 | |
-| With 10,000 drops a second | | | 0.097; 540 |
-| At rest after the drops | 0.019; 230 | 0.021; 230 | 0.022; 226 |
-| Seconds until upkeep is usual, after a zone was cut off for 30 s | 15 | 15 | |
-| Windows over the goal, with pages | 3 of 22 | 2 of 22 | 1 of 8, with no drops |
-| Slow pages in the window of the lost zone | 17% | 15% | 16% |
+| | `6db32686` | `a92c89a1` | `d24fa323`, with a shorter run | `bea13836` | 0.9.0 |
+| --- | --- | --- | --- | --- | --- |
+| Seconds from the start to rest | 50 | 65 | 50 | About 100 | Not by 105 |
+| At rest: cores; segments a second | 0.021; 178 | 0.022; 174 | 0.022; 179 | 0.030; 310, not yet at rest | 0.20; 5,500, and 115 dials |
+| With 1,000 drops a second | 0.033; 275 | 0.035; 275 | | 0.043; 372, likewise | |
+| With 10,000 drops a second | | | 0.097; 540 | | |
+| At rest after the drops | 0.019; 230 | 0.021; 230 | 0.022; 226 | 0.022; 222 | |
+| Seconds until upkeep is usual, after a zone was cut off for 30 s | 15 | 15 | | | |
+| Windows over the goal, with pages | 3 of 22 | 2 of 22 | 1 of 8, with no drops | 1 of 22 | |
+| Slow pages in the window of the lost zone | 17% | 15% | 16% | 16% | |
+
+The last four columns had the same machines. We did not trace why `bea13836` took longer to come to rest. A run had up to 81 late pages, and those that we saw came at the lost zone or beside a starved machine.
 
 No server dialled at rest. Each held about 1,200 files and 320 MB, against 310 MB before it had met its peers. No drop was refused, and no read was wrong or stale. Two builds before these [never settled](upkeep.md#the-steps).
 
-One key was also dropped every 2 s, and every server was then asked whether it had heard. All 1,000 had within 0.9 s under 1,000 drops a second, and within 1.4 s under 10,000. As the zone was lost, 29 of 666 had not heard after 1 s, and were not asked again.
+One key was also dropped every 2 s, and every server was then asked whether it had heard. In the rounds that asked after 0.5 s, all 1,000 had said so by 1.2 s under 1,000 drops a second, and by 1.4 s under 10,000. As the zone was lost, 29 of 666 had not heard after 1 s, and were not asked again.
 
 ### What stands in the way
 
