@@ -525,6 +525,7 @@
 | [lost-fetches-starve-other-keys](lost-fetches-starve-other-keys.md) | Keys that a gateway gives up on leave other keys no place |
 | [lost-file-blocks-edits](lost-file-blocks-edits.md) | A refused certificate, or a lost secret file, held up every edit |
 | [lost-kafka-record-stays-stale](lost-kafka-record-stays-stale.md) | A service that died before sending its record left the old value cached |
+| [lost-relay-costs-a-hit](lost-relay-costs-a-hit.md) | An unchanged key can be fetched again as the only relay is lost |
 | [lost-secret-file-passes-check](lost-secret-file-passes-check.md) | An edit that named a missing secret file passed its check |
 | [lost-zone-sets-off-dials](lost-zone-sets-off-dials.md) | A lost zone set off a storm of dials |
 | [low-ceiling-is-never-reached](low-ceiling-is-never-reached.md) | A very low `ceiling` was never reached |
