@@ -1,7 +1,6 @@
 package io.tailblame.cluster.peer;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.internal.peer.Pool;
@@ -32,10 +31,7 @@ final class LaneLinks implements LinkHandler {
   /** Is for a lane that this server dialled. One that it accepted begins with its first frame. */
   @Override
   public void opened(Link link) {
-    PeerLink lane = begin(link, true);
-    if (lane != null) {
-      router.send(lane, Records.LANE, 0, Unpooled.EMPTY_BUFFER);
-    }
+    begin(link, true);
   }
 
   private @Nullable PeerLink begin(Link link, boolean dialled) {

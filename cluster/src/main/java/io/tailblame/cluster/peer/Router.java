@@ -96,6 +96,10 @@ final class Router implements PeerNetwork {
     }
     PeerLink opened = new PeerLink(link, peer);
     peer.lane.opened(opened, dialled == (self.id < peer.id));
+    if (dialled) {
+      // Any thread may send on it once the lock is free, and this must be its first record.
+      soon(opened, Records.LANE, 0, 0);
+    }
     return opened;
   }
 
