@@ -73,6 +73,7 @@ class LostRelaysTest {
     letTheBoundPass();
     assertThat(read(1)).containsOnly("old");
     assertThat(read(2)).containsOnly("old");
+    eventually().until(this::bothKeysOutlastTheBound);
 
     relay.close();
     db.sql("UPDATE p SET v = 'new' WHERE id = 1; UPDATE q SET v = 'new' WHERE id = 1");
@@ -91,10 +92,21 @@ class LostRelaysTest {
     assertThat(totals()).allMatch(each -> each.count(Counter.FEED_RESETS) == 0);
   }
 
+  /** A new connection's first fetch reads the catalog, and is not renewed if it was slow too. */
+  private boolean bothKeysOutlastTheBound() {
+    letTheBoundPass();
+    return missesOfOld(1) + missesOfOld(2) == 0;
+  }
+
   private void assertUnchangedKeyStillHits() {
+    assertThat(missesOfOld(2)).isZero();
+  }
+
+  private long missesOfOld(int key) {
     long hits = hits();
-    assertThat(read(2)).containsOnly("old");
-    assertThat(hits() - hits).isEqualTo((long) servers.size() * STOOD_IN_FOR.size());
+    List<String> values = read(key);
+    assertThat(values).containsOnly("old");
+    return values.size() - (hits() - hits);
   }
 
   private long hits() {
