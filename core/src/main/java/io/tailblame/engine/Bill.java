@@ -1,5 +1,6 @@
 package io.tailblame.engine;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -9,6 +10,7 @@ import io.tailblame.internal.fetch.Standing;
 import io.tailblame.internal.lookup.MissRouter;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -134,16 +136,29 @@ final class Bill {
 
   private void settle(List<OpenMiss> misses, Predicate<OpenMiss> pays) {
     MissRouter router = new MissRouter();
+    OpenMiss dearest = Collections.max(misses, comparingDouble(miss -> miss.price));
     for (OpenMiss miss : misses) {
       if (pays.test(miss)) {
         miss.pay();
         round.route(miss, router);
       } else {
-        router
-            .dispatch()
-            .fail(miss, Standing.isMinor(round.standing) ? Failure.GIVES_WAY : TOO_DEAR);
+        router.dispatch().fail(miss, refusalOf(miss, dearest));
       }
     }
     router.run();
+  }
+
+  /** A minor page fails whole, so some of its misses may be at backends that have room. */
+  private Failure refusalOf(OpenMiss miss, OpenMiss dearest) {
+    if (!Standing.isMinor(round.standing)) {
+      return TOO_DEAR;
+    }
+    if (Quote.charges(miss.price) || (miss != dearest && miss.backend == dearest.backend)) {
+      return Failure.GIVES_WAY;
+    }
+    String busy = Quote.charges(dearest.price) ? dearest.backend.name() : "another backend";
+    return new Failure(
+        Failure.Kind.GAVE_WAY,
+        "its page was refused, since " + busy + " is busy with pages of a higher priority");
   }
 }

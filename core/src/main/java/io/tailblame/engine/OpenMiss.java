@@ -12,6 +12,7 @@ import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.Search;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -69,6 +70,9 @@ final class OpenMiss extends Search implements Miss {
 
   /** Whether it has been left out, and its value is still sought for the next page. */
   private volatile boolean fillsCache;
+
+  /** It ends that search at the deadline. */
+  private volatile Scheduler.@Nullable Timer fillTimer;
 
   /** Whether no server fetches it until its page has paid. */
   final boolean awaitsBill;
@@ -163,7 +167,7 @@ final class OpenMiss extends Search implements Miss {
 
   @Override
   public void quoted(double price) {
-    if (state == OPEN) {
+    if (state == OPEN || fillsCache) {
       round.bill().add(this, price);
     }
   }
@@ -216,7 +220,7 @@ final class OpenMiss extends Search implements Miss {
   @Override
   public void answer(Evidenced answer, long backendNanos) {
     if (state != OPEN) {
-      fillsCache = false;
+      endFill(/* unmet= */ false);
       return;
     }
     int plainBytes = ZstdCompressor.plainBytes(answer.value());
@@ -243,7 +247,7 @@ final class OpenMiss extends Search implements Miss {
 
   @Override
   public void fail(Failure why) {
-    fillsCache = false;
+    endFill(why.kind() == Failure.Kind.BACKEND_BUSY || why.kind() == Failure.Kind.OVERLOADED);
     if (state != OPEN || awaitsRetryAfter(why)) {
       return;
     }
@@ -264,8 +268,35 @@ final class OpenMiss extends Search implements Miss {
   void leaveOut(LookupException why) {
     if (state == OPEN) {
       fillsCache = true;
+      long leftNanos = Math.max(0, expiresNanos - backend.scheduler.nanos());
+      fillTimer =
+          backend.scheduler.schedule(leftNanos, () -> endFill(round.isBackendsFailure(this, why)));
     }
     fail(why);
+  }
+
+  private void endFill(boolean unmet) {
+    if (fillsCache) {
+      fillsCache = false;
+      countPartIf(unmet);
+      Scheduler.Timer timer = fillTimer;
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+  }
+
+  private void countPartIf(boolean unmet) {
+    if (unmet && !Standing.isMinor(round.standing)) {
+      backend.recorder.count(Counter.UNMET_PARTS);
+    }
+  }
+
+  /** A minor page gets only what the others leave, so its failure is no cause for a budget. */
+  private boolean isUnmet(LookupException why, Failure.@Nullable Kind cause) {
+    return !Standing.isMinor(round.standing)
+        && (cause == Failure.Kind.BACKEND_BUSY
+            || (why.kind() != Kind.BACKEND && round.isBackendsFailure(this, why)));
   }
 
   private void fail(LookupException why, Failure.@Nullable Kind cause) {
@@ -275,6 +306,7 @@ final class OpenMiss extends Search implements Miss {
     if (isOptional() && why.kind() != Kind.REFUSED) {
       failure = why.leftOut();
       backend.recorder.count(Counter.LEFT_OUT);
+      countPartIf(!fillsCache && isUnmet(why, cause));
     } else if (cause == Failure.Kind.GAVE_WAY) {
       failure = why;
       gaveWay = true;
@@ -282,9 +314,7 @@ final class OpenMiss extends Search implements Miss {
     } else {
       failure = why;
       backend.recorder.count(Counter.FAILED_LOOKUPS);
-      boolean heldUp = why.kind() != Kind.BACKEND && round.isBackendsFailure(this, why);
-      // A minor page gets only what the others leave, so its failure is no cause for a budget.
-      if (Standing.isMinor(round.standing) || (cause != Failure.Kind.BACKEND_BUSY && !heldUp)) {
+      if (!isUnmet(why, cause)) {
         backend.recorder.count(Counter.LOOKUP_ERRORS);
       }
     }

@@ -75,10 +75,9 @@ class PacingTest {
     pagesFor(SECOND, 1);
     Read first = server.send(origin, "hot").get(0);
     time.pass(100 * MS);
-    assertThat(first.content).isEqualTo(Read.WAITING);
+    assertThat(first.content).isEqualTo(Read.FAILED);
 
     assertThat(server.read(origin, "hot")).matches(PacingTest::isQuick);
-    assertThat(first.content).isEqualTo("v0");
   }
 
   @Test

@@ -4,8 +4,12 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Round;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.BackendMeasurements;
 import io.tailblame.internal.stats.Counter;
@@ -23,6 +27,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A page's kind sets its deadline, what it can do without, and whose fetches go first. */
@@ -183,6 +188,71 @@ class PageKindsTest {
                         read -> read.content.equals(Read.FAILED) && read.tookNanos < 100 * MS))
         .isNotEmpty()
         .allMatch(page -> served(page) == 0);
+  }
+
+  @Test
+  void aRefusedMinorPageBlamesOnlyTheBackendThatIsBusy() {
+    start(1);
+    overloadPrices();
+    Engine engine = asker.engine;
+    Round round = engine.openPage(CRAWLER, asker.host.nanos()).round();
+    Miss busy = round.lookup(engine.backend("prices"), Key.of("a"), new HeapSink());
+    Miss healthy = round.lookup(engine.backend("ads"), Key.of("b"), new HeapSink());
+    round.send(() -> {});
+
+    assertThat(busy.failure()).hasMessageContaining("it is busy");
+    assertThat(healthy.failure()).hasMessageContaining("since prices is busy");
+  }
+
+  @Test
+  void aPartThatWasLeftOutBeforeItsPriceCameIsStillFetched() {
+    start(3);
+    overloadPrices();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(MS, 0));
+    limitTo(500);
+    time.pass(300 * MS);
+
+    List<Read> reads = send(PRODUCT.withOptional("prices", 0), prices, 20);
+    time.pass(300 * MS);
+
+    assertThat(reads).allMatch(read -> read.content.equals(Read.LEFT_OUT));
+    assertThat(asker.peek(prices, keysOf(reads))).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0", "700, 5"})
+  void aPartThatWasLeftOutIsUnmetOnlyIfItMissesItsDeadlineToo(int millis, int unmet) {
+    start(1);
+    asker.fetchReplies.delay(millis * MS, 0);
+
+    send(PRODUCT, ads, 5);
+    time.pass(SECOND);
+
+    assertThat(measured(ads).count(Counter.UNMET_PARTS)).isEqualTo(unmet);
+  }
+
+  @Test
+  void aPageThatIsTwentyPrioritiesDownIsServedByAnIdleBackend() {
+    start(1);
+    List<PageKind> ladder =
+        IntStream.rangeClosed(0, 20)
+            .mapToObj(down -> PageKind.of("k" + down, SECOND).withPriority(-down))
+            .toList();
+    asker.engine.setPageKinds(new PageKinds(ladder));
+
+    List<Read> reads = send(ladder.get(20), prices, 2);
+    time.pass(SECOND);
+
+    assertThat(served(reads)).isEqualTo(2);
+  }
+
+  private void overloadPrices() {
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(100 * MS, 0));
+    for (int step = 0; step < 150; step++) {
+      limitTo(0.1f);
+      send(PRODUCT, prices, 2);
+      time.pass(10 * MS);
+    }
   }
 
   @Test

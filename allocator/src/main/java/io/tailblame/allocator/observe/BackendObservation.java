@@ -111,9 +111,13 @@ public final class BackendObservation {
     return Math.max(0, perSecond(Counter.FETCH_FAILURES) - perSecond(Counter.FETCH_ERRORS));
   }
 
-  /** Returns the lookups a second that failed because the backend was slow or had no room. */
+  /**
+   * Returns its unmet demand: the lookups a second that had no value by their deadline, because the
+   * backend was slow or had no room. An optional lookup counts like any other.
+   */
   public double lostLookupsPerSecond() {
-    return Math.max(0, perSecond(Counter.FAILED_LOOKUPS) - perSecond(Counter.LOOKUP_ERRORS));
+    return Math.max(0, perSecond(Counter.FAILED_LOOKUPS) - perSecond(Counter.LOOKUP_ERRORS))
+        + perSecond(Counter.UNMET_PARTS);
   }
 
   /** Returns the lookups a second that failed with no fetch to blame, as held-back ones do. */

@@ -59,7 +59,7 @@ public final class BudgetedAllocator implements Allocator {
               }
               FetchBudgetController throttle =
                   throttles.computeIfAbsent(name, n -> new FetchBudgetController());
-              throttle.aimAt(settings.goalNanos(), settings.rule(name).deadlineNanos());
+              throttle.readers.learn(name, settings, observation);
               float budget = (float) throttle.next(before, backend, observation);
               if (settings.pacing() && budget > 0 && Float.isFinite(budget)) {
                 budget = (float) Math.max(LEAST_BUDGET, budget);

@@ -7,7 +7,6 @@ import static io.tailblame.allocator.overload.FetchRound.SAME;
 import io.tailblame.allocator.model.LatencyModel;
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Observation;
-import io.tailblame.policy.Allocation;
 
 /**
  * Finds one backend's fetch budget: how many fetches the fleet may have in flight.
@@ -35,12 +34,6 @@ final class FetchBudgetController {
   /** Older reports would make it swing. */
   static final double OLDEST_SECONDS = 3;
 
-  /** The aim is at most this part of the deadline, or a steered queue would fail every lookup. */
-  private static final double SAFE_OF_DEADLINE = 0.8;
-
-  /** A miss times out a tenth early. */
-  private static final double FAILING_OF_DEADLINE = 0.9;
-
   /** The mean wait in a short queue, as a part of its p96. */
   private static final double MEAN_OF_AIM = 0.7;
 
@@ -63,9 +56,10 @@ final class FetchBudgetController {
   }
 
   final LatencyModel speed = new LatencyModel();
-  private double aimNanos;
+  final Readers readers = new Readers();
 
-  /** The latency at which lookups fail. If that is not known, the aim stands for it. */
+  // What those readers need, as of this round.
+  private double aimNanos;
   private double failingNanos;
 
   /** A budget from an earlier controller is taken to be a cut. */
@@ -92,19 +86,12 @@ final class FetchBudgetController {
   private double starvedPerSecond;
   private double unqueuedNanos;
 
-  /** Takes the fleet's goal, and the backend's deadline or 0. */
-  void aimAt(long fleetGoalNanos, long deadlineNanos) {
-    boolean known = deadlineNanos > 0;
-    // Steering toward a wait at which servers give way would flood the backend and then starve it.
-    long goalNanos = Math.max(fleetGoalNanos, 2 * Allocation.briefWaitNanos(deadlineNanos));
-    aimNanos = known ? Math.min((double) goalNanos, SAFE_OF_DEADLINE * deadlineNanos) : goalNanos;
-    failingNanos = known ? FAILING_OF_DEADLINE * deadlineNanos : aimNanos;
-  }
-
   /** Takes each server's budget, and returns the next. A budget of 0 is no limit. */
   double next(double eachServers, BackendObservation backend, Observation fleet) {
     speed.learn(
         backend, fleet.seconds(), fleet.isMostlyHeard(), eachServers > 0 || backend.isPriced());
+    aimNanos = readers.aimNanos(speed.usualNanos());
+    failingNanos = readers.failingNanos();
     if (fleet.ageSeconds() > OLDEST_SECONDS) {
       return 0;
     }

@@ -75,9 +75,6 @@ final class FetchAdmission {
       if (alone
           ? price > Standing.purse(standing)
           : terms == Terms.TOGETHER || Quote.charges(price)) {
-        if (alone && !Standing.isMinor(standing) && overload.isBudgetAlone()) {
-          return Ticket.UNPAID; // It wastes no other fetch by waiting, and its turn may come.
-        }
         double quote = price;
         dispatch.later(() -> waiter.quoted(quote));
         return Ticket.NONE;

@@ -81,11 +81,6 @@ final class Overload {
     return mayBePriced;
   }
 
-  /** Returns whether any price is the budget's, which a fetch can wait out in the queue. */
-  boolean isBudgetAlone() {
-    return own == null;
-  }
-
   /** Returns whether the wait has risen value by value, as a queue's does. */
   boolean isClimbing() {
     return signs.isClimbing();

@@ -38,6 +38,9 @@ public final class Standing {
 
   private static final double PURSE_A_RANK = 64;
 
+  /** Lower ranks have this rank's purse, which still pays for any number of {@link Quote}s. */
+  private static final int POOREST_RANK = -8;
+
   /** Pages that cost the same do not all turn too dear at one price. */
   private static final double PURSE_SPREAD = 0.1;
 
@@ -63,7 +66,8 @@ public final class Standing {
    */
   public static double purse(int standing) {
     double lot = (double) Math.floorMod(standing & ~TERMS_MASK, LOTS) / LOTS;
-    return Math.pow(PURSE_A_RANK, rankOf(standing)) * (1 + PURSE_SPREAD * (lot - 0.5));
+    return Math.pow(PURSE_A_RANK, Math.max(POOREST_RANK, rankOf(standing)))
+        * (1 + PURSE_SPREAD * (lot - 0.5));
   }
 
   public static int rankOf(int standing) {

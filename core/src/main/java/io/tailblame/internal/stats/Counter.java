@@ -148,7 +148,10 @@ public enum Counter {
   DISK_WRITES,
 
   /** The {@link #LOOKUPS} that were fresh reads, less those that are overlooked. */
-  FRESH_LOOKUPS;
+  FRESH_LOOKUPS,
+
+  /** Those of {@link #LEFT_OUT} for which the backend had no time or room, even by the deadline. */
+  UNMET_PARTS;
 
   private final String label = name().toLowerCase(Locale.ROOT);
 
@@ -219,7 +222,8 @@ public enum Counter {
           OVERLOOKED_LOOKUPS,
           OVERLOOKED_HOME_LOOKUPS,
           OVERLOOKED_FETCHES,
-          FRESH_LOOKUPS ->
+          FRESH_LOOKUPS,
+          UNMET_PARTS ->
           false;
       default -> true;
     };

@@ -120,9 +120,6 @@ class KindsUnderLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a budget aims at the first kind's goal alone",
-      withExceptions = AssertionError.class)
   void majorPagesAreServedInAnOverloadThoughTheFirstKindsGoalIsPastTheirDeadline() {
     assertThat(failedBasketsBesideProductsWithAGoalOf(400)).isLessThan(0.1);
   }
@@ -144,9 +141,6 @@ class KindsUnderLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lookups that are left out start no budget, and too few others are lost",
-      withExceptions = AssertionError.class)
   void rareMajorPagesAreServedInAnOverloadOfOtherPagesOptionalParts() {
     assertThat(failedCheckoutsBeside(PRODUCT.withOptional("a", 80 * MS))).isLessThan(0.1);
   }
@@ -172,9 +166,6 @@ class KindsUnderLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a budget goes by the backend's deadline, which no lookup has",
-      withExceptions = AssertionError.class)
   void pagesWithTheirKindsLongDeadlineMeetTheirGoalAsFarAsAnOverloadAllows() {
     assertThat(goodPartOfPatientPagesWhoseBackendHasADeadlineOf(500)).isGreaterThan(0.35);
   }

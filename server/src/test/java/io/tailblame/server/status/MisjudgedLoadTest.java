@@ -47,9 +47,6 @@ class MisjudgedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lookups that are left out start no cut of a budget",
-      withExceptions = AssertionError.class)
   void aBackendThatEveryPageCanDoWithoutLosesItsQueue() {
     fleet.setKinds(PRODUCT.withOptional("a", MILLISECONDS.toNanos(80)));
 
@@ -84,9 +81,6 @@ class MisjudgedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "under the controller's budget, a page with one miss waits until its deadline",
-      withExceptions = AssertionError.class)
   void theExcessOfALongSurgeIsStillRefusedAtOnce() {
     fleet.idle = true;
     backend.workers = 8;
