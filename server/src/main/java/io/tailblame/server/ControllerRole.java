@@ -45,7 +45,7 @@ final class ControllerRole implements Role {
   }
 
   @Override
-  public void apply(Fleet fleet) {
+  public void apply(Fleet fleet, boolean missedEdits) {
     settings = settings(fleet);
     controller.configure(settings);
   }

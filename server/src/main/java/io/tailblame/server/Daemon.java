@@ -155,11 +155,15 @@ abstract class Daemon implements Callable<Integer> {
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     Resources roleResources = resources.own(new Resources());
     Role role = start(new Node(id(), watcher.first(), network, scheduler, roleResources));
+    roleResources
+        .own(watcher)
+        .watch(fleet -> role.apply(fleet, watcher.mayHaveMissedEdits()), this::checkStart);
+    role.open();
     Address httpAddress = http == null ? defaultHttp() : http;
     if (httpAddress != null) {
       httpAddress = serveHttp(httpAddress, role, watcher, resources, roleResources);
     }
-    roleResources.own(watcher).watch(role::apply, this::checkStart);
+    roleResources.own(watcher); // It stops before what the role has just opened, too.
     return new Running(role.address(), httpAddress, role.ready(), resources);
   }
 

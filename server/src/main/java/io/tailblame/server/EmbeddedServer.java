@@ -74,12 +74,14 @@ public final class EmbeddedServer implements AutoCloseable {
             });
     cache = Objects.requireNonNull(opened.get());
     cache.setPageKindsOfFile(watcher.first().pages());
-    resources.own(watcher).watch(this::apply, options::checkStart);
+    resources
+        .own(watcher)
+        .watch(fleet -> apply(fleet, watcher.mayHaveMissedEdits()), options::checkStart);
     server.ready().toCompletableFuture().join();
   }
 
-  private void apply(Fleet fleet) {
-    server.apply(fleet);
+  private void apply(Fleet fleet, boolean missedEdits) {
+    server.apply(fleet, missedEdits);
     cache.setPageKindsOfFile(fleet.pages());
   }
 

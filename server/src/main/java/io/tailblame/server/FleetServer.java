@@ -68,7 +68,7 @@ final class FleetServer {
     RelayedFeeds relays = fleet.relays().isEmpty() ? null : new RelayedFeeds(node, opener);
     backends = node.own(new OpenBackends(node, new EngineOpener(engine, opener, relays)));
     node.own(engine); // Closing it keeps the entries, which closing each backend would discard.
-    backends.match(plans);
+    backends.match(plans, /* missedEdits= */ false);
     // Pages and peers wait, or they would fetch what is about to be a hit.
     waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
@@ -105,9 +105,9 @@ final class FleetServer {
   }
 
   /** Puts an edit of the file in force. Backends that an app has added are left as they are. */
-  void apply(Fleet fleet) {
+  void apply(Fleet fleet, boolean missedEdits) {
     engine.allowPooling(fleet.pool());
-    backends.match(OpenBackends.plan(node, fleet));
+    backends.match(OpenBackends.plan(node, fleet), missedEdits);
     for (BackendConfig config : fleet.backends().values()) {
       Backend backend = engine.backend(config.name());
       if (backend != null) {

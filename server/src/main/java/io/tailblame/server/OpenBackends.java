@@ -84,8 +84,11 @@ final class OpenBackends implements AutoCloseable {
    * Opens and closes backends to match. An open one takes new secrets, but keeps its source:
    * reopening it would empty it on every server at once, and fetch again the keys that are in
    * flight.
+   *
+   * @param missedEdits whether a backend may have been removed and added again unseen, which is how
+   *     the other processes are given a new source
    */
-  synchronized void match(Map<String, Plan> plans) {
+  synchronized void match(Map<String, Plan> plans, boolean missedEdits) {
     for (Open each : List.copyOf(open.values())) {
       String name = each.plan().config().name();
       Plan plan = plans.get(name);
@@ -97,6 +100,10 @@ final class OpenBackends implements AutoCloseable {
       } else if (plan.opensLike(each.plan()) && !mayLackSecrets(plan)) {
         unlistReplicas(each, plan);
         takeSecrets(each, plan, plan);
+      } else if (missedEdits && !plan.opensLike(each.plan())) {
+        LOG.info(
+            "Backend {} changed while this process was not looking, so it starts afresh", name);
+        reopen(each, plan);
       } else if (wasHalfWritten(each, plan)) {
         LOG.info("The text of backend {} has grown, so it starts afresh from that", name);
         reopen(each, plan);

@@ -52,7 +52,7 @@ final class RelayRole implements Role {
     this.server = node.own(new FeedServer(node.network(), listen));
     this.opener = node.own(new BackendOpener(node.scheduler()));
     this.backends = node.own(new OpenBackends(node, this::open));
-    backends.match(plans);
+    backends.match(plans, /* missedEdits= */ false);
     awaitFeeds(node.scheduler().nanos() + LONGEST_START_NANOS);
   }
 
@@ -97,8 +97,8 @@ final class RelayRole implements Role {
   }
 
   @Override
-  public void apply(Fleet fleet) {
-    backends.match(OpenBackends.plan(node, fleet));
+  public void apply(Fleet fleet, boolean missedEdits) {
+    backends.match(OpenBackends.plan(node, fleet), missedEdits);
     this.fleet = fleet;
   }
 

@@ -13,8 +13,15 @@ interface Role {
   /** Returns where it listens. */
   Address address();
 
-  /** Puts an edit of the fleet file in force, or throws and changes nothing. */
-  void apply(Fleet fleet);
+  /**
+   * Puts an edit of the fleet file in force, or throws and changes nothing.
+   *
+   * @param missedEdits whether other edits may have come and gone unseen
+   */
+  void apply(Fleet fleet, boolean missedEdits);
+
+  /** Finishes its start, once it is being given the edits. */
+  default void open() {}
 
   Status status();
 

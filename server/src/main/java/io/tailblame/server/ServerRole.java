@@ -1,5 +1,7 @@
 package io.tailblame.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.cluster.NameLock;
 import io.tailblame.cluster.link.Address;
@@ -30,7 +32,9 @@ final class ServerRole implements Role {
   private final WarmUp warmUp;
   private final FleetServer server;
   private final Sidecar sidecar;
-  private final SidecarPort port;
+  private final Address listen;
+  private final MgetErrors mgetErrors;
+  private volatile @Nullable SidecarPort port;
 
   ServerRole(
       Node node,
@@ -40,13 +44,12 @@ final class ServerRole implements Role {
       MgetErrors mgetErrors,
       boolean trace) {
     this.node = node;
+    this.listen = listen;
+    this.mgetErrors = mgetErrors;
     warmUp = node.own(new WarmUp(node.scheduler()));
     server =
         new FleetServer(
-            node,
-            options,
-            warmUp,
-            (store, disk, name) -> newEngine(store, disk, name, options, listen));
+            node, options, warmUp, (store, disk, name) -> newEngine(store, disk, name, options));
     if (trace) {
       CacheTracing.install(server.engine());
     }
@@ -57,18 +60,24 @@ final class ServerRole implements Role {
             node.fleet().maxConnections(),
             Balancing.behind(balancer));
     sidecar.setGoalNanos(node.fleet().goalNanos());
+  }
+
+  @Override
+  public void open() {
     var redis = RespConversation.protocol(mgetErrors, () -> status(sidecar.clients()).info());
     warmUp.awaitOpening(() -> server.engine().totals().allPages().sum());
-    port = node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
+    SidecarPort opened =
+        node.own(new SidecarPort(node.network(), listen, sidecar, HttpOpening.orElse(redis)));
+    port = opened;
     CoreHold.start(
         node.network().firstLoop(), node.scheduler(), server.engine().chores(), node.resources());
     // At a stop these run in reverse, so the clients' time and the handover's overlap.
     node.own(server::handOver);
-    node.own(port::drain);
+    node.own(opened::drain);
   }
 
   private Engine newEngine(
-      ArenaStore store, DiskOpener disk, NameLock name, ServerOptions options, Address listen) {
+      ArenaStore store, DiskOpener disk, NameLock name, ServerOptions options) {
     boolean hasDisk = disk.indexBytes() > 0;
     Consumer<Pace> rehearsal =
         pace ->
@@ -95,7 +104,7 @@ final class ServerRole implements Role {
 
   @Override
   public Address address() {
-    return port.address();
+    return requireNonNull(port).address();
   }
 
   @Override
@@ -109,14 +118,14 @@ final class ServerRole implements Role {
   }
 
   @Override
-  public void apply(Fleet fleet) {
-    server.apply(fleet);
+  public void apply(Fleet fleet, boolean missedEdits) {
+    server.apply(fleet, missedEdits);
     sidecar.setGoalNanos(fleet.goalNanos());
   }
 
   @Override
   public ServerStatus status() {
-    return status(port.clients());
+    return status(requireNonNull(port).clients());
   }
 
   private ServerStatus status(Clients clients) {

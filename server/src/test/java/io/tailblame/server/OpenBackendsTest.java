@@ -40,7 +40,7 @@ class OpenBackendsTest {
 
   private void edit(Duration after, Fleet fleet) {
     nowNanos += after.toNanos();
-    backends.match(OpenBackends.plan(node, fleet));
+    backends.match(OpenBackends.plan(node, fleet), /* missedEdits= */ false);
   }
 
   @Test

@@ -190,6 +190,38 @@ class OperationsTest {
     assertThat(client.call("INFO")).asString().containsPattern("backend_b:.*entries=1,");
   }
 
+  /** The rest of the fleet may have seen the backend removed, and added again. */
+  @Test
+  void aSourceThatChangesWhileAServerStartsIsReadFromItsFirstLookup() throws Exception {
+    ShelfType.shelf(directory + "old").put("1", "old");
+    ShelfType.shelf(directory + "new").put("1", "new");
+    write("- {name: b, type: shelf, source: {label: " + directory + "old}}\n");
+    String edited = Files.readString(Path.of(file())).replace("old}", "new}");
+    Path draft = Files.writeString(directory.resolve("draft"), edited);
+
+    ServerCommand command = new ServerCommand();
+    Main.configure(new CommandLine(command)).parseArgs(file(), "--listen=0");
+    Daemon editsAsItStarts =
+        new Daemon() {
+          @Override
+          Address listen() {
+            return command.listen();
+          }
+
+          @Override
+          Role start(Node node) {
+            assertThat(draft.toFile().renameTo(Path.of(file()).toFile())).isTrue();
+            return command.start(node);
+          }
+        };
+    Main.configure(new CommandLine(editsAsItStarts)).parseArgs(file(), "--id=starting");
+
+    Running server = running.own(editsAsItStarts.open());
+
+    assertThat(running.own(new RawClient(server.address().port())).call("GET", "b:1"))
+        .isEqualTo("new");
+  }
+
   @Test
   void textThatIsAddedInPlaceFailsNoLookupInFlight() throws Exception {
     CapturedLog log = running.own(new CapturedLog());

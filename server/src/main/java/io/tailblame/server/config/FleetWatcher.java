@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.sources.support.Retries;
+import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,10 @@ import org.slf4j.LoggerFactory;
 public final class FleetWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FleetWatcher.class);
   private static final long POLL_MILLIS = 500;
+
+  /** Two edits that other processes told apart can fall between polls that are this far apart. */
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(4 * POLL_MILLIS);
+
   private static final int PATIENT_POLLS = 10;
   private static final String LACKS_VARIABLE =
       "names a variable that this process lacks, and so takes effect at the next restart. That"
@@ -50,6 +56,8 @@ public final class FleetWatcher implements AutoCloseable {
   private byte[] seen;
   private byte[] tried;
   private @Nullable Object appliedFrom;
+  private @Nullable Long polledNanos;
+  private boolean missedEdits;
 
   /** That file, kept open so that no later one can be given its key. */
   private volatile InputStream held = InputStream.nullInputStream();
@@ -91,18 +99,39 @@ public final class FleetWatcher implements AutoCloseable {
   }
 
   /**
+   * Returns whether the edit that is being applied was made while this process was starting or
+   * paused, so that others may have come and gone before it. Only {@code apply} may call it.
+   */
+  public boolean mayHaveMissedEdits() {
+    return missedEdits;
+  }
+
+  /**
    * Gives each edit to {@code apply}, which may refuse it with a {@link ConfigException}, and then
-   * to {@code checkStart}, which throws if the next start would refuse it.
+   * to {@code checkStart}, which throws if the next start would refuse it. A finished edit from
+   * before this call is applied before it returns.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // Closing stops the thread.
   public void watch(Consumer<Fleet> apply, Consumer<Fleet> checkStart) {
+    poll(apply, checkStart);
+    if (missedEdits) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(POLL_MILLIS));
+      poll(apply, checkStart);
+    }
     Tasks.repeat(thread, POLL_MILLIS, POLL_MILLIS, MILLISECONDS, () -> poll(apply, checkStart));
   }
 
   void poll(Consumer<Fleet> apply, Consumer<Fleet> checkStart) {
+    poll(Clock.SYSTEM.nanos(), apply, checkStart);
+  }
+
+  void poll(long nowNanos, Consumer<Fleet> apply, Consumer<Fleet> checkStart) {
     try {
       byte[] before = seen;
       seen = Yaml.load(file);
+      boolean followsGap = polledNanos == null || nowNanos - polledNanos > GAP_NANOS;
+      polledNanos = nowNanos;
+      missedEdits = !Arrays.equals(seen, tried) && (missedEdits || followsGap);
       Writers.Activity activity = writers.look();
       unfinishedPolls = activity == Writers.Activity.UNFINISHED ? unfinishedPolls + 1 : 0;
       if (unfinishedPolls == PATIENT_POLLS) {
@@ -115,6 +144,7 @@ public final class FleetWatcher implements AutoCloseable {
       } else if (retries.isDue()) {
         tried = seen;
         applyEdit(fileKey(file), apply, checkStart);
+        missedEdits = false;
         holdFile();
       }
     } catch (RuntimeException | Error e) {

@@ -1,6 +1,7 @@
 package io.tailblame.server.config;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,6 +36,27 @@ class FleetWatcherTest {
       "url: '${NOT_SET_HERE}', feed_url: '${NOT_SET_HERE}', query: 'SELECT ?'";
 
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"500, false", "5000, true"})
+  void anEditThatIsFirstSeenAfterAPauseMayFollowOthers(long gapMillis, boolean mayHaveMissed)
+      throws IOException {
+    List<Boolean> missed = new ArrayList<>();
+    try (FleetWatcher watcher = watcher(true)) {
+      long nowMillis = 0;
+      Consumer<Fleet> apply = fleet -> missed.add(watcher.mayHaveMissedEdits());
+      watcher.poll(0, apply, fleet -> {});
+      nowMillis += gapMillis;
+      for (String label : List.of("label: b", "label: c")) {
+        Files.writeString(directory.resolve("fleet.yaml"), FILE.replace("label: a", label));
+        for (int poll = 0; poll < 3; poll++, nowMillis += 500) {
+          watcher.poll(MILLISECONDS.toNanos(nowMillis), apply, fleet -> {});
+        }
+      }
+    }
+
+    assertThat(missed).containsExactly(mayHaveMissed, false);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
