@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drop is made just as many of the servers that would carry it fall silent. */
 class DropFailoverTest {
@@ -92,16 +91,34 @@ class DropFailoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A search hails only 64 servers of other cells on each tick",
-      withExceptions = AssertionError.class)
   void aServerOfALargeFleetMayBeCutFromAllItsPeersButOne() {
     start(260, 26);
     Server lonely = servers.get(200);
 
     servers.subList(0, 259).forEach(server -> cut(lonely, server));
+    lonely.drop(origin, "its own");
+    servers.get(10).drop(origin, "another's");
+    time.pass(1500 * MS);
 
-    assertAllHearWithin(servers.get(10), 1500 * MS);
+    assertThat(servers.stream().filter(it -> it.pool.dropPosition() < 3).map(it -> it.name))
+        .isEmpty();
+  }
+
+  @Test
+  void aStallOfTheWholeNetworkCostsEachPairAFewFrames() {
+    start(60, 6);
+    List<Wire> wires =
+        servers.stream()
+            .flatMap(one -> servers.stream().map(other -> fleet.peerWire(one.name, other.name)))
+            .toList();
+    frames = 0;
+
+    wires.forEach(Wire::hold);
+    time.pass(1200 * MS);
+    wires.forEach(Wire::heal);
+    time.pass(3 * SECOND);
+
+    assertThat(frames).isLessThan(6 * wires.size());
   }
 
   @Test

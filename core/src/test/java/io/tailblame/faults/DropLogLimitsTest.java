@@ -67,9 +67,7 @@ class DropLogLimitsTest {
   @Test
   void aBulkWhoseFirstFramesComeLastEndsItsKeysAndNoOthers() {
     Server peer = cell.servers.get("b");
-    List.of("c", "d").forEach(name -> cell.servers.remove(name).host.kill());
-    cell.join();
-    read(peer);
+    cell.servers.values().forEach(server -> server.passesNoDropsOn = server != dropper);
     List<Runnable> frames = cell.peerWire("a", "b").hold();
     dropOthers(10, 0);
     origin.writeUnannounced(KEYS[0]);

@@ -310,7 +310,9 @@ final class DropBatches {
       }
       neighbour.leftGap = gap;
     }
-    scouts.heard(peer, heading.echoNanos());
+    if (scouts.heard(peer, heading.echoNanos())) {
+      keepUp(peer, neighbour(peer), /* isFollowed= */ true, nowNanos);
+    }
     if (heading.echoNanos() > nowNanos - QUIET_NANOS) {
       tree.answered(peer);
     }

@@ -15,15 +15,13 @@ import java.util.stream.Stream;
  * the next several at once, and meanwhile also follows those that it would choose if only the ones
  * that answer were there. Guarded by the pool's lock.
  *
- * <p>A search hails no peer twice, and widens only while it has found no way on. Nothing is held
- * against a peer that does not answer, since the fault may be this server's.
+ * <p>A search hails no peer twice, and widens only while it has found no way on. Its third wave is
+ * the rest of the fleet, so a server finds any one peer that it still reaches within a drop's 2 s.
+ * Nothing is held against a peer that does not answer, since the fault may be this server's.
  */
 final class DropScouts {
-  private static final int FIRST_WIDTH = 8;
-  private static final int GROWTH = 4;
-
-  /** This bounds the load if all servers search at once, as when the whole network stalls. */
-  private static final int MOST_WIDTH = 64;
+  /** How many peers each wave hails in the cell, and how many beyond it. */
+  private static final int[] WIDTHS = {8, 32, Pool.MAX_SERVERS};
 
   private final Members members;
   private final DropTree tree;
@@ -33,8 +31,11 @@ final class DropScouts {
 
   private final Set<Peer> answering = new HashSet<>();
 
-  /** How many peers the last wave could hail, or 0 if there is no search. */
-  private int width;
+  /** How many waves the search has had, up to the widest. */
+  private int waves;
+
+  /** Whether no peer that leads on has answered since the last wave. */
+  private boolean lost;
 
   DropScouts(Members members, DropTree tree) {
     this.members = members;
@@ -42,20 +43,32 @@ final class DropScouts {
   }
 
   boolean isSearching() {
-    return width > 0;
+    return waves > 0;
   }
 
   void end() {
-    width = 0;
+    waves = 0;
+    lost = false;
     hailed.clear();
     answering.clear();
   }
 
-  /** Notes that a peer has had a frame that left here at an instant. */
-  void heard(Peer peer, long echoNanos) {
-    if (echoNanos >= hailed.getOrDefault(peer, Long.MAX_VALUE)) {
-      answering.add(peer);
+  /**
+   * Notes that a peer has had a frame that left here at an instant.
+   *
+   * @return whether it is the first way on that the widest wave has found, too late to await a tick
+   */
+  boolean heard(Peer peer, long echoNanos) {
+    if (echoNanos < hailed.getOrDefault(peer, Long.MAX_VALUE) || !answering.add(peer)) {
+      return false;
     }
+    boolean wasLost = lost;
+    lost &= !leadsOn(peer);
+    return wasLost && !lost && waves == WIDTHS.length;
+  }
+
+  private boolean leadsOn(Peer peer) {
+    return !peer.inCell || tree.isAhead(peer);
   }
 
   /** Returns the peers to follow for now, besides the tree's choice. */
@@ -65,13 +78,15 @@ final class DropScouts {
 
   /** Begins or widens the search, and returns the peers to hail. */
   List<Peer> nextWave(long nowNanos) {
-    if (found(nowNanos).stream().anyMatch(peer -> !peer.inCell || tree.isAhead(peer))) {
+    lost = found(nowNanos).stream().noneMatch(this::leadsOn);
+    if (!lost) {
       return List.of();
     }
-    width = isSearching() ? Math.min(GROWTH * width, MOST_WIDTH) : FIRST_WIDTH;
+    waves = Math.min(waves + 1, WIDTHS.length);
+    int width = WIDTHS[waves - 1];
     List<Peer> wave = new ArrayList<>(untried(members.cellPeers(), nowNanos).limit(width).toList());
     boolean mayBeHead = wave.size() < width || !tree.isAhead(wave.get(width - 1));
-    if (mayBeHead || width > FIRST_WIDTH) {
+    if (mayBeHead || waves > 1) {
       untried(members.peers(), nowNanos).filter(it -> !it.inCell).limit(width).forEach(wave::add);
     }
     wave.forEach(peer -> hailed.put(peer, nowNanos));
@@ -79,6 +94,6 @@ final class DropScouts {
   }
 
   private Stream<Peer> untried(Collection<Peer> peers, long nowNanos) {
-    return tree.inOrder(peers, nowNanos).filter(peer -> !hailed.containsKey(peer));
+    return tree.inOrder(peers.stream().filter(it -> !hailed.containsKey(it)).toList(), nowNanos);
   }
 }
