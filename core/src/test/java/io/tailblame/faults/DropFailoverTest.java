@@ -9,6 +9,7 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.peer.MessageKind;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -159,6 +160,28 @@ class DropFailoverTest {
     assertThat(withIt.freshUntilNanos() - droppedNanos).isBetween(1500 * MS, 2 * SECOND);
     assertThat(ofQueuedReply.getAsLong()).isEqualTo(withIt.freshUntilNanos());
     assertThat(without.freshUntilNanos()).isGreaterThanOrEqualTo(endsNanos);
+  }
+
+  @ParameterizedTest(name = "held up for {0} ms")
+  @CsvSource({"0, 1500", "900, 900"})
+  void aLongPageHeedsADropThatWasHeldUpOnItsWayFromTheLastRelease(int heldUp, int millisLeft) {
+    start(1, 1);
+    Server reader = last();
+    reader.send(origin, "k");
+    reader.pool.setMembers(List.of(reader.name, "old"));
+    time.pass(SECOND);
+    ByteBuffer ping = ByteBuffer.allocate(36).put((byte) 0).putLong(time.now());
+    reader.pool.receive("old", ping.putLong(1).put((byte) 1).put(34, (byte) 5).clear());
+    ByteBuffer drop = ByteBuffer.allocate(68).put((byte) 10).putLong(0).put((byte) 1);
+    drop.putLong(time.now()).putLong(Key.of(origin.name).hash()).putLong(7);
+    drop.position(51).putInt(1).putShort((short) 1).put((byte) 'k');
+    time.pass(heldUp * MS);
+    Round round = longRoundThatHits(reader, "k");
+
+    reader.pool.receive("old", drop.clear());
+
+    long leftNanos = Math.min(round.freshUntilNanos() - reader.host.nanos(), 1500 * MS);
+    assertThat(leftNanos).isBetween((millisLeft - 100) * MS, millisLeft * MS);
   }
 
   private Round longRoundThatHits(Server server, String key) {

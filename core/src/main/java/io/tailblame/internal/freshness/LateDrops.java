@@ -17,7 +17,10 @@ final class LateDrops {
   /** Drops that are closer together than this share a date. */
   private static final long STEP_NANOS = MILLISECONDS.toNanos(10);
 
-  /** A drop whose time on the wire is unknown is taken to have spent this long there. */
+  /**
+   * A drop whose time on the wire is unknown has a span of the usual bound, and of any time for
+   * which it is known to have been held up. It is taken to have spent this long there besides.
+   */
   private static final long WIRE_NANOS = MILLISECONDS.toNanos(250);
 
   /** Is for the drops that were heard up to an instant: when their 2 s first end. */
@@ -38,7 +41,8 @@ final class LateDrops {
   /** Takes any peer's drop, with the span in which it was made. */
   void add(Key key, long earliestNanos, long latestNanos, long nowNanos) {
     boolean untimed = latestNanos - earliestNanos >= Lease.USUAL_BOUND_NANOS;
-    long endNanos = (untimed ? latestNanos - WIRE_NANOS : earliestNanos) + Lease.NANOS;
+    long madeNanos = earliestNanos + (untimed ? Lease.USUAL_BOUND_NANOS - WIRE_NANOS : 0);
+    long endNanos = madeNanos + Lease.NANOS;
     if (endNanos < nowNanos + PageKind.MAX_DEADLINE_NANOS) {
       add(key, Math.max(endNanos, nowNanos), nowNanos);
     }

@@ -423,13 +423,16 @@ final class DropNews {
       } else if (isMember(peer) && sentNanos >= peer.hearing.exchange.sinceNanos) {
         offers.onAnswer(peer, in, nowNanos);
       }
-    } else if (form == DropFrames.KEEP) {
+      return;
+    }
+    long heldUpNanos = peer.hearing.lag.take(sentNanos, nowNanos);
+    if (form == DropFrames.KEEP) {
       keepers.onRequest(peer.name, in, nowNanos);
     } else if (form == DropFrames.PLAIN_OFFER) {
       frames.beginPlain(MessageKind.DROPS_HEARD, form, sentNanos);
       offers.answer(peer, in, nowNanos);
     } else {
-      DropRun run = DropRun.read(in, nowNanos);
+      DropRun run = DropRun.read(in, nowNanos).heldUpFor(heldUpNanos);
       take(List.of(run), 0, false, nowNanos);
       if (form != DropFrames.PLAIN_OVERDUE) {
         plain.acknowledge(peer, form, sentNanos, run);

@@ -83,6 +83,15 @@ record DropRun(
     return new DropRun(backendId, streamId, through() - rest.size(), false, lostNanos, rest);
   }
 
+  /** Returns it with each drop's span begun so much earlier. */
+  DropRun heldUpFor(long nanos) {
+    List<Drop> earlier =
+        drops.stream()
+            .map(it -> new Drop(it.key(), it.earliestNanos() - nanos, it.madeNanos()))
+            .toList();
+    return new DropRun(backendId, streamId, after, followsLoss, lostNanos, earlier);
+  }
+
   /** Applies it to entries that have heard its stream up to a number. */
   void applyTo(Freshness freshness, long heard) {
     if (followsLoss && after > heard) {

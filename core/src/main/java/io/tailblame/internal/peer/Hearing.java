@@ -16,6 +16,9 @@ final class Hearing {
   /** What that process and this one have told each other in the {@link RollCall}. */
   Acquaintance acquaintance = new Acquaintance();
 
+  /** Goes by that process's pings and plain frames of drops. */
+  Lag lag = new Lag();
+
   /** When it last gave its status. */
   long metNanos = Long.MIN_VALUE;
 
@@ -53,6 +56,7 @@ final class Hearing {
     run = 0;
     exchange = new Exchange(0, nowNanos);
     acquaintance = new Acquaintance();
+    lag = new Lag();
     sinceNanos = nowNanos;
   }
 }

@@ -333,6 +333,10 @@ public final class Pool implements Pooling {
     } else if (kind == MessageKind.PING || kind == MessageKind.PONG) {
       if (peer != null) {
         meet(peer, PeerStatus.in(in), nowNanos);
+        long token = in.getLong(in.position());
+        if (kind == MessageKind.PING && token != PeerHealth.NO_PING) {
+          long unused = peer.hearing.lag.take(token, nowNanos);
+        }
       }
       if (members.onStatus(from, kind, in, nowNanos)) {
         advance(nowNanos, dispatch);
