@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
 record LastRun(long mark, boolean hadDisk) {
   private static final Logger LOG = LoggerFactory.getLogger(LastRun.class);
   private static final String FILE = "last-disk";
+
+  /** Stands for the mark of a run that is not on record. Every real mark is odd. */
+  private static final long UNKNOWN = 2;
+
   private static final Pattern LINE = Pattern.compile("([0-9a-f]{16}) ([0-9a-f]{16}) ([01])\n");
 
   /** Records this run, and ends whatever the tiers hold that the last run did not use. */
@@ -35,9 +39,13 @@ record LastRun(long mark, boolean hadDisk) {
     Path file = state.resolve(FILE);
     String owner = owner(id);
     LastRun last = read(file, owner);
+    MachineMark copy = new MachineMark(state, id);
+    boolean missedARun = last.mark != RunMark.NONE && copy.contradicts(last.mark);
     boolean sameDisk = disk != null && RunMark.on(disk) == last.mark;
-    if (disk != null && !sameDisk && disk.usage().values() > 0) {
-      LOG.warn("The disk is emptied, since {} does not name it as the last run's", file);
+    if (disk != null && (missedARun || !sameDisk) && disk.usage().values() > 0) {
+      LOG.warn(
+          "The disk is emptied, since {} does not name it as the last run's",
+          sameDisk ? copy : file);
     }
     long mark = new SecureRandom().nextLong() | 1;
     try {
@@ -51,7 +59,10 @@ record LastRun(long mark, boolean hadDisk) {
       LOG.warn("Cannot note this run in {}: {}", file, e.toString());
       mark = last.mark == RunMark.NONE ? mark : last.mark;
     }
-    RunMark.pass(store, disk, last.mark, mark);
+    if (disk != null || copy.exists()) {
+      copy.write(mark);
+    }
+    RunMark.pass(store, disk, missedARun ? UNKNOWN : last.mark, mark);
   }
 
   /** Returns whether this server has recorded a run. */

@@ -3,6 +3,7 @@ package io.tailblame.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.data.Key;
 import io.tailblame.server.Daemon.Running;
@@ -93,6 +94,25 @@ class DiskOptionsTest {
     Files.move(place.resolve("ssd"), place.resolve("hidden"));
     Files.move(place.resolve("unmounted"), place.resolve("ssd"));
     try (Running next = start(KEYED, "s", "ssd")) {
+      assertThat(call(next, "GET", "a:k")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void aDropInARunWithBothTheDiskAndTheStateUnmountedOutlivesAReboot() throws Exception {
+    assumeTrue(Files.isWritable(Path.of("/var/tmp")));
+    try (Running first = start(KEYED, "s", "state/disk")) {
+      assertThat(call(first, "GET", "a:k")).isEqualTo("v");
+      await().until(() -> call(first, "INFO").contains("values=1,"));
+    }
+    Files.move(place.resolve("state"), place.resolve("unmounted"));
+    try (Running without = start(KEYED, "s", "state/disk")) {
+      shelf.putUnannounced(Key.of("k"), "new".getBytes(StandardCharsets.UTF_8));
+      assertThat(call(without, "TB.DROP", "a:k")).isEqualTo("+OK");
+    }
+    Files.move(place.resolve("state"), place.resolve("hidden"));
+    Files.move(place.resolve("unmounted"), place.resolve("state"));
+    try (Running next = start(KEYED, "s", "state/disk")) {
       assertThat(call(next, "GET", "a:k")).isEqualTo("new");
     }
   }
