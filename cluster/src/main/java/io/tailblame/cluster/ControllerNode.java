@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.cluster.ask.Answers;
 import io.tailblame.cluster.ask.Asker;
+import io.tailblame.cluster.ask.DropQuestion;
 import io.tailblame.cluster.ask.GoalNotice;
+import io.tailblame.cluster.ask.MissedDrops;
 import io.tailblame.cluster.ask.QuestionFrames;
 import io.tailblame.cluster.ask.Unlinked;
 import io.tailblame.cluster.control.ControlCodec;
@@ -53,6 +55,7 @@ public final class ControllerNode implements AutoCloseable {
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Asker asker = new Asker();
   private final Unlinked unlinked = new Unlinked();
+  private final MissedDrops missed = new MissedDrops(asker);
   private final Listener listener;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -99,6 +102,11 @@ public final class ControllerNode implements AutoCloseable {
     return unlinked.servers();
   }
 
+  /** See {@link MissedDrops#add}. Even an event loop may call this. */
+  public void remember(DropQuestion drop) {
+    missed.add(drop, Clock.SYSTEM.nanos());
+  }
+
   /** Says where this controller serves HTTP, so that the others can link to it while it leads. */
   public void advertise(Address http) {
     synchronized (controller) {
@@ -121,6 +129,7 @@ public final class ControllerNode implements AutoCloseable {
       status = controller.status();
     }
     unlinked.forgetOld(Clock.SYSTEM.nanos());
+    missed.forgetOld(Clock.SYSTEM.nanos());
     log(before, status);
   }
 
@@ -176,6 +185,7 @@ public final class ControllerNode implements AutoCloseable {
       }
       Report report = ControlCodec.readReport(frame);
       unlinked.reported(report.server(), Clock.SYSTEM.nanos());
+      missed.reported(report.server(), link, Clock.SYSTEM.nanos());
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),
@@ -191,6 +201,7 @@ public final class ControllerNode implements AutoCloseable {
     public void closed(Link link) {
       links.remove(link.remoteName(), link);
       asker.closed(link);
+      missed.closed(link);
     }
   }
 }

@@ -58,6 +58,14 @@ public final class Inspector {
     watch.slowPages.setUnlistedGoal(nanos);
   }
 
+  /** See {@link Pool#heardOfNamesake}. */
+  public void heardOfNamesake() {
+    Pool pool = engine.pool();
+    if (pool != null) {
+      pool.heardOfNamesake();
+    }
+  }
+
   public boolean hasBackend(String name) {
     return engine.backend(name) != null;
   }

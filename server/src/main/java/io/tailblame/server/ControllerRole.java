@@ -53,7 +53,12 @@ final class ControllerRole implements Role {
   @Override
   public void route(HttpPort http) {
     dashboard.route(http);
-    new FleetQuestions(controller.asker(), controller::unlinked, controller::status, this::sizing)
+    new FleetQuestions(
+            controller.asker(),
+            controller::unlinked,
+            controller::remember,
+            controller::status,
+            this::sizing)
         .route(http);
     controller.advertise(reachable(http.address()));
     recordRoundAfter(controller.status().nanos());

@@ -157,23 +157,57 @@ class QuestionsTest {
   }
 
   @Test
+  void aServerWithNoPeersHearsOfADropThatWasMadeBeforeItsControllerKnewOfIt() throws Exception {
+    dropWhileAnUnknownServerIsAway();
+
+    assertThat(valueOnceItIsBack()).isEqualTo("new");
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "A new controller does not know which servers stopped before it started",
+      value = "A controller keeps nothing through a restart",
       withExceptions = AssertionError.class)
-  void aDropFailsWhileAServerWithNoPeersIsAwayThoughTheControllerHasRestarted() throws Exception {
+  void aServerWithNoPeersHearsOfADropThoughItsControllerHasRestartedSince() throws Exception {
+    dropWhileAnUnknownServerIsAway();
+    restartController();
+
+    assertThat(valueOnceItIsBack()).isEqualTo("new");
+  }
+
+  private void dropWhileAnUnknownServerIsAway() throws Exception {
     startFleet("pool: false\n");
+    write("pool: false\ndisk: 8MB\ndisk_writes: 1MB\ndisk_key: " + SECRET, "disk.yaml");
     sidecar("one", "");
-    Running two = start(new ServerCommand(), "fleet.yaml", "two", "");
-    awaitServers(2);
-    two.close();
-    awaitServers(1);
+    a.putUnannounced(Key.of("1"), "old".getBytes(UTF_8));
+    try (Running away = startWithDisk()) {
+      RawClient client = client(away);
+      eventually(
+          () ->
+              get(client, "a:1").equals("old")
+                  && String.valueOf(client.call("INFO")).contains("values=1,"));
+    }
+    restartController();
+    a.putUnannounced(Key.of("1"), "new".getBytes(UTF_8));
+    eventually(() -> run("drop", "a:1").code() == 0);
+  }
+
+  private Running startWithDisk() {
+    String flags = "--state %1$s/state --disk %1$s/disk".formatted(directory);
+    return start(new ServerCommand(), "disk.yaml", "two", flags);
+  }
+
+  private void restartController() {
     int port = controller.address().port();
     controller.close();
     controller = start(new ControllerCommand(), "controller.yaml", "controller", port, "--http 0");
-    awaitServers(1);
-    eventually(() -> run("drop", "a:1").text().contains("heard the drop"));
+  }
 
-    assertThat(run("drop", "a:1").code()).isOne();
+  /** A server answers its controller's questions in order, so it has heard of any drop by then. */
+  private Object valueOnceItIsBack() throws IOException {
+    RawClient client = client(startWithDisk());
+    awaitServers(2);
+    eventually(() -> List.of("old", "new").contains(get(client, "a:1")));
+    return get(client, "a:1");
   }
 
   @Test

@@ -55,6 +55,17 @@ public final class Asker {
     return links.containsKey(server);
   }
 
+  /** Returns whether questions to a link's server take that link. */
+  boolean asksOn(Link link) {
+    return link.equals(links.get(link.remoteName()));
+  }
+
+  /** Puts a question on one link, and awaits no answer. */
+  void tell(Question<?> question, Link link) {
+    ByteBuf frame = QuestionFrames.write(numbers.incrementAndGet(), question);
+    boolean unused = link.send(frame.readableBytes(), out -> out.writeBytes(frame));
+  }
+
   /** Asks each server once. The result comes within 3 s, and on no event loop. */
   public <A> CompletableFuture<Answers<A>> ask(Question<A> question, Collection<String> servers) {
     long number = numbers.incrementAndGet();

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletionStage;
  * @param <A> one server's answer
  */
 public sealed interface Question<A>
-    permits DropQuestion, GoalNotice, HotQuestion, KeyQuestion, SlowQuestion {
+    permits DropQuestion, GoalNotice, HotQuestion, KeyQuestion, NamesakeNotice, SlowQuestion {
   /** The most pages or keys that a question may ask for. */
   int MAX_ROWS = 100;
 

@@ -31,7 +31,8 @@ public final class QuestionFrames {
           new Sort(DropQuestion.class, DropQuestion::read),
           new Sort(KeyQuestion.class, KeyQuestion::read),
           new Sort(SlowQuestion.class, SlowQuestion::read),
-          new Sort(HotQuestion.class, HotQuestion::read));
+          new Sort(HotQuestion.class, HotQuestion::read),
+          new Sort(NamesakeNotice.class, in -> new NamesakeNotice()));
 
   private QuestionFrames() {}
 

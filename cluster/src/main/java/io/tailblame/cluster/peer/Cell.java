@@ -76,6 +76,7 @@ public final class Cell implements AutoCloseable {
   private final LaneLinks lanes;
   private final Membership membership;
   private final Introductions introductions;
+  private final Namesakes namesakes;
   private final FeedLinks feedLinks = new FeedLinks();
 
   private final Listener listener;
@@ -114,6 +115,7 @@ public final class Cell implements AutoCloseable {
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
       pool = engine.joinCell(self, router, timersOn(loop, engine.scheduler()));
+      namesakes = new Namesakes(self, router::send, pool::heardOfNamesake);
       lanes = new LaneLinks(router, pool, feedLinks);
       try {
         listener =
@@ -149,7 +151,12 @@ public final class Cell implements AutoCloseable {
                   lanes));
     }
     sweeps = Tasks.repeat(network.loops(), 1, 1, MINUTES, membership::forgetDeparted);
-    censuses = Tasks.repeat(loop, 1, 1, SECONDS, () -> introductions.tick(Clock.SYSTEM.nanos()));
+    censuses = Tasks.repeat(loop, 1, 1, SECONDS, this::tick);
+  }
+
+  private void tick() {
+    introductions.tick(Clock.SYSTEM.nanos());
+    namesakes.tick(Clock.SYSTEM.nanos());
   }
 
   /** Starts to pool an engine. It waits for no peer. */
@@ -410,7 +417,7 @@ public final class Cell implements AutoCloseable {
         ByteBuf hello = Unpooled.buffer();
         Wire.writeAddress(hello, advertised);
         Wire.writeText(hello, seat.cell());
-        router.send(link, Records.HELLO, 0, hello);
+        router.send(link, Records.HELLO, namesakes.process, hello);
       }
       if (isOld(link)
           || introductions.greet(link, itsCell, Clock.SYSTEM.nanos())
@@ -463,7 +470,11 @@ public final class Cell implements AutoCloseable {
         case Records.PROBE -> router.probed(link, number);
         case Records.ECHO, Records.FULL_ECHO ->
             router.echoed(link, number, kind == Records.FULL_ECHO);
-        case Records.HELLO -> welcome(link, frame.slice(frame.readerIndex(), length));
+        case Records.HELLO -> {
+          welcome(link, frame.slice(frame.readerIndex(), length));
+          namesakes.add(link, number);
+        }
+        case Records.NAMESAKE -> pool.heardOfNamesake();
         case Records.MEMBER -> {
           ByteBuf member = frame.slice(frame.readerIndex(), length);
           String itsCell = requireNonNullElse(link.peer.cell, seat.cell());
@@ -543,6 +554,7 @@ public final class Cell implements AutoCloseable {
         pool.lostDropsLinkTo(link.remoteName());
       }
       introductions.remove(closed, Clock.SYSTEM.nanos());
+      namesakes.remove(closed);
       if (closed.saidHello && !dialled) {
         membership.hungUp(closed.peer.name);
       }

@@ -15,7 +15,7 @@ final class Records {
 
   /**
    * The dialler's first record, and since format 5 the listener's too. Its bytes say where the
-   * sender can be dialled, and the name of its cell.
+   * sender can be dialled, and the name of its cell. Its number is for {@link Namesakes}.
    */
   static final byte HELLO = 0;
 
@@ -59,6 +59,9 @@ final class Records {
 
   /** Asks for contacts, since format 5. Its bytes are the sums of {@link Introductions}. */
   static final byte CENSUS = 14;
+
+  /** Says that another process has the receiver's name, since format 5. It has no bytes. */
+  static final byte NAMESAKE = 15;
 
   static final int FORMAT = 5;
 

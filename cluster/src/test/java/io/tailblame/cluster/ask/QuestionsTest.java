@@ -44,6 +44,7 @@ class QuestionsTest {
     List<Question<?>> questions =
         List.of(
             new GoalNotice(5),
+            new NamesakeNotice(),
             new DropQuestion("a", List.of(KEY, KEY)),
             new KeyQuestion("a", KEY),
             new SlowQuestion("a", "product", 20),

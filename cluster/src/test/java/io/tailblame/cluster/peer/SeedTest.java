@@ -70,6 +70,20 @@ class SeedTest {
     }
   }
 
+  @ParameterizedTest(name = "beside a third server: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoServersWithOneNameBothGiveUpTheValuesThatADropCouldMiss(boolean third) {
+    Cell seed = join(third ? "seed" : "twin", List.of());
+    while (cells.size() < (third ? 3 : 2)) {
+      join("twin", List.of(seed.advertised()));
+    }
+    List<Engine> twins = engines.subList(engines.size() - 2, engines.size());
+
+    for (version = 0; version < 3; version = (byte) (version + 1)) {
+      Await.until("both give the value", () -> twins.stream().allMatch(it -> read(it) == version));
+    }
+  }
+
   private static int read(Engine engine) {
     HeapSink hit = new HeapSink();
     Round round = engine.openPage().round();

@@ -65,6 +65,7 @@ public final class Pool implements Pooling {
   private final SpotCheckNews news;
   private final DropNews drops;
   private final RollCall rollCall;
+  private final Namesake namesake;
   private final Rebalancer rebalancer;
   private final Lifecycle lifecycle;
   private final Frame frame = new Frame();
@@ -123,6 +124,7 @@ public final class Pool implements Pooling {
             disks,
             delay -> scheduler.schedule(delay, this::flushRollCall),
             scheduler);
+    namesake = new Namesake(self, rollCall.unread);
     server = new PeerServer(drops, scheduler, network, frame, spares, members, route);
     rebalancer = new Rebalancer(members, store, network, frame);
     warming = new Warming(lock, members, intake);
@@ -383,6 +385,15 @@ public final class Pool implements Pooling {
         });
   }
 
+  /** Says that another running process has this server's name. Repeat it while that lasts. */
+  public void heardOfNamesake() {
+    synchronized (lock) {
+      if (!closed) {
+        namesake.isRunning(allBackends, scheduler.nanos());
+      }
+    }
+  }
+
   /** Returns whether this server is still meeting its peers, which takes at most 5 s. */
   public boolean isStarting() {
     synchronized (lock) {
@@ -602,6 +613,7 @@ public final class Pool implements Pooling {
     members.tick(nowNanos);
     intake.tick(nowNanos);
     rollCall.tick(nowNanos);
+    namesake.tick(allBackends, nowNanos);
     news.known().save(nowNanos);
     client.tick(nowNanos);
 

@@ -12,6 +12,8 @@ import io.tailblame.time.Clock;
  * <p>On waking, the drops are in sockets, or with peers whose links have closed. No entry is
  * renewed until the {@link RollCall} shows that they have been heard. A server that still cannot
  * show that after the usual bound is cut off.
+ *
+ * <p>Drops may also have gone to another process that has this server's name.
  */
 final class UnreadDrops {
   /** A shorter stall leaves a drop time to arrive within its bound. */
@@ -21,6 +23,9 @@ final class UnreadDrops {
   private volatile long caughtUpNanos = Long.MIN_VALUE;
   private volatile long stalledAfterNanos = Long.MAX_VALUE;
   private volatile long heededWokeNanos = Long.MAX_VALUE;
+
+  /** Whether such a process is running. */
+  volatile boolean hasNamesake;
 
   UnreadDrops(Clock clock) {
     this.clock = clock;
@@ -43,7 +48,8 @@ final class UnreadDrops {
   boolean areLikely(long nowNanos) {
     return nowNanos > stalledAfterNanos
         || clock.wokeNanos() > heededWokeNanos
-        || nowNanos < caughtUpNanos;
+        || nowNanos < caughtUpNanos
+        || hasNamesake;
   }
 
   void caughtUp() {
@@ -51,6 +57,7 @@ final class UnreadDrops {
   }
 
   void close() {
+    hasNamesake = false;
     heededWokeNanos = Long.MAX_VALUE;
     stalledAfterNanos = Long.MAX_VALUE;
   }

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,17 +53,20 @@ public final class FleetQuestions {
 
   private final Asker asker;
   private final Supplier<Map<String, Answers.Silence>> unlinked;
+  private final Consumer<DropQuestion> remember;
   private final Supplier<Status> status;
   private final Supplier<Sizing> sizing;
 
   public FleetQuestions(
       Asker asker,
       Supplier<Map<String, Answers.Silence>> unlinked,
+      Consumer<DropQuestion> remember,
       Supplier<Status> status,
       Supplier<Sizing> sizing) {
     this.sizing = sizing;
     this.asker = asker;
     this.unlinked = unlinked;
+    this.remember = remember;
     this.status = status;
   }
 
@@ -142,6 +146,7 @@ public final class FleetQuestions {
    * older releases too. Only the servers that it cannot vouch for are then told themselves.
    */
   private CompletableFuture<DropFinding.Outcome> drop(DropQuestion question) {
+    remember.accept(question);
     Map<String, Answers.Silence> away = unlinked.get();
     Set<String> known = servers();
     away.keySet().removeAll(known);
