@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class CacheDirectory {
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
   private static final String SUFFIX = ".cache";
+  private static final String BAR_SUFFIX = ".barring";
   private static final String POLICY_MARK = ".policy-";
   private static final Duration POLICY_LIFE = Duration.ofDays(30);
 
@@ -138,17 +140,62 @@ final class CacheDirectory {
   }
 
   private SharedFile lock(CacheMemory.Owner server, Path path) throws IOException {
+    SharedFile file = patiently(() -> SharedFile.tryLock(path));
+    if (file != null && !runsWithoutFile(server)) {
+      return file;
+    }
+    try (file) {
+      throw new IOException("another process with the id " + server.id() + " is running");
+    }
+  }
+
+  /**
+   * Ends a server's file, whose entries would not hear of the drops of a process that runs without
+   * it. No other can be made until the result is closed. That is null if the file is another
+   * fleet's.
+   */
+  @Nullable SharedFile bar(CacheMemory.Owner server) throws IOException {
+    Path path = directory.resolve(fileNameOf(server.id()));
+    if (Signposts.showAnotherFleet(server, this, path)) {
+      return null;
+    }
+    try {
+      return patiently(() -> SharedFile.tryShare(barOf(server)));
+    } catch (LinkageError e) {
+      throw new IOException("its native library cannot be loaded: " + e, e);
+    } finally {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Also clears away a bar that nobody holds. */
+  private boolean runsWithoutFile(CacheMemory.Owner server) throws IOException {
+    if (Files.notExists(barOf(server))) {
+      return false;
+    }
+    try (SharedFile idle = SharedFile.tryLock(barOf(server))) {
+      return idle == null || !Files.deleteIfExists(idle.path);
+    }
+  }
+
+  private Path barOf(CacheMemory.Owner server) {
+    return directory.resolve(fileNameOf(server.id()) + BAR_SUFFIX);
+  }
+
+  @FunctionalInterface
+  private interface Locking {
+    @Nullable SharedFile attempt() throws IOException;
+  }
+
+  private static @Nullable SharedFile patiently(Locking locking) throws IOException {
     for (int attempt = 0; attempt < LOCK_ATTEMPTS; attempt++) {
-      SharedFile file = SharedFile.tryLock(path);
+      SharedFile file = locking.attempt();
       if (file != null) {
         return file;
       }
       LockSupport.parkNanos(LOCK_PAUSE_NANOS);
     }
-    if (!Signposts.showAnotherFleet(server, this, path)) {
-      Files.deleteIfExists(path); // Its entries would not hear of this process's drops.
-    }
-    throw new IOException("another process with the id " + server.id() + " is using " + path);
+    return null;
   }
 
   /**

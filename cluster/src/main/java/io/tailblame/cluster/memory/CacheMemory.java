@@ -43,6 +43,9 @@ public final class CacheMemory implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Tasks.daemons("tailblame-seal"));
   private @Nullable Attachment attachment;
 
+  /** See {@link CacheDirectory#bar}. */
+  private @Nullable SharedFile bar;
+
   /**
    * The server that a cache belongs to.
    *
@@ -98,9 +101,10 @@ public final class CacheMemory implements AutoCloseable {
     Path policyFile = null;
     Path parent = chosen.equals(OFF) ? null : Path.of(chosen);
     Signposts.endOtherCaches(owner, parent);
+    CacheDirectory directory = null;
     if (parent != null) {
       try {
-        var directory = new CacheDirectory(parent);
+        directory = new CacheDirectory(parent);
         policyFile = directory.claimPolicyFile(owner);
         return attach(directory, owner, capacityBytes, hasDisk, policyFile);
       } catch (IOException e) {
@@ -111,7 +115,19 @@ public final class CacheMemory implements AutoCloseable {
             e.getClass() == IOException.class ? e.getMessage() : e.toString());
       }
     }
-    return new CacheMemory(new ArenaStore(capacityBytes), null, policyFile);
+    SharedFile bar = directory == null ? null : bar(directory, owner);
+    CacheMemory own = new CacheMemory(new ArenaStore(capacityBytes), null, policyFile);
+    own.bar = bar;
+    return own;
+  }
+
+  private static @Nullable SharedFile bar(CacheDirectory directory, Owner owner) {
+    try {
+      return directory.bar(owner);
+    } catch (IOException e) {
+      LOG.debug("Other processes of {} are not barred: {}", owner.id(), e.toString());
+      return null;
+    }
   }
 
   /** Returns whether a place, as {@link #open} takes it, means to keep nothing. */
@@ -250,6 +266,7 @@ public final class CacheMemory implements AutoCloseable {
     Attachment attached = attachment;
     attachment = null;
     if (attached == null) {
+      liftBar();
       return;
     }
     try (SharedFile file = attached.file()) {
@@ -264,6 +281,17 @@ public final class CacheMemory implements AutoCloseable {
       }
     } catch (IOException e) {
       LOG.warn("The cache could not be kept for the next start: {}", e.toString());
+    }
+  }
+
+  private void liftBar() {
+    try (SharedFile held = bar) {
+      bar = null;
+      if (held != null) {
+        held.deleteUnlessShared();
+      }
+    } catch (IOException e) {
+      LOG.debug("A bar did not close cleanly: {}", e.toString());
     }
   }
 }

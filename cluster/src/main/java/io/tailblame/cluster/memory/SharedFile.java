@@ -44,6 +44,15 @@ final class SharedFile implements AutoCloseable {
 
   /** Opens a file, creating it if need be, or returns null if someone else has it locked. */
   static @Nullable SharedFile tryLock(Path path) throws IOException {
+    return tryLock(path, Libc.LOCK_EX);
+  }
+
+  /** Does the same with a lock that others may share, and that keeps {@link #tryLock} out. */
+  static @Nullable SharedFile tryShare(Path path) throws IOException {
+    return tryLock(path, Libc.LOCK_SH);
+  }
+
+  private static @Nullable SharedFile tryLock(Path path, int mode) throws IOException {
     int flags = Libc.O_RDWR | Libc.O_CREAT | Libc.O_CLOEXEC;
     int fd = (int) check("opening " + path, Libc.open(path.toString(), flags, OWNER_ONLY));
     SharedFile locked = null;
@@ -57,9 +66,7 @@ final class SharedFile implements AutoCloseable {
       }
       // Whoever had the lock may have deleted the file since it was opened.
       Path opened = Path.of("/proc/self/fd/" + fd);
-      if (Libc.flock(fd, Libc.LOCK_EX | Libc.LOCK_NB) == 0
-          && Files.exists(path)
-          && Files.isSameFile(path, opened)) {
+      if (Libc.flock(fd, mode | Libc.LOCK_NB) == 0 && isAt(path, fd)) {
         locked = new SharedFile(path, fd, new RandomAccessFile(opened.toFile(), "rw"));
       }
       return locked;
@@ -68,6 +75,17 @@ final class SharedFile implements AutoCloseable {
         Libc.close(fd);
       }
     }
+  }
+
+  /** Deletes a file from {@link #tryShare} if nobody else has it locked. Only close it next. */
+  void deleteUnlessShared() throws IOException {
+    if (Libc.flock(fd, Libc.LOCK_EX | Libc.LOCK_NB) == 0 && isAt(path, fd)) {
+      Files.delete(path);
+    }
+  }
+
+  private static boolean isAt(Path path, int fd) throws IOException {
+    return Files.exists(path) && Files.isSameFile(path, Path.of("/proc/self/fd/" + fd));
   }
 
   /** Rounds up. */

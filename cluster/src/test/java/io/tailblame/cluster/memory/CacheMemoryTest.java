@@ -273,6 +273,22 @@ class CacheMemoryTest {
   }
 
   @Test
+  void nothingIsKeptWhileAnEarlierProcessRunsWithNoFile() throws IOException {
+    CacheMemory first = open("a");
+    try (CacheMemory second = open("a")) {
+      first.close();
+      stopCleanly("a");
+      stopCleanly("a");
+      assertThat(inherited(second.store())).isZero();
+    }
+    assertThat(inheritedBy("a")).as("it would miss the second process's drops").isZero();
+
+    stopCleanly("a");
+    assertThat(files()).containsExactly(file("a"));
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
   void anotherServersFileIsLeftForItAndNotUsedInItsPlace() throws IOException {
     Path other = stopCleanly("b");
     rot(stopCleanly("a"), Files.readAllBytes(other));
