@@ -2,6 +2,7 @@ package io.tailblame.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,13 +17,22 @@ import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Page;
 import io.tailblame.Tailblame;
+import io.tailblame.cluster.FleetMember;
+import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Round;
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.server.Daemon.Running;
 import io.tailblame.server.config.Fleet;
+import io.tailblame.time.SystemScheduler;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -41,6 +51,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -158,9 +169,11 @@ class QuestionsTest {
 
   @Test
   void aServerWithNoPeersHearsOfADropThatWasMadeBeforeItsControllerKnewOfIt() throws Exception {
-    dropWhileAnUnknownServerIsAway();
+    Engine away = dropWhileAnUnknownServerIsAway();
 
-    assertThat(valueOnceItIsBack()).isEqualTo("new");
+    comeBack(away);
+
+    assertThat(holdsOldValue(away)).isFalse();
   }
 
   @Test
@@ -168,46 +181,47 @@ class QuestionsTest {
       value = "A controller keeps nothing through a restart",
       withExceptions = AssertionError.class)
   void aServerWithNoPeersHearsOfADropThoughItsControllerHasRestartedSince() throws Exception {
-    dropWhileAnUnknownServerIsAway();
-    restartController();
-
-    assertThat(valueOnceItIsBack()).isEqualTo("new");
-  }
-
-  private void dropWhileAnUnknownServerIsAway() throws Exception {
-    startFleet("pool: false\n");
-    write("pool: false\ndisk: 8MB\ndisk_writes: 1MB\ndisk_key: " + SECRET, "disk.yaml");
-    sidecar("one", "");
-    a.putUnannounced(Key.of("1"), "old".getBytes(UTF_8));
-    try (Running away = startWithDisk()) {
-      RawClient client = client(away);
-      eventually(
-          () ->
-              get(client, "a:1").equals("old")
-                  && String.valueOf(client.call("INFO")).contains("values=1,"));
-    }
-    restartController();
-    a.putUnannounced(Key.of("1"), "new".getBytes(UTF_8));
-    eventually(() -> run("drop", "a:1").code() == 0);
-  }
-
-  private Running startWithDisk() {
-    String flags = "--state %1$s/state --disk %1$s/disk".formatted(directory);
-    return start(new ServerCommand(), "disk.yaml", "two", flags);
-  }
-
-  private void restartController() {
+    Engine away = dropWhileAnUnknownServerIsAway();
     int port = controller.address().port();
     controller.close();
     controller = start(new ControllerCommand(), "controller.yaml", "controller", port, "--http 0");
+
+    comeBack(away);
+
+    assertThat(holdsOldValue(away)).isFalse();
+  }
+
+  /** Returns the engine of that server, which keeps the old value for an hour. */
+  private Engine dropWhileAnUnknownServerIsAway() throws Exception {
+    startFleet("pool: false\n");
+    sidecar("one", "");
+    AtomicReference<String> value = new AtomicReference<>("old");
+    Engine away =
+        running.own(new Engine(new ArenaStore(8 << 20), running.own(new SystemScheduler()), 1));
+    away.addBackend(
+        BackendSettings.of("a", batch -> batch.answer(0, Value.wrap(value.get().getBytes(UTF_8))))
+            .withMaxStalenessNanos(HOURS.toNanos(1)));
+    eventually(() -> holdsOldValue(away));
+    value.set("new");
+    eventually(() -> run("drop", "a:1").code() == 0);
+    return away;
   }
 
   /** A server answers its controller's questions in order, so it has heard of any drop by then. */
-  private Object valueOnceItIsBack() throws IOException {
-    RawClient client = client(startWithDisk());
+  private void comeBack(Engine away) {
+    Network network =
+        running.own(new Network(Fleet.read(directory.resolve("fleet.yaml")).security(), 1));
+    running.own(
+        FleetMember.join(away, network, FleetSettings.of("two", List.of(controller.address()))));
     awaitServers(2);
-    eventually(() -> List.of("old", "new").contains(get(client, "a:1")));
-    return get(client, "a:1");
+  }
+
+  private static boolean holdsOldValue(Engine engine) {
+    HeapSink hit = new HeapSink();
+    Round round = engine.openPage().round();
+    boolean isHit = round.lookup(engine.backend("a"), Key.of("1"), hit) == null;
+    round.send(() -> {});
+    return isHit && new String(hit.value().bytes(), UTF_8).equals("old");
   }
 
   @Test
