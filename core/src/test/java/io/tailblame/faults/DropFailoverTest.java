@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drop is made just as many of the servers that would carry it fall silent. */
 class DropFailoverTest {
@@ -103,6 +104,23 @@ class DropFailoverTest {
 
     assertThat(servers.stream().filter(it -> it.pool.dropPosition() < 3).map(it -> it.name))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server whose head answers does not search, and the head has no way on",
+      withExceptions = AssertionError.class)
+  void aHeadMayReachTheFleetOnlyThroughItsFollower() {
+    start(30, 15);
+    Server follower = last();
+    List<Server> rest = new ArrayList<>(servers);
+    rest.removeIf(it -> it.name.charAt(0) == follower.name.charAt(0));
+    Server head = servers.stream().filter(it -> !rest.contains(it)).findFirst().orElseThrow();
+
+    rest.forEach(server -> cut(head, server));
+    rest.subList(0, rest.size() - 1).forEach(server -> cut(follower, server));
+
+    assertAllHearWithin(rest.get(10), 1500 * MS);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -375,6 +376,28 @@ class PowerCutTest {
   @ExpectedToFail("a server that was lost under 10 minutes before a power cut is waited for")
   void aFleetThatHadJustLostAServerKeepsItsDisksAndConfirmsDrops() {
     assertTwoKeepTheirDisksAndConfirmDrops(40);
+  }
+
+  @ParameterizedTest(name = "{0} servers, after all have crashed: {1}")
+  @CsvSource({"3, false", "3, true", "6, true"})
+  void dropsAreConfirmedWhileServersRestartInTurnAndOneIsAlwaysDown(int count, boolean allCrash) {
+    fleet =
+        Stream.of("a", "b", "c", "d", "e", "f").limit(count).map(it -> new Box(cell, it)).toList();
+    fill();
+    if (allCrash) {
+      fleet.forEach(box -> box.end(false));
+      start(fleet.subList(1, count).toArray(Box[]::new));
+    }
+
+    for (int turn = 0; turn < 2 * count; turn++) {
+      Box back = fleet.get(turn % count);
+      fleet.get((turn + 1) % count).end(/* cleanly= */ turn % 2 == 0);
+      if (back.server == null) {
+        start(back);
+      }
+
+      assertThat(drop(back, KEY, () -> {})).isTrue();
+    }
   }
 
   private void assertTwoKeepTheirDisksAndConfirmDrops(int secondsAfterTheLoss) {

@@ -24,12 +24,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeedTest {
   private final SystemScheduler scheduler = new SystemScheduler();
   private final List<Cell> cells = new ArrayList<>();
   private final List<Runnable> closers = new ArrayList<>();
   private final List<Engine> engines = new ArrayList<>();
+  private Security fleet = Security.NONE.withFleetName("test");
   private volatile byte version;
 
   @AfterEach
@@ -84,6 +86,23 @@ class SeedTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A fleet that is taking a name cannot be told from two fleets",
+      withExceptions = AssertionError.class)
+  void aDropReachesAServerThatHasYetToTakeTheFleetsName() throws InterruptedException {
+    Cell named = join("named", List.of());
+    fleet = Security.NONE;
+    join("unnamed", List.of(named.advertised()));
+    Await.until("it has the value", () -> read(engines.get(1)) == 0);
+
+    version = 1;
+    engines.get(0).backend("b").drop(Key.of("k"));
+    Thread.sleep(2000);
+
+    assertThat(read(engines.get(1))).isOne();
+  }
+
   private static int read(Engine engine) {
     HeapSink hit = new HeapSink();
     Round round = engine.openPage().round();
@@ -97,7 +116,7 @@ class SeedTest {
   }
 
   private Cell join(String name, UnaryOperator<CellSettings> edit) {
-    Network network = new Network(Security.NONE.withFleetName("test"), 1);
+    Network network = new Network(fleet, 1);
     Engine engine = new Engine(new ArenaStore(1 << 20), scheduler, cells.size());
     engine.addBackend(
         BackendSettings.of("b", batch -> batch.answer(0, Value.wrap(new byte[] {version})))

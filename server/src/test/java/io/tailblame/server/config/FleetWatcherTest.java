@@ -1,6 +1,7 @@
 package io.tailblame.server.config;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -82,6 +83,24 @@ class FleetWatcherTest {
 
       assertThat(applied.get(0).backends()).containsOnlyKeys("a", "b");
       assertThat(watcher.problem()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Half of a file whose writer has gone is the same as a whole file that is shorter",
+      withExceptions = AssertionError.class)
+  void halfOfAFileIsNotAppliedThoughItsWriterClosesItBetweenParts() throws IOException {
+    Path file = directory.resolve("fleet.yaml");
+    List<Fleet> applied = new ArrayList<>();
+    try (FleetWatcher watcher = watcher(true)) {
+      Files.writeString(file, FILE.replace("name: a", "name: b"));
+      for (int poll = 0; poll < 3; poll++) {
+        watcher.poll(applied::add, fleet -> {});
+      }
+      Files.writeString(file, "- {name: a, type: shelf, source: {label: a}}\n", APPEND);
+
+      assertThat(applied).isEmpty();
     }
   }
 
