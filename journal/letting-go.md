@@ -77,3 +77,11 @@ The first row is the price. A fleet that loses a machine without warning once a 
 In simulation, `power-cuts` with disks of 192 MB has one window over and 0.46% slow pages for seed 1, before and after. On real processes, a fleet of three kept its disks through a power cut 45 s after one server had stopped cleanly.
 
 The decisions are fewer, but the code is not shorter, because [it is also paced now](roll-call-at-scale.md).
+
+## Looked at again
+
+**Restarts in turn.** [A run of 0.9.0](record-of-0.9.0.md) had `NOTDURABLE` on and off for 130 s while one server was always down. That was under the majority's rule. In simulation, fleets of three and six now confirm every drop through such restarts, even after all have crashed (`PowerCutTest.dropsAreConfirmedWhileServersRestartInTurnAndOneIsAlwaysDown`).
+
+**The first row of the costs stays.** The servers that return cannot tell a peer that was lost from one that was cut off, confirmed a drop on its own disk, and is slow to boot. So either they wait for it, or a server that is alone confirms nothing. The second would let them do without any one peer. But the last server of three would refuse every drop, and so would any server whose peers' disks hang, which are commoner than this power cut. We did not build it.
+
+**Seed 100 of `PowerCutSimulationTest`** finds no old value, but fails the check that some miss was answered from a disk. It has one server, which waits 5 s for peers when it has kept any values. It twice ran that long after a power cut, and both times a fault emptied its drive first. So the seed tests nothing, as the check is there to say.

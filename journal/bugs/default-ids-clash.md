@@ -8,7 +8,7 @@
 
 **Fix.** A server's name in the fleet has its listening address too, unless that is the machine's usual one. A host name counts as unique only if it is not in `/etc/hosts`, or in Kubernetes, where a pod's address changes at each restart.
 
-**Left.** Pods of one name in two clusters, and two servers that are given one `--id`.
+**Left.** Pods of one name in two clusters, and two servers that are given one `--id`. [Those now lose hits, and not drops](two-servers-share-an-id.md).
 
 **Cost.** A server with no `--id`, whose address is in `/etc/hosts`, gets a new name in the fleet at the upgrade. Its keys then have new homes. The same happens whenever its address changes.
 

@@ -13,3 +13,9 @@
 **Cost.** An inotify instance for each process.
 
 **Test.** `FleetWatcherTest.anEditInPlaceWaitsUntilItsWriterHasClosedTheFile`.
+
+## What is left
+
+A writer that dies, or closes the file between parts, leaves the same bytes and the same events as an operator who shortens the file. So any rule that withholds that half also withholds a real edit. A line that ends every whole file would tell them apart, but would refuse every file that exists. `FleetWatcherTest.halfOfAFileIsNotAppliedThoughItsWriterClosesItBetweenParts` is expected to fail.
+
+A process that starts during a write could look for the writer in `/proc`. That shows only its own user's processes in its own container, and the file is usually written by root. We did not build that.

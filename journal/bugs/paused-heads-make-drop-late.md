@@ -20,6 +20,6 @@
 
 **Cost.** A long page fails where it would have been stale, or nearly so: 2 to 10 of each round's 72 pages failed, for that or any other reason. Such a page also keeps a reference for each key. A search costs a server 8 or 16 hails, and nothing is sent while the tree is well.
 
-**Still open.** In a fleet of over about 170 servers, one that is cut from all its peers but a few, late in the order, can take over 1.5 s to find them: up to 4 s among 1,000, by count.
+**Later.** The bound of 64 made [a large fleet's search too slow](search-of-large-fleet-is-slow.md), and has been lifted.
 
-**Tests.** `DropFailoverTest`, in which six cases failed before the fix. `aServerOfALargeFleetMayBeCutFromAllItsPeersButOne` is expected to fail.
+**Tests.** `DropFailoverTest`, in which six cases failed before the fix.

@@ -1,0 +1,15 @@
+# A disk that missed a run with its state directory brought dropped values back
+
+**Found by** a reading of the code, after [the marks of runs](unmounted-disk-revives-drops.md) were added.
+
+**Cause.** With `--state` on the disk's own volume, a run without that volume wrote its mark under the mount point. The next mount hid that mark, and the disk agreed with its own state directory.
+
+**Fix.** A server that has had a disk copies each mark to `/var/tmp`, under a hash of its id and its state directory's path. A copy that differs empties the disk. A missing copy is believed, or a container would lose its disk at each start.
+
+**Not chosen.** Refusing a state directory on the disk's file system refuses a machine that has only one. The run without the volume cannot refuse either, since it looks just like a first start.
+
+**What no run can know.** A container that has lost every volume leaves nothing that a later run could read. The same holds for [shared memory](skipped-cache-file-revives-drops.md). Peers then tell the returning server of the drops, unless they all missed that run too.
+
+**Cost.** A file of 17 bytes, and two more syncs at a start. A volume that moves to another machine and back is emptied as it returns.
+
+**Test.** `DiskOptionsTest.aDropInARunWithBothTheDiskAndTheStateUnmountedOutlivesAReboot`.
