@@ -12,4 +12,4 @@
 
 **Cost.** A file of 17 bytes, and two more syncs at a start. A volume that moves to another machine and back is emptied as it returns.
 
-**Test.** `DiskOptionsTest.aDropInARunWithBothTheDiskAndTheStateUnmountedOutlivesAReboot`.
+**Tests.** `DiskOptionsTest.aDropInARunWithBothTheDiskAndTheStateUnmountedOutlivesAReboot`. `QuarantineTest.aDropHoldsThoughItsRunHadNoVolumeAndNoPeer` is expected to fail.

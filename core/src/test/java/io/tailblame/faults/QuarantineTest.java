@@ -773,6 +773,24 @@ class QuarantineTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a run with no volume leaves nothing that a later run could read",
+      withExceptions = AssertionError.class)
+  void aDropHoldsThoughItsRunHadNoVolumeAndNoPeer() {
+    cell.pools = false;
+    fleet = List.of(a);
+    fill(a);
+    cutPower(a);
+    Box bare = new Box(cell, a.name);
+    start(bare);
+    drop(bare);
+    bare.cutPower();
+    start(a);
+
+    assertNoOldValueAt(a);
+  }
+
+  @Test
   void aDropAtAServerThatGaveItsPeersUpHoldsWhenTheyReturnWithoutIt() {
     dropAtAServerThatComesBackAloneAfter(60 * SECOND);
   }

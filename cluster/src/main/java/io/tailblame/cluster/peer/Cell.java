@@ -156,7 +156,7 @@ public final class Cell implements AutoCloseable {
 
   private void tick() {
     introductions.tick(Clock.SYSTEM.nanos());
-    namesakes.tick(Clock.SYSTEM.nanos());
+    namesakes.tick();
   }
 
   /** Starts to pool an engine. It waits for no peer. */
@@ -468,8 +468,10 @@ public final class Cell implements AutoCloseable {
         }
         case Records.MAP -> followIfLost(FleetMap.read(frame.slice(frame.readerIndex(), length)));
         case Records.PROBE -> router.probed(link, number);
-        case Records.ECHO, Records.FULL_ECHO ->
-            router.echoed(link, number, kind == Records.FULL_ECHO);
+        case Records.ECHO, Records.FULL_ECHO -> {
+          router.echoed(link, number, kind == Records.FULL_ECHO);
+          namesakes.echoed(link, number);
+        }
         case Records.HELLO -> {
           welcome(link, frame.slice(frame.readerIndex(), length));
           namesakes.add(link, number);

@@ -19,49 +19,51 @@ class NamesakesTest {
             }
           },
           () -> told.add("self"));
-  private long nanos;
 
   @Test
   void twoProcessesThatGoOnAnsweringAreBothToldUntilOneHasGone() {
     PeerLink one = link("a", 1);
     PeerLink other = link("a", 2);
-    tickWhileHearing(one, other);
+    tickWithAnswersFrom(one, other);
     assertThat(told).containsOnly(one, other);
 
     told.clear();
     namesakes.remove(other);
-    tickWhileHearing(one);
+    tickWithAnswersFrom(one);
 
     assertThat(told).isEmpty();
   }
 
   @Test
   void aRestartedServerIsNotTakenForItsLastProcess() {
-    link("a", 1);
+    PeerLink last = link("a", 1);
+    namesakes.echoed(last, 0);
+    PeerLink next = link("a", 2);
+    namesakes.echoed(last, 77);
+    namesakes.echoed(next, 0);
 
-    tickWhileHearing(link("a", 2), link("a", 2));
+    tickWithAnswersFrom(next, link("a", 2));
 
     assertThat(told).isEmpty();
   }
 
   @Test
   void aServerThatIsItsOwnSeedIsNoNamesake() {
-    tickWhileHearing(link("self", namesakes.process), link("self", namesakes.process));
+    tickWithAnswersFrom(link("self", namesakes.process), link("self", namesakes.process));
 
     assertThat(told).isEmpty();
   }
 
   private PeerLink link(String name, long process) {
     PeerLink link = new PeerLink(StubLink.to(name, frame -> {}), new Neighbour(name));
-    link.heardNanos = ++nanos;
     namesakes.add(link, process);
     return link;
   }
 
-  private void tickWhileHearing(PeerLink... links) {
+  private void tickWithAnswersFrom(PeerLink... links) {
     for (int tick = 0; tick < 3; tick++) {
-      namesakes.tick(++nanos);
-      List.of(links).forEach(link -> link.heardNanos = ++nanos);
+      namesakes.tick();
+      List.of(links).forEach(link -> namesakes.echoed(link, 0));
     }
   }
 }
