@@ -1,10 +1,10 @@
 package io.tailblame.spring;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.cluster.FleetMember;
 import io.tailblame.cluster.FleetSettings;
-import io.tailblame.cluster.NameLock;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
@@ -30,28 +30,21 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
 
   private final AtomicBoolean closed = new AtomicBoolean();
   private final Engine engine;
-  private final NameLock nameLock;
   private final Network network;
   private final FleetMember member;
   private final @Nullable FeedClient relays;
 
-  Fleet(Engine engine, String name, TailblameProperties properties, @Nullable Path policyFile) {
-    FleetSettings settings =
-        new FleetSettings(
-            name,
-            addresses(properties.controllers()),
-            properties.stateDirectory(),
-            cell(properties.cell(), requireNonNullElse(properties.zone(), "").strip()));
+  /** The process must {@linkplain ServerMemory#claimName have its name}. */
+  Fleet(Engine engine, TailblameProperties properties, @Nullable Path policyFile) {
+    FleetSettings settings = settings(properties);
     this.engine = engine;
     List<Address> relayAddresses = addresses(properties.relays());
     Security security = security(properties);
-    nameLock = NameLock.take(settings, security.fleetName(), () -> false);
     network = new Network(security, EVENT_LOOPS);
     try {
       member = FleetMember.join(engine, network, settings, policyFile);
     } catch (RuntimeException e) {
       network.close();
-      nameLock.close();
       throw e;
     }
     relays = relayAddresses.isEmpty() ? null : new FeedClient(network, relayAddresses);
@@ -69,6 +62,14 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
       throw new IllegalStateException("set tailblame.relays to read the feed of " + backend);
     }
     return relays.feed(backend);
+  }
+
+  static FleetSettings settings(TailblameProperties properties) {
+    return new FleetSettings(
+        requireNonNull(properties.name()),
+        addresses(properties.controllers()),
+        properties.stateDirectory(),
+        cell(properties.cell(), requireNonNullElse(properties.zone(), "").strip()));
   }
 
   private static Security security(TailblameProperties properties) {
@@ -132,6 +133,5 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
       relays.close();
     }
     network.close();
-    nameLock.close();
   }
 }

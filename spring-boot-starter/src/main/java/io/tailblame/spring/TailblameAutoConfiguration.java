@@ -16,7 +16,6 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.spring.PageFilter.QueueWaits;
 import io.tailblame.spring.TailblameProperties.Kind;
-import io.tailblame.time.Tasks;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -74,24 +73,23 @@ public class TailblameAutoConfiguration {
   }
 
   /**
-   * Spring destroys it before the app's beans, so it only hands over then: see {@link FleetExit}.
+   * Spring destroys it before the app's beans, so it only hands over then: see {@link
+   * FleetMembership}.
    */
   @Bean(destroyMethod = "handOver")
   @ConditionalOnProperty("tailblame.name")
   @ConditionalOnMissingBean(type = "io.tailblame.server.EmbeddedServer")
-  Fleet tailblameFleet(Tailblame cache, TailblameProperties properties, ServerMemory memory) {
-    return Tasks.callOnOwnThread(
-        () ->
-            new Fleet(
-                cache.engine(),
-                requireNonNull(properties.name()),
-                properties,
-                memory.policyFile()));
+  Fleet tailblameFleet(
+      Tailblame cache,
+      TailblameProperties properties,
+      ServerMemory memory,
+      FleetMembership membership) {
+    return membership.join(cache, properties, memory);
   }
 
   @Bean
-  static FleetExit tailblameFleetExit() {
-    return new FleetExit();
+  static FleetMembership tailblameMembership(ConfigurableListableBeanFactory beans) {
+    return new FleetMembership(beans);
   }
 
   @Bean

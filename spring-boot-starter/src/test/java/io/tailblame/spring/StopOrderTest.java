@@ -1,5 +1,6 @@
 package io.tailblame.spring;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -119,6 +120,43 @@ class StopOrderTest {
         Thread.sleep(100);
       }
       assertThat(read.get("1")).contains("new");
+    }
+  }
+
+  /** The start fails before Spring comes to the fleet's own bean. */
+  @Test
+  void whatABeanInvalidatesAsItIsMadeReachesThePeersAndEndsNoOtherKey() {
+    try (Network peers = new Network(FLEET, 1);
+        Tailblame peer = Tailblame.builder().capacityBytes(16 << 20).build();
+        FleetMember member =
+            FleetMember.join(
+                peer.engine(),
+                peers,
+                FleetSettings.of("b", List.of())
+                    .withCell(CellSettings.of("", Address.loopback(0))))) {
+      AtomicReference<String> row = new AtomicReference<>("old");
+      BackendCache<String> read = Editor.addPrices(peer, row);
+      assertThat(read.getAll(List.of("1", "2"))).hasSize(2);
+      row.set("new");
+      Runnable awaitDrop = () -> eventually().until(() -> read.get("1").orElse("").equals("new"));
+
+      app.withPropertyValues(
+              "tailblame.fleet-name=test",
+              "tailblame.cell.listen=127.0.0.1:0",
+              "tailblame.cell.seeds=" + member.cell().advertised())
+          .withBean(Runnable.class, () -> awaitDrop)
+          .withUserConfiguration(Migration.class)
+          .run(context -> assertThat(context).getFailure().hasRootCauseMessage("migrated"));
+
+      assertThat(read.get("2")).contains("old");
+    }
+  }
+
+  static class Migration {
+    Migration(Tailblame cache, Runnable then) {
+      Editor.addPrices(cache, new AtomicReference<>("new")).invalidate("1");
+      then.run();
+      throw new IllegalStateException("migrated");
     }
   }
 
