@@ -13,6 +13,8 @@
 | Refuse the newer process | Rejected on paper. It would then be a server that no peer can reach, which serves on. |
 | **Neither relies on drops** | Kept. |
 
+**Figures.** Four real servers, two of them with one id, each dropped 50 keys twice. One of the two still gave all 50 old values 2 s later in six rounds of eight. Now none does, and nor do two such servers with no third.
+
 **A wrong guess.** We first counted any frame on the older link. But a dead process's last frames can come seconds late, and its successor would then have lost its cache.
 
 **Cost.** Both servers' entries last under 2 s until one is stopped, so their backends get many more fetches. A replacement that starts on another machine while its namesake is still stopping loses what it has been handed. The two can still miss drops for the 2 to 9 s that it takes to notice. A server of 0.9.0 is not told.

@@ -412,7 +412,7 @@ public final class Engine implements AutoCloseable {
   public void passDropsOn() {
     Pool current = pool;
     if (current != null) {
-      current.awaitDropsPassedOn(disks.expectsPeers.getAsBoolean());
+      current.awaitDropsPassedOn(disks.expectsPeers);
     }
   }
 

@@ -365,7 +365,7 @@ class DropDeliveryTest {
     time.after(stallMillis * MS, fleet.peerWire("a1", "a2")::heal);
 
     writeAndDrop();
-    var unused = server("a1").pool.passDropsOn(false).thenAccept(this::stopDropper);
+    var unused = server("a1").pool.passDropsOn(() -> false).thenAccept(this::stopDropper);
     time.pass(stallMillis * MS);
 
     assertEndedInTimeAt("a2");
@@ -378,21 +378,54 @@ class DropDeliveryTest {
     fleet.peerWire("a1", "a2").lose(1);
 
     writeAndDrop();
-    var unused = server("a1").pool.passDropsOn(false).thenAccept(this::stopDropper);
+    var unused = server("a1").pool.passDropsOn(() -> false).thenAccept(this::stopDropper);
     time.pass(11 * SECOND);
 
     assertThat(confirmed).containsExactly(false);
   }
 
   @Test
-  void aJobThatStopsBeforeItHasMetItsPeersWaitsForThem() {
+  void aStoppingServerWaitsForPeersThatHaveBeenSilentForSeconds() {
+    start("a1", "a2");
+    List<Wire> wires = List.of(fleet.peerWire("a1", "a2"), fleet.peerWire("a2", "a1"));
+    wires.forEach(wire -> wire.lose(1));
+    server("a1").pool.unreachable("a2");
+    time.pass(3 * SECOND);
+
+    writeAndDrop();
+    var unused = server("a1").pool.passDropsOn(() -> false).thenAccept(this::stopDropper);
+    time.pass(7 * SECOND);
+    wires.forEach(Wire::heal);
+
+    assertEndedInTimeAt("a2");
+    assertThat(confirmed).containsExactly(true);
+  }
+
+  @Test
+  void theLastServerToStopWaitsForNobody() {
+    start("a1", "a2");
+    var unused = server("a2").pool.handOver();
+    time.pass(SECOND);
+    server("a2").host.kill();
+    server("a1").placeAmong(List.of("a1"));
+
+    writeAndDrop();
+    var unusedToo = server("a1").pool.passDropsOn(() -> true).thenAccept(this::stopDropper);
+
+    assertThat(confirmed).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void aJobThatStopsBeforeItHasMetItsPeersWaitsForThem(int secondsAlone) {
     start("a2", "a3");
     Server job = fleet.start("a1", UnaryOperator.identity());
+    time.pass(secondsAlone * SECOND);
     List<String> all = List.of("a1", "a2", "a3");
     time.after(SECOND, () -> all.forEach(name -> server(name).placeAmong(all)));
 
     writeAndDrop();
-    var unused = job.pool.passDropsOn(true).thenAccept(this::stopDropper);
+    var unused = job.pool.passDropsOn(() -> true).thenAccept(this::stopDropper);
     time.pass(SECOND);
 
     assertEndedInTimeAt("a2", "a3");

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -511,7 +512,7 @@ public final class Pool implements Pooling {
    * Completes when this server may stop without taking a drop with it, or within about 10 s. It
    * gives false if peers may lack some: see {@link DropFarewell}.
    */
-  public CompletionStage<Boolean> passDropsOn(boolean expectsPeers) {
+  public CompletionStage<Boolean> passDropsOn(BooleanSupplier expectsPeers) {
     CompletableFuture<Boolean> passed = new CompletableFuture<>();
     owned(
         (nowNanos, dispatch) -> {
@@ -524,7 +525,7 @@ public final class Pool implements Pooling {
   /**
    * Waits for {@link #passDropsOn}, and warns if peers may lack drops. No event loop may call it.
    */
-  public void awaitDropsPassedOn(boolean expectsPeers) {
+  public void awaitDropsPassedOn(BooleanSupplier expectsPeers) {
     boolean passed = false;
     boolean interrupted = Thread.interrupted(); // An app often closes after an interrupt.
     try {
