@@ -30,10 +30,10 @@ import java.util.function.Supplier;
  * lenient again once the server has kept up for a moment, or the refusals that its strictness
  * causes would keep it strict. See journal/processor-gate.md.
  *
- * <p>Each {@linkplain io.tailblame.policy.PageKinds#rankOf rank} has four times the limit of the
- * one below. Pages under the main kind's rank get no leniency, and no turn at all while the gate is
- * strict. But refusing a handful of them would free next to nothing, so that many pass while the
- * main kind has half its room left.
+ * <p>Each {@linkplain io.tailblame.policy.PageKinds#rankOf rank} has {@linkplain #weightOf its own
+ * part} of the limit. Pages under the main kind's rank get no leniency, and no turn at all while
+ * the gate is strict. But refusing a handful of them would free next to nothing, so that many pass
+ * while the main kind has half its room left.
  */
 public final class ProcessorGate {
   /** The longest that a page may have queued, while the gate is lenient. */
@@ -95,6 +95,15 @@ public final class ProcessorGate {
     this.loop = loop;
   }
 
+  /**
+   * Returns how many times the main kind's room and time a rank has. Each has four times as much as
+   * the one below, down to a sixteenth. Lower ranks keep their order, but stay over half of that,
+   * since they would otherwise have no room even on a prompt loop.
+   */
+  public static double weightOf(int rank) {
+    return rank >= -2 ? Math.scalb(1.0, 2 * rank) : (1 - 2.0 / rank) / 32;
+  }
+
   /** Returns whether a new page of the main kind may seek its misses now. */
   public boolean isOpen(long nowNanos) {
     return isOpen(0, nowNanos);
@@ -108,10 +117,10 @@ public final class ProcessorGate {
     }
     double ease = (double) TARGET_NANOS / Math.max(1, lateNanos.get());
     double mainLimit = Math.max(FEWEST_PAGES, USUAL_PAGES * ease * ease);
-    double limit = Math.scalb(mainLimit, 2 * rank);
+    double limit = mainLimit * weightOf(rank);
     int waiting = newerCohort.get() + olderCohort.get();
     if (rank < 0) {
-      boolean handful = minorRounds.get() < Math.scalb((double) FEWEST_PAGES, 2 * rank);
+      boolean handful = minorRounds.get() < FEWEST_PAGES * weightOf(rank);
       return !isStrict(nowNanos) && waiting < (handful ? LENIENCY * mainLimit / 2 : limit);
     }
     return isStrict(nowNanos) ? waiting < limit : ease >= 1 || waiting < LENIENCY * limit;
@@ -125,7 +134,7 @@ public final class ProcessorGate {
   /** Does the same for a page of any rank. Only the main kind's refusals make the gate strict. */
   public boolean admits(int rank, long queuedNanos, long nowNanos) {
     if (rank != 0) {
-      return isOpen(rank, nowNanos) && queuedNanos <= Math.scalb((double) BURST_NANOS, 2 * rank);
+      return isOpen(rank, nowNanos) && queuedNanos <= BURST_NANOS * weightOf(rank);
     }
     long longestNanos = isStrict(nowNanos) ? BURST_NANOS / 3 : BURST_NANOS;
     if (isOpen(nowNanos) && queuedNanos <= longestNanos) {

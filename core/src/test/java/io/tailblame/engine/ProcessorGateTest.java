@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a gate on a model of an embedded server, whose pages each need several turns of a loop. */
 class ProcessorGateTest {
@@ -53,24 +52,26 @@ class ProcessorGateTest {
     assertThat(good).isGreaterThan(9 * capacity);
   }
 
-  private boolean anIdleServerAdmitsASecondMinorPage(int rank) {
+  @ParameterizedTest
+  @ValueSource(ints = {-1, -3, -7, -31})
+  void anIdleServerAdmitsAHundredPagesOfAnyRankAtOnce(int rank) {
     loop.wakingNanos = MILLISECONDS.toNanos(1);
     offer(100, 2);
-    var unused = gate.enter(/* minor= */ true);
-    return gate.isOpen(rank, loop.nanos);
+    for (int page = 0; page < 100; page++) {
+      assertThat(gate.admits(rank, MILLISECONDS.toNanos(1), loop.nanos)).isTrue();
+      var unused = gate.enter(/* minor= */ true);
+    }
   }
 
-  @Test
-  void anIdleServerAdmitsMinorPages() {
-    assertThat(anIdleServerAdmitsASecondMinorPage(-1)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "each lower rank has a quarter of the limit, with no floor",
-      withExceptions = AssertionError.class)
-  void anIdleServerAdmitsPagesThatAreSevenPrioritiesBelowTheFirstKind() {
-    assertThat(anIdleServerAdmitsASecondMinorPage(-7)).isTrue();
+  @ParameterizedTest
+  @ValueSource(ints = {-2, -3, -7})
+  void aLowerRankIsRefusedWhileTheOneAboveItIsStillAdmitted(int rank) {
+    loop.wakingNanos = MILLISECONDS.toNanos(1);
+    offer(100, 2);
+    while (gate.isOpen(rank, loop.nanos)) {
+      var unused = gate.enter(/* minor= */ true);
+    }
+    assertThat(gate.isOpen(rank + 1, loop.nanos)).isTrue();
   }
 
   @Test

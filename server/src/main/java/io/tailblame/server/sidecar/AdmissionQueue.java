@@ -184,9 +184,8 @@ final class AdmissionQueue {
     return favouredNanos < Math.min(allowedNanos, BURST_NANOS) && gate.isOpen(rank, nowNanos);
   }
 
-  /** Each rank has four times as much as the one below, as it has at the gate. */
   private static long forRank(long mainNanos, int rank) {
-    return (long) Math.scalb((double) mainNanos, 2 * rank);
+    return (long) (mainNanos * ProcessorGate.weightOf(rank));
   }
 
   /** Returns when the member whose turn it is joined. */
