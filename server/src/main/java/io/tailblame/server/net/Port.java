@@ -103,8 +103,11 @@ public final class Port {
     return bound.address();
   }
 
+  /** Frees the port. By then, every client that has connected has been set up. */
   public void stopAccepting() {
-    bound.channel().close().awaitUninterruptibly();
+    if (bound.channel().isOpen()) {
+      AcceptQueue.emptyAndClose(bound.channel());
+    }
   }
 
   /** Frees the port, gives its connections this long to end, and closes those that have not. */
