@@ -72,13 +72,13 @@ With every lull counted, each one excused the queue of the moment, so the queues
 
 On real processes with one narrow link, the kept design serves 157 pages a second at 1.25 times, and 72 at 4 times with values of 200 KB, as before. Each is one run. The refusals on loopback did not show again with either design, so only the simulated fits and starts bear that fix out.
 
-**One case is open.** If every peer works through a growing queue at a steady pace, answers come without a lull, and come sooner when less is asked. Only the peers can tell that from a link, and replies do not say how late their loops are. A delay that grows smoothly by over 120 ms also starts a limit, until its trial lifts it.
+Peers that work through a growing queue at a steady pace answer with no lull. [Replies now have a clock](one-way-delays.md) for that. A delay on the way back that grows smoothly by over 120 ms still starts a limit, until its trial lifts it.
 
 ## Where the target is missed
 
 **When every server's link is full both ways, a fleet serves 80% of the links' nominal speed,** where the target is 85%. That was four real servers at 1.25 and at 3 times, in two runs each. A saturated link gives 95 of its 100 Mbit/s. In one run the four servers received 94, 90, 95 and 37 Mbit/s, and sent 73, 75, 75 and 93.
 
-So one server starves. `FullLinkTest` has the case as an expected failure, in which the four serve 139, 388, 394 and 390 pages. Its asks queue behind its own answers on its way out, and refusing its own pages does not shorten that queue. It asks for less, which leaves its peers' links the room to ask it for more. Two cures were tried, while other work shared the cores:
+So one server starved, which has [since been mended](one-way-delays.md). In `FullLinkTest`, the four served 139, 388, 394 and 390 pages. Its asks queue behind its own answers on its way out, and refusing its own pages does not shorten that queue. It asks for less, which leaves its peers' links the room to ask it for more. Two cures were tried, while other work shared the cores:
 
 | design | served, of nominal | served pages over 150 ms |
 | --- | --- | --- |

@@ -6,4 +6,4 @@ Found by a tester, on three zones of one server each, 55 ms apart, with no limit
 
 A limit now needs a queue that has grown while the link had no lull. It is lifted if asking for less idles the link and leaves answers as late, and the shortest round trip is not counted as queue. The same run refuses no page.
 
-`SlowPeersTest` shows it. One of its cases is still expected to fail: all peers work through growing queues at a steady pace. [Full links](../full-links.md#telling-a-full-link-from-slow-peers) has what was tried, and what it cost.
+`SlowPeersTest` shows it. Peers that all work through growing queues at a steady pace have no lulls, and needed [a clock in replies](../one-way-delays.md). [Full links](../full-links.md#telling-a-full-link-from-slow-peers) has what was tried, and what it cost.

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of four servers reads pages whose values all come from its peers, over a narrow link. */
 class FullLinkTest {
@@ -188,9 +187,6 @@ class FullLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A server's asks queue behind its own answers, so it asks for ever less",
-      withExceptions = AssertionError.class)
   void noServerStarvesWhenEveryLinkIsFullBothWays() {
     List<Server> servers = List.copyOf(cell.servers.values());
     for (Server server : servers) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that is alone in its zone has peers that are all slow, which is not a full link. */
 class SlowPeersTest {
@@ -78,13 +77,11 @@ class SlowPeersTest {
     assertThat(failed(offer(300, 1))).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Peers that all work through a growing queue at a steady pace look like a full link",
-      withExceptions = AssertionError.class)
-  void noPageIsRefusedWhenNoPeersLoopCanKeepUp() {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 9, 15})
+  void noPageIsRefusedWhenNoPeersLoopCanKeepUp(int msAFrame) {
     offer(200, 1);
-    PEERS.forEach(peer -> fleet.servers.get(peer).frameNanos = 6 * MS);
+    PEERS.forEach(peer -> fleet.servers.get(peer).frameNanos = msAFrame * MS);
     assertThat(failed(offer(200, 3))).isZero();
   }
 

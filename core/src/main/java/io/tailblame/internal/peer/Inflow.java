@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +26,10 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>Slow or distant peers make answers late too. So a limit takes more proof: the queue must have
- * grown while the link delivered with no {@linkplain Lulls lull}. The limit is also a trial. If
- * asking for less idles the link and leaves answers as late, it is lifted at once. Otherwise it
- * ends half a second after the queue last stood. See journal/full-links.md.
+ * grown while the link delivered with no {@linkplain Lulls lull}, and not because asks {@linkplain
+ * PeerClock waited} for the peers. The limit is also a trial. If asking for less idles the link and
+ * leaves answers as late, it is lifted at once. Otherwise it ends half a second after the queue
+ * last stood. See journal/full-links.md.
  */
 final class Inflow {
   /** It is to be sampled at least this often while anything is owed. */
@@ -45,6 +45,13 @@ final class Inflow {
 
   /** A late loop lengthens round trips with no queue on the link. It has its own gate. */
   private static final int LATENESSES_A_TRIP = 8;
+
+  /**
+   * Asks can queue behind this server's own answers, which refusing its pages does not shorten. By
+   * its rate alone it would ask for ever less, and leave its peers the room to keep that queue
+   * long. So it may be owed more: this many times what it falls short by while an ask is queued.
+   */
+  private static final double CLAIM = 2.5;
 
   private static final double ROOM_A_RANK = 1.5;
   private static final int MOST_RANKS = 2;
@@ -69,8 +76,11 @@ final class Inflow {
 
   private long owedBytes;
 
-  private final LatestTrips withinCell = new LatestTrips();
-  private final LatestTrips betweenCells = new LatestTrips();
+  private final LatestTrips trips = new LatestTrips();
+
+  /** The same trips, less the time that their asks were queued. */
+  private final LatestTrips waysBack = new LatestTrips();
+
   private long overtakenNanos;
 
   private final Lulls inward = new Lulls();
@@ -80,6 +90,9 @@ final class Inflow {
 
   /** The rate at which bytes arrived when the latest limit began. */
   private double fullBytesANano;
+
+  /** The best rate under a limit. It fades. */
+  private double bestBytesANano;
 
   /** How late answers were in the last lull, or the least since. The link did not cause that. */
   private long elsewhereNanos;
@@ -158,11 +171,12 @@ final class Inflow {
   }
 
   /** Notes the first reply to an ask. That of a peer which was silent says nothing of the link. */
-  void acknowledged(Ask ask, long nowNanos) {
+  void acknowledged(Ask ask, long queuedNanos, long nowNanos) {
     overtakenNanos = Math.max(overtakenNanos, ask.sentNanos);
     if (ask.awaited) {
       long tripNanos = nowNanos - ask.sentNanos;
-      (ask.peer.inCell ? withinCell : betweenCells).add(tripNanos, nowNanos);
+      trips.add(ask.peer, tripNanos, nowNanos);
+      waysBack.add(ask.peer, tripNanos - queuedNanos, nowNanos);
       long forgottenNanos =
           isLimited(nowNanos) ? 0 : Math.max(0, nowNanos - acknowledgedNanos) / FORGETTING;
       shortestTripNanos = Math.min(tripNanos, shortestTripNanos + forgottenNanos);
@@ -198,9 +212,11 @@ final class Inflow {
             ? LEAST_BYTES_A_NANO
             : Math.max(LEAST_BYTES_A_NANO, arrivedBytes / arrivingNanos);
     long queueNanos = (long) (owedBytes / bytesANano);
+    long tripNanos = trips.medianNanos(nowNanos);
+    long backNanos = waysBack.medianNanos(nowNanos);
+    long thereNanos = tripNanos - backNanos;
     // A large answer takes long to bear the queue out, and meanwhile nothing overtakes it.
-    long seenNanos =
-        Math.max(medianTripNanos(nowNanos), Math.min(queueNanos, nowNanos - overtakenNanos));
+    long seenNanos = Math.max(tripNanos, Math.min(queueNanos, nowNanos - overtakenNanos));
     elsewhereNanos = Math.min(elsewhereNanos, seenNanos);
     long targetNanos = TARGET_NANOS + LATENESSES_A_TRIP * lateNanos.getAsLong();
     boolean isBusyOutward = isBusyOutward(nowNanos);
@@ -211,25 +227,40 @@ final class Inflow {
       stoodNanos = 0;
       return 0;
     }
+    // A link that is full both ways delays asks about as much as answers. Twice that is allowed.
+    long atPeersNanos = isBusyOutward ? 0 : Math.max(0, thereNanos - 2 * backNanos);
+    // The trips are older than the queue, which may have grown since, so it is split as they were.
+    double linksPart = 1 - (double) atPeersNanos / (tripNanos + GAP_NANOS);
     long baseNanos = isLimited(nowNanos) || isBusyOutward ? distanceNanos() : elsewhereNanos;
-    boolean stands = Math.min(queueNanos, seenNanos) - baseNanos > targetNanos / 2;
+    boolean stands = linksPart * Math.min(queueNanos, seenNanos) - baseNanos > targetNanos / 2.0;
     // One pause of this process counts for no more than one sample.
     stoodNanos = stands ? stoodNanos + Math.min(sinceNanos, SAMPLE_NANOS) : 0;
     boolean isProved =
-        queueNanos - baseNanos > 2 * targetNanos
+        linksPart * queueNanos - baseNanos > 2 * targetNanos
             && (isBusyOutward || inward.busyNanos() >= 2 * TARGET_NANOS);
     if (stoodNanos >= STANDING_NANOS && (isLimited(nowNanos) || isProved)) {
       fullBytesANano = isLimited(nowNanos) ? fullBytesANano : bytesANano;
+      bestBytesANano = isNarrow(nowNanos) ? bestBytesANano : 0;
       limitedUntilNanos = nowNanos + LIMIT_LASTS_NANOS;
       warn(bytesANano, nowNanos);
     }
     if (isLimited(nowNanos)) {
       limitBytes = bytesANano * (targetNanos + distanceNanos());
+      limitBytes += CLAIM * shortfall(bytesANano, sinceNanos) * Math.min(thereNanos, TARGET_NANOS);
       lastLimitBytes = limitBytes;
       owe(0, nowNanos);
       seenNanos = Math.max(seenNanos, TARGET_NANOS);
+    } else {
+      seenNanos -= Math.max(0, atPeersNanos - TARGET_NANOS);
     }
     return 2 * Math.min(seenNanos, LONGEST_QUEUE_NANOS);
+  }
+
+  /** Returns how far the rate is below the best that the link has lately shown. */
+  private double shortfall(double bytesANano, long sinceNanos) {
+    double fadedBytesANano = bestBytesANano * MEMORY_NANOS / (MEMORY_NANOS + sinceNanos);
+    bestBytesANano = Math.max(bytesANano, fadedBytesANano);
+    return bestBytesANano - bytesANano;
   }
 
   /**
@@ -253,7 +284,7 @@ final class Inflow {
 
   /** The link has no queue now, so it is not what keeps the answers. */
   private void onLull(long seenNanos, long targetNanos, long nowNanos) {
-    if (isLimited(nowNanos) && medianTripNanos(nowNanos) > 2 * targetNanos) {
+    if (isLimited(nowNanos) && trips.medianNanos(nowNanos) > 2 * targetNanos) {
       limitedUntilNanos = Long.MIN_VALUE;
       owe(0, nowNanos);
     }
@@ -284,12 +315,6 @@ final class Inflow {
     return bytes;
   }
 
-  /** This server's own link delays every answer. One between zones leaves the cell's prompt. */
-  private long medianTripNanos(long nowNanos) {
-    long nanos = Math.min(withinCell.medianNanos(nowNanos), betweenCells.medianNanos(nowNanos));
-    return nanos == LatestTrips.NONE ? 0 : nanos;
-  }
-
   private void warn(double bytesANano, long nowNanos) {
     if (nowNanos >= warnsFromNanos) {
       warnsFromNanos = nowNanos + MEMORY_NANOS;
@@ -297,31 +322,6 @@ final class Inflow {
           "Pages need more from peers than the {} Mbit/s that reach this server, so some are being"
               + " refused. Give it fewer pages, a larger cache or a faster link",
           Math.round(bytesANano * 8000));
-    }
-  }
-
-  /** The last few round trips to the peers at one distance. */
-  private static final class LatestTrips {
-    static final long NONE = Long.MAX_VALUE;
-
-    private final long[] nanos = new long[15];
-    private int next;
-    private long addedNanos = Long.MIN_VALUE;
-
-    void add(long tripNanos, long nowNanos) {
-      nanos[next] = tripNanos;
-      next = (next + 1) % nanos.length;
-      addedNanos = nowNanos;
-    }
-
-    /** Returns {@link #NONE} if none is recent. */
-    long medianNanos(long nowNanos) {
-      if (addedNanos < nowNanos - LIMIT_LASTS_NANOS) {
-        return NONE;
-      }
-      long[] sorted = nanos.clone();
-      Arrays.sort(sorted);
-      return sorted[sorted.length / 2];
     }
   }
 }

@@ -27,9 +27,9 @@ public enum MessageKind {
   PULL,
 
   /**
-   * Has an ask's id (8), perhaps {@linkplain DropNews#writeProof a proof}, and then {@link
-   * Outcome}s. It is sent at once, even if it is empty, and says that the keys which it leaves out
-   * are being fetched.
+   * Has an ask's id (8), perhaps {@linkplain DropNews#writeProof a proof}, perhaps {@linkplain
+   * PeerClock a stamp}, and then {@link Outcome}s. It is sent at once, even if it is empty, and
+   * says that the keys which it leaves out are being fetched.
    */
   REPLY,
 

@@ -10,6 +10,7 @@ final class Peer {
   final String name;
   final PeerHealth health = new PeerHealth();
   final Hearing hearing = new Hearing();
+  final PeerClock clock = new PeerClock();
 
   /** Whether it is of this server's cell. */
   boolean inCell = true;

@@ -165,16 +165,16 @@ final class PeerClient {
     }
     boolean fetched = kind == MessageKind.FETCHED;
     long backendNanos = fetched ? Math.max(0, Math.min(in.getLong(), nowNanos - ask.sentNanos)) : 0;
-    boolean first = !fetched && !ask.acknowledged();
-    if (first) {
+    ask.heardThrough =
+        Math.max(ask.heardThrough, drops.readProof(ask.peer, ask.sentNanos, in, nowNanos));
+    long queuedNanos = ask.peer.clock.queuedNanos(in, ask.sentNanos, nowNanos);
+    if (!fetched && !ask.acknowledged()) {
       ask.acknowledge(nowNanos);
       if (ask.kind == MessageKind.ASK) {
         members.roundTripsTo(ask.peer).add(nowNanos - ask.sentNanos);
-        inflow.acknowledged(ask, nowNanos);
+        inflow.acknowledged(ask, queuedNanos, nowNanos);
       }
     }
-    ask.heardThrough =
-        Math.max(ask.heardThrough, drops.readProof(ask.peer, ask.sentNanos, in, nowNanos));
     if (!fetched) {
       // Only a full frame has another after it.
       forgive(ask, in.limit() >= PeerServer.FULL_BYTES ? in.limit() : Long.MAX_VALUE, nowNanos);

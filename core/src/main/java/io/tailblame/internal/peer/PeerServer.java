@@ -119,6 +119,10 @@ final class PeerServer {
             drops.proofFor(from));
     long mostAgeNanos = nowNanos - Math.max(nowNanos - Lease.LONGEST_BOUND_NANOS, wokeNanos);
     beginReply(request);
+    Peer asker = members.get(from);
+    if (kind == MessageKind.ASK && asker != null && asker.isCurrent()) {
+      PeerClock.stamp(frame, nowNanos);
+    }
     for (int index = 0; in.hasRemaining(); index++) {
       Frame.checkCount(index);
       if (frame.length() >= FULL_BYTES) {
