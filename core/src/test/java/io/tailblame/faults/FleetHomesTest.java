@@ -379,17 +379,20 @@ class FleetHomesTest {
         .containsKey(Condition.FEED_NOT_BELIEVED);
   }
 
-  /** Only probes may cross, and at most 30 a second from any server. */
+  /** Only a stray ping may cross a link, unless it is one of the few in the tree of drops. */
   private void assertLinksBetweenCellsAreQuiet() {
     for (Server server : servers("")) {
       server.framesToOtherCells = 0;
-      server.probesToOtherCells = 0;
+      server.probesToOtherCells.clear();
     }
     time.pass(5 * SECOND);
     assertThat(servers("")).extracting(server -> server.framesToOtherCells).containsOnly(0);
-    assertThat(servers(""))
-        .extracting(server -> server.probesToOtherCells)
-        .allMatch(probes -> probes <= 5 * 30);
+    List<Integer> eachWay =
+        servers("").stream()
+            .flatMap(server -> server.probesToOtherCells.values().stream())
+            .toList();
+    assertThat(eachWay).allMatch(probes -> probes <= 5 * 9);
+    assertThat(eachWay).filteredOn(probes -> probes > 2).hasSizeLessThan(2 * NAMES.size());
   }
 
   private void assertNoOldValueComesBack() {

@@ -13,6 +13,8 @@ import io.tailblame.internal.store.Tier;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The hops that a server saves at no cost in fetches, in two cells of two servers. */
 class SavedHopsTest {
@@ -41,11 +43,13 @@ class SavedHopsTest {
         .isEqualTo(keysMade);
   }
 
-  @Test
-  void theyStopThereAgainOnceTheCellsServersShareKeys() {
-    readNewKeys(40, /* byBoth= */ false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyStopThereAgainOnceTheCellsServersShareKeysThatTheFleetHas(boolean wereShared) {
+    readNewKeys(40, /* byBoth= */ wereShared);
+    assertThat(partStoppingInCell()).isLessThan(0.33);
 
-    for (int page = 0; page < 120; page++) {
+    for (int page = 0; page < 40; page++) {
       String[] keys = newKeys();
       read("b1", keys);
       read(page % 2 == 0 ? "a1" : "a2", keys);

@@ -143,8 +143,8 @@ final class Server {
   /** Leaves out pings and pongs, which take the place of the links' heartbeats. */
   int framesToOtherCells;
 
-  /** The pings, pongs and empty batches of drops that those leave out. */
-  int probesToOtherCells;
+  /** The pings, pongs and empty batches of drops that those leave out, by their receiver. */
+  final Map<String, Integer> probesToOtherCells = new HashMap<>();
 
   final Set<String> peersAsked = new HashSet<>();
   long lastPingNanos;
@@ -494,7 +494,9 @@ final class Server {
     boolean probes =
         frame.kind() == MessageKind.PING || frame.kind() == MessageKind.PONG || isEmptyBatch(frame);
     framesToOtherCells += otherCells.contains(peer) && !probes ? 1 : 0;
-    probesToOtherCells += otherCells.contains(peer) && probes ? 1 : 0;
+    if (otherCells.contains(peer) && probes) {
+      probesToOtherCells.merge(peer, 1, Integer::sum);
+    }
     if (frame.kind() == MessageKind.ASK) {
       asksSent++;
       peersAsked.add(peer);

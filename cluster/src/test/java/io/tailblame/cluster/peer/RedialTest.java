@@ -73,7 +73,7 @@ class RedialTest {
           membership.discover("back", "east", address);
           return itsDials.get() > 1;
         });
-    assertThat(dials.get() - before).isLessThan(lost - 20);
+    assertThat(dials.get() - before).isLessThan(100);
   }
 
   @ParameterizedTest
@@ -101,7 +101,7 @@ class RedialTest {
     membership.discover("live", "east", address);
 
     Await.until("it has been dialled again each time", () -> itsLinks.get() == 4);
-    assertThat(dials.get() - before).isLessThan(lost - 20);
+    assertThat(dials.get() - before).isLessThan(100);
   }
 
   @Test
