@@ -17,7 +17,7 @@ A new JVM has the same need: it should take its peers' asks gradually. Rests cou
 
 | question | chosen | not chosen |
 | --- | --- | --- |
-| Who judges | The server, by its own loop. All askers then agree, and a new process can speak before anybody is hurt. | Each asker, by round trips. That also sees a slow network path, but it is what rests did. Such a path is now left to silence alone. |
+| Who judges | The server, by its own loop. All askers then agree, and a new process can speak before anybody is hurt. | Each asker, by round trips. That also sees a slow network path, but it is what rests did. That was [added later](bugs/stalling-path-is-used-between-stalls.md), for a path that keeps stalling. |
 | What it says | A part of its keys, by a hash that all servers share. | In or out. A server that is merely overloaded would swing between the two. Lower weights in the ranking would move entries at every step. |
 | Who stands in | The best server of another zone, which has the spare. | The next in rank, which a third of the time is in the same zone, and lacks it. |
 | When all are slow | A key moves only to a server that takes it. Equal parts leave out the same keys, so nothing moves. | A cap on how many may cut, which needs every server to count the fleet. |
@@ -87,6 +87,6 @@ At 5,000 a second, misses were 3.2 to 3.6% with it and 3.2 to 3.8% without.
 - **A starved server's own pages.** In a whole run of `worst-friday.yaml` with the intake, three to five starved servers had 57 to 81% of the pages over 134 ms as the sale began and while the zone was away. Some of them had already given up nine tenths of their asks.
   Such a page changes threads several times on its own machine, and each waking there can take 10 ms. Only a balancer can move it, and the lab's balancer does not poll `/ready`.
 - **A stall on a sound server.** It still holds up its asks for the patience, or for four times that if it had begun to fetch.
-- **A slow path to a prompt server.** An asker passes over it only while its round trips outlast the patience. Rests also covered a path that stalls again and again.
+- **A slow path to a prompt server.** An asker passes over it only while its round trips outlast the patience. A path that stalls again and again [is now avoided](bugs/stalling-path-is-used-between-stalls.md).
 
 `LimpingServerTest` holds the rest. Three of its tests fail with no intake.

@@ -121,6 +121,49 @@ class LimpingServerTest {
     assertThat(fetchesWithLateHomes(names, /* newKeysInFour= */ 1)).isBetween(1000, 1300);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a1 a2 a3 a4 a5 a6", "b1 a1 b2 b3 c1 c2"})
+  void aPathThatKeepsStallingHoldsUpFewPagesAndAddsFewFetches(String names) {
+    List<Server> all = start(names.split(" "));
+    int stored = readNewKeys(all.get(2), 6 * SECOND).size();
+    limp(fleet.peerWire(all.get(0).name, all.get(1).name));
+    readNewKeys(all.get(1), SECOND);
+    all.forEach(server -> server.fetches = 0);
+    nextKey = 0;
+
+    List<Read> reads = readNewKeys(all.get(1), stored * PAGE_EVERY_NANOS);
+
+    assertThat(heldUp(reads)).isLessThan(reads.size() / 500);
+    assertThat(all.stream().mapToInt(server -> server.fetches).sum()).isLessThan(stored / 50);
+  }
+
+  @Test
+  void aPathThatHasStoppedStallingIsSoonUsedAgain() {
+    List<Server> all = start("a1", "a2", "a3", "a4", "a5", "a6");
+    limp(fleet.peerWire("a1", "a2"));
+    readNewKeys(all.get(1), SECOND);
+    limping = false;
+    fleet.time.pass(5 * SECOND);
+    all.get(0).fetches = 0;
+
+    List<Read> reads = readNewKeys(all.get(1), SECOND);
+
+    assertThat(all.get(0).fetches).isGreaterThan(reads.size() / 8);
+  }
+
+  @Test
+  void aServerWhosePathsAllKeepStallingAvoidsOnlyOnePeerInSix() {
+    List<Server> all = start("a1", "a2", "a3", "a4", "a5", "a6");
+    List<Server> homes = all.subList(1, all.size());
+    homes.forEach(home -> limp(fleet.peerWire(home.name, "a1")));
+    readNewKeys(all.get(0), SECOND);
+    homes.forEach(home -> home.fetches = 0);
+
+    List<Read> reads = readNewKeys(all.get(0), 2 * SECOND);
+
+    assertThat(homes).filteredOn(home -> home.fetches > reads.size() / 12).hasSizeGreaterThan(3);
+  }
+
   /** Counts the fetches for 4,000 pages. Each has a key that is stored once, and some a new one. */
   private int fetchesWithLateHomes(String names, int newKeysInFour) {
     List<Server> all = start(names.split(" "));
@@ -161,6 +204,15 @@ class LimpingServerTest {
       server.host.pause();
       fleet.time.after(stallNanos, () -> server.host.resume(fleet.random));
       fleet.time.after(everyNanos, () -> limp(server, stallNanos, everyNanos));
+    }
+  }
+
+  /** Holds a wire's frames for 30 ms in every 70. */
+  private void limp(Wire wire) {
+    if (limping) {
+      wire.hold();
+      fleet.time.after(30 * MS, wire::heal);
+      fleet.time.after(70 * MS, () -> limp(wire));
     }
   }
 

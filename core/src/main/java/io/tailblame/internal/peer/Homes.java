@@ -90,7 +90,8 @@ final class Homes {
   private Peer standIn(Peer home, Key key) {
     Peer standIn = home;
     for (Peer next : holders.homes(key, 1 + STAND_INS)) {
-      if (Intake.takes(next, key)) {
+      // This server would have to ask an avoided home by the very way that stalls.
+      if (Intake.takes(next, key) && !(home.avoided && next == self)) {
         if (cell == this || !next.zone.equals(home.zone)) {
           return next;
         }

@@ -22,7 +22,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The server times its own loop, and deepens its cut while asks keep having to wait for that.
  * The cause may be too much work, code that is not compiled yet, or a host that withholds its
- * cores. It still answers whatever it is asked. See journal/intake.md.
+ * cores. It still answers whatever it is asked.
+ *
+ * <p>A server cannot see that the network stalls on the way to it. So an asker gives the deepest
+ * cut to a peer that has none and {@linkplain Relapses keeps falling silent}. The stand-ins then
+ * ask that peer by their own ways, so its keys are not fetched again. See journal/intake.md.
  */
 final class Intake {
   static final int WHOLE = 0;
@@ -67,7 +71,7 @@ final class Intake {
   private final Members members;
   private final LongConsumer probeIn;
 
-  /** When each peer that has a cut last said so. */
+  /** When each peer that has a cut last said so, or was given it. */
   private final Map<Peer, Long> cutPeers = new LinkedHashMap<>();
 
   private int asks;
@@ -114,14 +118,27 @@ final class Intake {
     }
   }
 
-  /** Takes the cut in a peer's status. */
+  /** Takes the cut in a peer's status, which also ends each silence. */
   void heard(Peer peer, int cut, long nowNanos) {
-    peer.cut = cut;
-    if (cut == WHOLE) {
+    if (peer.avoided) {
+      return;
+    }
+    if (cut == WHOLE && peer.relapses.areMany(nowNanos) && mayAvoidOneMore()) {
+      peer.relapses.excuseUntil(nowNanos + LAPSE_NANOS);
+      peer.avoided = true;
+    }
+    peer.cut = peer.avoided ? DEEPEST : cut;
+    if (peer.takesAllAsks()) {
       cutPeers.remove(peer);
     } else {
       cutPeers.put(peer, nowNanos);
     }
+  }
+
+  /** If many peers seem to stall, or its own loop does, the trouble is probably this server's. */
+  private boolean mayAvoidOneMore() {
+    long avoided = cutPeers.keySet().stream().filter(peer -> peer.avoided).count();
+    return isWhole() && avoided < (members.peers().size() + 1) / FEWEST_SERVERS;
   }
 
   /** A stall catches asks in proportion to its length, and each waits for half of it. */
@@ -133,7 +150,13 @@ final class Intake {
   }
 
   void tick(long nowNanos) {
-    cutPeers.forEach((peer, heard) -> peer.cut = nowNanos - heard > LAPSE_NANOS ? WHOLE : peer.cut);
+    cutPeers.forEach(
+        (peer, heardNanos) -> {
+          if (nowNanos - heardNanos > LAPSE_NANOS) {
+            peer.cut = WHOLE;
+            peer.avoided = false;
+          }
+        });
     cutPeers.keySet().removeIf(Peer::takesAllAsks);
 
     members.self.cut = mayCut() ? nextCut(members.self.cut) : WHOLE;

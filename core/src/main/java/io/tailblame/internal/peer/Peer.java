@@ -10,6 +10,7 @@ final class Peer {
   final String name;
   final PeerHealth health = new PeerHealth();
   final Hearing hearing = new Hearing();
+  final Relapses relapses = new Relapses();
   final PeerClock clock = new PeerClock();
 
   /** Whether it is of this server's cell. */
@@ -40,6 +41,9 @@ final class Peer {
 
   /** How few of its keys it wants to be asked for: see {@link Intake}. */
   volatile int cut = Intake.WHOLE;
+
+  /** Whether it has that cut only here, because the way to it keeps stalling. */
+  volatile boolean avoided;
 
   // What it was last told of this server's cut, in answer to an ask.
   int toldCut = Intake.WHOLE;

@@ -388,6 +388,7 @@ final class PeerClient {
         ask.peer.health.excusePing();
         giveUp(ask, Setback.REROUTED, nowNanos, dispatch);
       } else if (silent) {
+        ask.peer.relapses.fellSilent(nowNanos);
         members.fellSilent(ask.peer, nowNanos);
         members.ping(ask.peer, nowNanos);
       } else if (nowNanos >= ask.dueNanos) {
