@@ -6,6 +6,20 @@
 
 **Fix.** Such knocks overlap only while they are being heard.
 
-**Left.** In one more run of that fleet, the sessions peaked at 52, with 16 asleep. Every page still failed for 13 s after the stall. The logins that wait for the postmaster are not limited by this fix.
+**It went on.** In one more run of that fleet, every page still failed for 13 s after the stall. With TLS and a password, it had not recovered after 16 s.
+
+**Second cause.** While logins took over 0.5 s, each server began one every 240 ms, and not every 900 ms. That rule is for a distant primary. At a primary that is behind, it keeps the logins slow, and so keeps itself in force. The driver also dials again without TLS after a timeout, which doubles the connections.
+
+**Second fix.** `Stall` tells the two apart. If no login or knock has ended in time to be of use for 1.49 s, logins go back to one every 900 ms. They stay there until one is answered or refused within 0.5 s, or for 5 s after they are of use again. Redis and MySQL share this code.
+
+**Weighed, not built.**
+
+- Overlapping just as much as the last login's time needs. The rate then rises fourfold as logins go from 0.4 to 1 s, so the queue would settle where they are barely of use.
+- Taking the quickest recent login for the distance. A primary that really moves away would then fail lookups until that was forgotten.
+- Slowing the looks at DNS and at a URL's other hosts too. Those find a rival primary, and nothing fails closed if they are late.
+
+**Cost.** After an outage of over 1.5 s in which logins hung, a new primary is found up to 0.66 s later. A primary whose logins always take 0.6 to 1.5 s can fail some lookups for 5 s more after a stall.
 
 **Test.** `FailoverTest.aServerThatIsSlowToAcceptGetsOneKnockAtATime`, which had five sessions asleep without the fix.
+
+`StalledLoginsTest` has the second fix, in virtual time.

@@ -65,8 +65,11 @@ public final class Lookout<T> {
           Tasks.daemons("tailblame-look"));
 
   private final Clock clock;
+  private final Executor threads;
   private final long periodNanos;
+  private final long stalledPeriodNanos;
   private final Callable<T> look;
+  private final Stall stall = new Stall();
   private @Nullable T latest;
   private long latestNanos = LONG_AGO;
   private long triedNanos = LONG_AGO;
@@ -85,6 +88,14 @@ public final class Lookout<T> {
   }
 
   Lookout(Clock clock, long periodNanos, Callable<T> look) {
+    this(clock, THREADS, periodNanos, RETRY_NANOS, look);
+  }
+
+  /** Also takes what runs the looks, and how often they start during a {@link Stall}. */
+  Lookout(
+      Clock clock, Executor threads, long periodNanos, long stalledPeriodNanos, Callable<T> look) {
+    this.threads = threads;
+    this.stalledPeriodNanos = stalledPeriodNanos;
     this.clock = clock;
     this.periodNanos = periodNanos;
     this.look = look;
@@ -110,8 +121,11 @@ public final class Lookout<T> {
       latestNanos = beganNanos;
       triedNanos = Math.max(triedNanos, beganNanos);
       checkedNanos = Math.max(checkedNanos, beganNanos);
-      if (clock.nanos() - beganNanos < PATIENCE_NANOS) {
+      long nowNanos = clock.nanos();
+      stall.proved(nowNanos - beganNanos, nowNanos);
+      if (nowNanos - beganNanos < PATIENCE_NANOS) {
         waitingSinceNanos = NOT_WAITING;
+        stall.end();
       }
       notifyAll();
     }
@@ -121,6 +135,8 @@ public final class Lookout<T> {
   synchronized void confirm(T found, long beganNanos) {
     if (found.equals(latest)) {
       checkedNanos = Math.max(checkedNanos, beganNanos);
+      long nowNanos = clock.nanos();
+      stall.proved(nowNanos - beganNanos, nowNanos);
     }
   }
 
@@ -230,10 +246,12 @@ public final class Lookout<T> {
       due |= predates(checkedNanos, nanos); // The last look may have failed meanwhile.
     }
     askedNanos = nowNanos;
-    boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < RETRY_NANOS;
+    long pauseNanos = stall.lasts(nowNanos) ? stalledPeriodNanos : RETRY_NANOS;
+    boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < pauseNanos;
     if (due && !tooSoon && looking < MAX_LOOKS_AT_ONCE) {
-      THREADS.execute(() -> look(nowNanos));
+      threads.execute(() -> look(nowNanos));
       looking++;
+      stall.lookBegan(nowNanos);
       triedNanos = nowNanos;
       waitingSinceNanos = Math.min(waitingSinceNanos, nowNanos);
     }
@@ -256,6 +274,9 @@ public final class Lookout<T> {
       failure = cause;
       failedNanos = beganNanos;
       waitingSinceNanos = LONG_AGO;
+      if (clock.nanos() - beganNanos < PATIENCE_NANOS) {
+        stall.end();
+      }
       notifyAll();
     }
   }

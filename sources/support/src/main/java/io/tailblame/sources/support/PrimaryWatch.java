@@ -75,8 +75,8 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
    * @param <T> names one run of a server
    */
   public static final class Sightings<T> {
-    private final Lookout<T> forFeeds = new Lookout<>(FEEDS_LOOK_EVERY_NANOS, this::look);
-    private final Lookout<T> forFetches = new Lookout<>(FETCHES_LOOK_EVERY_NANOS, this::look);
+    private final Lookout<T> forFeeds = lookingEvery(FEEDS_LOOK_EVERY_NANOS);
+    private final Lookout<T> forFetches = lookingEvery(FETCHES_LOOK_EVERY_NANOS);
     private final Object checking = new Object();
 
     /** That of the last backend to ask, since each has its own password and may be closed. */
@@ -91,6 +91,12 @@ public final class PrimaryWatch<T> implements FetchThreads.Moves {
 
     private Sightings(Login<T> login) {
       this.login = login;
+    }
+
+    /** A backend that has stalled gets no more logins than it does from fetches when it is well. */
+    private Lookout<T> lookingEvery(long periodNanos) {
+      return new Lookout<>(
+          Clock.SYSTEM, Lookout.THREADS, periodNanos, FETCHES_LOOK_EVERY_NANOS, this::look);
     }
 
     private T look() throws Exception {
