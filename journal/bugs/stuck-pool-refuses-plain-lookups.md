@@ -6,6 +6,8 @@
 
 **Cause.** A lookup that has a callback is completed by a callback thread. The wait for that is refused, like a stage's, for 5 s after [a pool is found stuck](full-pool-stalls-for-minutes.md).
 
-**Open.** No fix was tried. Undoing that one would stall such a pool for minutes.
+**Fix.** Waits for lookups and waits for stages each have a `Patience` of their own. A lookup is refused only if lookups have been stuck, as when a codec waits for the pool.
 
-**Test.** `StuckPoolTest.aLookupWithACallbackIsStillServed` is expected to fail.
+**Cost.** A pool that is stuck in both ways stalls for 5 s twice.
+
+**Test.** `StuckPoolTest.aLookupWithACallbackIsStillServed`.

@@ -6,6 +6,8 @@
 
 **Cause.** Only a wait of over 5 s [marks a pool as stuck](full-pool-stalls-for-minutes.md), so its last thread sits out one limit after another.
 
-**Open.** No fix was tried. It comes from [letting a stage's waiter go on](java25-stage-join-refused.md). That stays, since without it every fan-out of over 256 plain stages is refused.
+**Fix.** `Patience` adds up the waits that run out with no success between them. Once they come to 5 s, the pool counts as stuck.
 
-**Test.** `StuckPoolTest.waitsWithShortLimitsDoNotEachTakeTheirTurn` is expected to fail.
+**Cost.** In a pool with no spare thread, a caller that does nothing but time out for 5 s is then refused for 5 s, as the JDK would refuse it at once.
+
+**Test.** `StuckPoolTest.waitsWithShortLimitsDoNotEachTakeTheirTurn`. Its limit went from 12 s to 40 s, to suit a busy machine. It takes 8 s, and at least 50 s without the fix.

@@ -23,6 +23,10 @@ abstract class AwaitedFuture<T> extends CompletableFuture<T> {
    */
   abstract boolean endsByItself();
 
+  Patience patience() {
+    return Patience.FOR_STAGES;
+  }
+
   /** Returns whether it is done, once it is or the time is up. */
   private boolean isDoneWithin(long limitNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
@@ -39,7 +43,7 @@ abstract class AwaitedFuture<T> extends CompletableFuture<T> {
     CompletableFuture<Boolean> givenUp = new CompletableFuture<>();
     var unused = anyOf(this, givenUp).whenComplete((value, failure) -> gate.open());
     try {
-      return gate.opensWithin(leftNanos, this::endsByItself) || super.isDone();
+      return gate.opensWithin(leftNanos, this::endsByItself, patience()) || super.isDone();
     } finally {
       givenUp.complete(true);
     }

@@ -1,11 +1,7 @@
 package io.tailblame;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Collections;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -17,13 +13,6 @@ import java.util.function.BooleanSupplier;
  * starts another thread in its place.
  */
 final class Gate {
-  /** Far past any deadline. By then a stage's own code may be waiting for the full pool. */
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
-
-  /** When each pool last ran out of patience. Its queued tasks must not each wait their turn. */
-  private static final Map<ForkJoinPool, Long> STUCK =
-      Collections.synchronizedMap(new WeakHashMap<>());
-
   private final CountDownLatch latch = new CountDownLatch(1);
 
   void open() {
@@ -44,22 +33,26 @@ final class Gate {
    *
    * @param opensByItself whether it should need no help from any pool of the app's
    * @throws RejectedExecutionException if the waiter's pool has no thread left, and it may need
-   *     such help, or it or another has just stayed shut for seconds
+   *     such help, or has used up its patience
    */
-  boolean opensWithin(long nanos, BooleanSupplier opensByItself) throws InterruptedException {
+  boolean opensWithin(long nanos, BooleanSupplier opensByItself, Patience patience)
+      throws InterruptedException {
     try {
       return opensWithSpareThread(nanos);
     } catch (RejectedExecutionException poolIsFull) {
       ForkJoinPool pool = ForkJoinTask.getPool();
-      Long stuckNanos = STUCK.get(pool);
-      if (!opensByItself.getAsBoolean()
-          || (stuckNanos != null && System.nanoTime() - stuckNanos < PATIENCE_NANOS)) {
+      long beganNanos = System.nanoTime();
+      if (!opensByItself.getAsBoolean() || patience.isUsedUp(pool, beganNanos)) {
         throw poolIsFull;
       }
-      boolean open = latch.await(Math.min(nanos, PATIENCE_NANOS), NANOSECONDS);
-      if (!open && nanos > PATIENCE_NANOS) {
-        STUCK.put(pool, System.nanoTime());
-        throw poolIsFull;
+      boolean open = latch.await(Math.min(nanos, Patience.NANOS), NANOSECONDS);
+      if (open) {
+        patience.waitSucceeded(pool, System.nanoTime());
+      } else {
+        patience.waitedInVain(pool, beganNanos, System.nanoTime());
+        if (nanos > Patience.NANOS) {
+          throw poolIsFull;
+        }
       }
       return open;
     }

@@ -208,6 +208,11 @@ final class MissFuture<T> extends AwaitedFuture<T> {
     return state == CLAIMED || waiters.appExecutor() == null;
   }
 
+  @Override
+  Patience patience() {
+    return Patience.FOR_LOOKUPS;
+  }
+
   private boolean opensWithin(long nanos) throws InterruptedException {
     return !mustWait() || gate().opensWithin(nanos);
   }
