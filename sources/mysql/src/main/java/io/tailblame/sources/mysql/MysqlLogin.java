@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.source.Fault;
 import io.tailblame.sources.mysql.internal.LoginSockets;
+import io.tailblame.sources.support.LinkSockets;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
@@ -132,6 +133,7 @@ final class MysqlLogin {
   }
 
   Connection logIn() throws SQLException {
+    LinkSockets sockets = LinkSockets.current(); // The gate logs in on another thread.
     String reachable = name.reachable(host);
     String dialled =
         "jdbc:mariadb://"
@@ -149,7 +151,7 @@ final class MysqlLogin {
           return gate.pass(
               () -> {
                 LoginSockets.route(host, reachable);
-                return new Driver().connect(dialled, options);
+                return sockets.during(() -> new Driver().connect(dialled, options));
               });
         },
         failure -> failure instanceof SQLException error && "28000".equals(error.getSQLState()));

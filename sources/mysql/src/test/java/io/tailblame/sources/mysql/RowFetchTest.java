@@ -2,6 +2,7 @@ package io.tailblame.sources.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tailblame.data.Key;
 import io.tailblame.source.Fault;
@@ -57,6 +58,22 @@ class RowFetchTest extends EachFlavour {
     for (String column : columns) {
       assertThat(fetch(TableColumns.column("order", "k", column), Outcomes.of("1")).get(0))
           .doesNotContain("failed", "lost");
+    }
+  }
+
+  @Test
+  void aConnectionThatTheServerHasJustClosedFailsNoFetch() {
+    String sessions = "SELECT id FROM information_schema.processlist WHERE user = 'follower'";
+    try (OpenSource source = backendAt(db.url()).connections(1).openSource()) {
+      for (int round = 0; round < 3; round++) {
+        assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+        for (String id : db.sql(sessions).lines().toList()) {
+          var unused = catchThrowable(() -> db.sql("KILL " + id)); // It may have ended.
+          while (!db.sql(sessions + " AND id = " + id).isEmpty()) {
+            Thread.onSpinWait();
+          }
+        }
+      }
     }
   }
 

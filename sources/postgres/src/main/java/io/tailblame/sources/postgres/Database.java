@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.data.Key;
 import io.tailblame.sources.postgres.driver.NameVerifier;
+import io.tailblame.sources.postgres.driver.Sockets;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Password;
@@ -173,6 +174,7 @@ final class Database {
     PGProperty.CONNECT_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
+    Sockets.offerTo(options);
     String fixed = (url.contains("?") ? "&" : "?") + FIXED_OPTIONS + queryMode;
     PGProperty.SSL_HOSTNAME_VERIFIER.set(options, NameVerifier.class.getName());
     options.setProperty(NameVerifier.HOST, ClientTls.certified(host.getHost()));

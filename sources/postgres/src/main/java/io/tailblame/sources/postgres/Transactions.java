@@ -4,6 +4,7 @@ import io.tailblame.internal.position.FeedKind;
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchConnection.Outdated;
 import io.tailblame.sources.support.Job;
+import io.tailblame.sources.support.LinkSockets;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.Heartbeat;
 import io.tailblame.sources.support.sql.Jdbc;
@@ -80,6 +81,7 @@ final class Transactions implements AutoCloseable {
   private final Session session;
   private final Database database;
   private final Primary primary;
+  private final LinkSockets sockets = LinkSockets.current();
   private final @Nullable Heartbeat heartbeat;
   private FetchConnection connection;
 
@@ -106,7 +108,7 @@ final class Transactions implements AutoCloseable {
   private FetchConnection connect() throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       long beganNanos = Clock.SYSTEM.nanos();
-      Connection opened = database.connectForFetches();
+      Connection opened = sockets.during(database::connectForFetches);
       try {
         reached = heartbeat == null ? primary.identify(opened, beganNanos) : null;
         FetchConnection ready = new FetchConnection(opened, session, appSettings, heartbeat);

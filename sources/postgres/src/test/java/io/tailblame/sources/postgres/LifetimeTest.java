@@ -61,6 +61,20 @@ class LifetimeTest extends EachVersion {
     }
   }
 
+  @Test
+  void aConnectionThatTheServerHasJustClosedFailsNoFetch() {
+    try (OpenSource source = open(db.url(), "k")) {
+      for (int round = 0; round < 5; round++) {
+        assertThat(Outcomes.of("7").from(source)).containsExactly("7");
+        db.sql(
+            """
+            SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+            WHERE application_name = 'tailblame' AND query = 'COMMIT' AND state = 'idle'
+            """);
+      }
+    }
+  }
+
   private static OpenSource open(String url, String value) {
     return PostgresBackend.at(url)
         .user(ScratchPostgres.USER)

@@ -3,6 +3,7 @@ package io.tailblame.sources.redis;
 import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
+import io.tailblame.sources.support.LinkSockets;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
@@ -175,7 +176,7 @@ final class RedisLogin {
   }
 
   private Socket dial(InetAddress candidate) throws IOException {
-    Socket socket = new Socket();
+    Socket socket = LinkSockets.open();
     try {
       socket.setKeepAlive(true);
       socket.setTcpNoDelay(true);

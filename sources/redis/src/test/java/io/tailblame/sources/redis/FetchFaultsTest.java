@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.args.ClientType;
 import redis.clients.jedis.params.ClientKillParams;
@@ -74,9 +73,6 @@ class FetchFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a connection that has just answered is not tested before its next use",
-      withExceptions = AssertionError.class)
   void aConnectionThatRedisHasJustClosedFailsNoFetch() {
     try (OpenSource source = backend.openSource()) {
       for (int round = 0; round < 20; round++) {

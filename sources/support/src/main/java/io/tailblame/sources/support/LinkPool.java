@@ -42,7 +42,7 @@ final class LinkPool {
   private static final long NEVER = Long.MIN_VALUE;
 
   /** An open link, which is to be given back or discarded. */
-  record Loan(Link link, long openedNanos) {}
+  record Loan(Link link, LinkSockets sockets, long openedNanos) {}
 
   private record Idle(Loan loan, long answeredNanos) {}
 
@@ -170,7 +170,8 @@ final class LinkPool {
     boolean stray =
         link.straysFrom(feed) && nowNanos - spare.loan().openedNanos() > LEAST_LINK_LIFE_NANOS;
     boolean trusted =
-        spare.answeredNanos() > Math.max(lastBreakNanos, nowNanos - TRUSTED_IDLE_NANOS);
+        spare.answeredNanos() > Math.max(lastBreakNanos, nowNanos - TRUSTED_IDLE_NANOS)
+            && spare.loan().sockets().areQuiet();
     return !stray && !link.isLeftBehind() && (trusted || isAlive(spare));
   }
 
@@ -198,7 +199,8 @@ final class LinkPool {
       dialling++;
     }
     try {
-      Loan loan = new Loan(connector.call(), Clock.SYSTEM.nanos());
+      LinkSockets sockets = new LinkSockets();
+      Loan loan = new Loan(sockets.during(connector::call), sockets, Clock.SYSTEM.nanos());
       noteOpened(loan);
       return loan;
     } catch (Exception | Error e) {

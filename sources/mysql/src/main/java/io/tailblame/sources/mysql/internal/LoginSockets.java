@@ -2,19 +2,20 @@ package io.tailblame.sources.mysql.internal;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tailblame.sources.support.DriverSockets;
+import io.tailblame.sources.support.ForwardingSocket;
+import io.tailblame.sources.support.LinkSockets;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Callable;
-import javax.net.SocketFactory;
 
 /** The driver's sockets, which report how a login is going. The driver makes this by its name. */
-public final class LoginSockets extends SocketFactory {
+public final class LoginSockets extends DriverSockets {
   private static final int CONNECT_MILLIS = 2000;
   private static final ThreadLocal<Route> ROUTE = new ThreadLocal<>();
   private static final ThreadLocal<Listener> LISTENER = new ThreadLocal<>();
@@ -58,9 +59,9 @@ public final class LoginSockets extends SocketFactory {
   }
 
   @Override
-  public Socket createSocket() {
+  public Socket createSocket() throws IOException {
     Listener listener = requireNonNull(LISTENER.get());
-    return new Socket() {
+    return new ForwardingSocket(LinkSockets.open()) {
       @Override
       public void connect(SocketAddress address, int millis) throws IOException {
         super.connect(routed(address), millis == 0 ? CONNECT_MILLIS : millis);
@@ -71,30 +72,6 @@ public final class LoginSockets extends SocketFactory {
         return new Replies(super.getInputStream(), listener);
       }
     };
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) {
-    throw unused();
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-    throw unused();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port) {
-    throw unused();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-    throw unused();
-  }
-
-  private static UnsupportedOperationException unused() {
-    return new UnsupportedOperationException("the driver connects its sockets itself");
   }
 
   private static final class Replies extends FilterInputStream {
