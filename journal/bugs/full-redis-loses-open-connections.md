@@ -13,3 +13,5 @@
 **Test.** `FailoverTest.aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull`, in the Redis connector. It fails when such links are closed for their age.
 
 **Since then** such a user's lookups fail after 1.5 s of refused logins, [which could hide a failover](refused-logins-hide-failover.md). The Redis test is now expected to fail.
+
+**No fix is possible** for that user. A full Redis refuses a connection before it gives it an id, and says nothing of itself. Only `INFO` shows an open connection that its own Redis did the refusing. So a full primary and a full successor look the same, and serving from the first would give stale values after the second.

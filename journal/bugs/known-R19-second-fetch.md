@@ -11,3 +11,5 @@
 **Tried and failed.** Closing only our half of the connection, and holding the key until the service closed or answered, or a loader returned, for up to five more lifetimes. The 7 s service then had one fetch at a time. But it [failed the hot keys of a service that had failed over](dead-machine-bars-keys-after-failover.md), and was taken out.
 
 **Test.** `UndetectableTest.aServiceThatIgnoresItsTimeoutGetsNoSecondFetchOfTheKey`, expected to fail.
+
+**An async loader** is the same case. Its future is all that we see of its work, and a cancelled future is done. Never cancelling would bar for ever the key of a future that nobody completes, and would leave work running that a cancel stops. `DeafLoaderTest.anAsyncLoaderThatIgnoresItsCancelGetsNoSecondLoadOfItsKey` is expected to fail.

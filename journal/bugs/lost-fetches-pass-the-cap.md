@@ -24,3 +24,5 @@ let a hung backend hold four times as much. `RandomTrouble` gave the same result
 
 **A late 502.** Some gateways answer 502 when they tire of waiting, and that is when a backend does work on. So a 502 that takes over 200 ms, and over twice the usual fetch, now keeps its place as a 504 does.
 The test is `aGatewayThatGives502WhenItTiresOfWaitingGetsNoMoreThanMaxFetches`. A quick 502 still frees its place. Keeping it would make a service's restart of 0.3 s fail lookups for 2 s more.
+
+**Why both cannot be fixed.** Take two backends behind one gateway, with the same traffic. In the first, a shard is down and its keys cost nothing. In the second, that shard takes each key and works on. The gateway sends the same bytes at the same times for both. A server must treat them alike, and cannot know a key's shard before it has sent the key. If it keeps the places, the first backend's good keys fail once the cap is full. If it frees them, the second gets more than `max_fetches`. That holds for a 502, a 504 and a broken connection alike, so each rule only picks the likelier backend.

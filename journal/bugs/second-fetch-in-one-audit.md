@@ -1,0 +1,9 @@
+# An audit saw eleven second fetches in one burst
+
+**Found by** [the audit of 0.9.0](../audit-of-0.9.0.md), in 11 of 2.5 million fetches, while a service took 2.3 s.
+
+**What the code allows.** By a reading of every path, a server sends a key again in only three cases: the service has answered; 2.25 s have passed since the source took the key; or an orderly close and a reset have shown that the request went unread. The time in the request's header is worked out as the request is written, so no wait for a connection is left out of it.
+
+**What the record shows.** The service dated the first fetches of three servers within 11 ms, and their second fetches over 400 ms, from 1.5 to 1.9 s later. Counting 2.25 s back from each second fetch, the first ones were sent over 400 ms, and dated 350 to 750 ms late, all at once. That is what a stall of the service's one reading thread gives. The service closes no connection before the lifetime ends, so the third case does not fit.
+
+**So** this is most likely [a request that took over 250 ms to be read](restart-fetches-key-twice.md), which has no fix. It is an inference: the record has no server's own times, and the run cannot be repeated.
