@@ -6,6 +6,10 @@
 
 **Cause.** Each `Fetcher` has its own limit. A successor takes over the bars on the old keys, but not their places.
 
-**Open.** No fix was built. If the old keys kept their places, an edit that moves a backend off a hung address would fail every miss until those keys' lifetimes ended. The cache cannot tell whether two sources reach one service.
+**Fix.** The cap belongs to the backend's name. Each key that the old source has in flight or in its queue takes a place at its successor, until it is answered, given up or past its lifetime. The two fetchers have separate locks, so a shared count could have been passed by both at once. Counting the old queue ahead of time needs no such count.
 
-**Test.** `SourceConcurrencyTest.aBackendThatIsOpenedAnewGetsNoMoreThanMaxFetches` is expected to fail.
+**A twin.** If two edits came together and the first shortened the deadline, the middle fetcher closed first, and freed keys that the oldest still had at the backend. It now passes their ends on.
+
+**Cost.** An edit that moves a backend off a hung address, with the cap full, fails misses until the old fetches' lifetimes end: up to 2.25 s more by default. The cache cannot tell whether two sources reach one service.
+
+**Tests.** `SourceConcurrencyTest`, from `aBackendThatIsOpenedAnewGetsNoMoreThanMaxFetches` to `twoEditsThatShortenTheDeadlineGiveNoKeyASecondFetch`.

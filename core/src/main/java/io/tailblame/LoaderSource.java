@@ -81,6 +81,11 @@ final class LoaderSource<V> implements Source {
   }
 
   @Override
+  public boolean endsWithProcess() {
+    return true;
+  }
+
+  @Override
   public boolean failsWithCauses() {
     return true;
   }

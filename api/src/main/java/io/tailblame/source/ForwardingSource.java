@@ -41,6 +41,11 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public boolean endsWithProcess() {
+    return inner.endsWithProcess();
+  }
+
+  @Override
   public boolean failsWithCauses() {
     return inner.failsWithCauses();
   }

@@ -117,6 +117,14 @@ public interface Source {
     return false;
   }
 
+  /**
+   * Returns whether its fetches are this process's own work, and so end when the process does.
+   * Otherwise a restarted server takes the fetches that it had made to be outstanding still.
+   */
+  default boolean endsWithProcess() {
+    return false;
+  }
+
   /** Returns whether it comes from {@link #pairedWith}. */
   default boolean isPaired() {
     return false;

@@ -26,6 +26,14 @@ public interface Clock {
     return MachineClock.LONGEST_SLEEP_NANOS;
   }
 
+  /**
+   * Returns the date in milliseconds, which may be wrong or go back. It serves only to estimate the
+   * time between two processes on one machine. A clock that wraps another must pass the call on.
+   */
+  default long wallMillis() {
+    return nanos() / 1_000_000;
+  }
+
   private static Clock system() {
     MachineClock machine = new MachineClock(System::nanoTime, System::currentTimeMillis);
     return new Clock() {
@@ -42,6 +50,11 @@ public interface Clock {
       @Override
       public long sleptNanos() {
         return machine.sleptNanos();
+      }
+
+      @Override
+      public long wallMillis() {
+        return System.currentTimeMillis();
       }
     };
   }

@@ -58,6 +58,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public long wallMillis() {
+    return SYSTEM.wallMillis();
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable body) {
     long dueNanos = System.nanoTime() + Math.max(0, Math.min(delayNanos, LONGEST_DELAY_NANOS));
     Task task;

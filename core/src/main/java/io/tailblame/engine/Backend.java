@@ -22,6 +22,7 @@ import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.source.ImmutableSource;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.store.Note;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.policy.Reach;
@@ -126,6 +127,7 @@ public final class Backend {
                 new Fetcher(
                     source,
                     limits(settings),
+                    partition.note(Note.Topic.FETCHES),
                     freshness,
                     refetcher,
                     homes,
@@ -294,6 +296,7 @@ public final class Backend {
   /** Leaves its entries in the store for the next process, or at least the drops that it took. */
   void keep() {
     closed = true;
+    fetcher.keep();
     kept.keep();
   }
 

@@ -96,6 +96,11 @@ final class Host implements Scheduler {
     return uncountedNanos;
   }
 
+  @Override
+  public long wallMillis() {
+    return time.now() / Time.MS;
+  }
+
   void kill() {
     dead = true;
   }

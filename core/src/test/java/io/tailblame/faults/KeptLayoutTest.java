@@ -117,6 +117,14 @@ class KeptLayoutTest {
     assertThat(Note.Topic.values())
         .extracting(Enum::name)
         .containsExactly(
-            "NAME", "DICTIONARY", "DEMAND", "PROOF", "GROUPS", "DROPS", "SAMPLES", "PEERS");
+            "NAME",
+            "DICTIONARY",
+            "DEMAND",
+            "PROOF",
+            "GROUPS",
+            "DROPS",
+            "SAMPLES",
+            "PEERS",
+            "FETCHES");
   }
 }

@@ -150,9 +150,6 @@ class SourceConcurrencyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each source has its own cap, or mending a hung source would fail lookups for longer",
-      withExceptions = AssertionError.class)
   void aBackendThatIsOpenedAnewGetsNoMoreThanMaxFetches() {
     Server server = cell.start("a", settings -> settings.withSource(this::answerLiveKeys));
 
@@ -165,6 +162,67 @@ class SourceConcurrencyTest {
     }
 
     assertThat(keysSent).isLessThanOrEqualTo(256);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 300, 700})
+  void editsInARowKeepToMaxFetchesAndLoseNoPlace(int editEveryMillis) {
+    int[] atWork = {0, 0}; // Now, and at most.
+    Source slow =
+        batch -> {
+          atWork[0] += batch.keys().size();
+          atWork[1] = Math.max(atWork[0], atWork[1]);
+          cell.time.after(
+              900 * MS,
+              () -> {
+                atWork[0] -= batch.keys().size();
+                answerLiveKeys(batch);
+              });
+        };
+    Server server = cell.start("a", settings -> settings.withSource(slow).withMaxFetches(8));
+
+    for (int i = 0; i < 4000; i += 10) {
+      if (i % editEveryMillis == 0) {
+        server.engine.replaceBackend(server.backend(prices).settings(), () -> {});
+      }
+      server.send(prices, "k" + i);
+      cell.time.pass(10 * MS);
+    }
+    cell.time.pass(4 * SECOND);
+    assertThat(atWork[1]).isEqualTo(8);
+
+    server.send(prices, IntStream.range(0, 20).mapToObj(i -> "last" + i).toArray(String[]::new));
+    assertThat(atWork[0]).isEqualTo(8);
+  }
+
+  @Test
+  void anEditThatMendsAHungSourceServesOnceTheOldFetchesHaveEnded() {
+    Server server = cell.start("a", settings -> settings.withSource(this::answerLiveKeys));
+    server.send(prices, IntStream.range(0, 300).mapToObj(i -> "dead" + i).toArray(String[]::new));
+
+    server.engine.replaceBackend(server.backend(prices).settings(), () -> {});
+    cell.time.pass(2400 * MS);
+
+    assertThat(server.read(prices, "k").content).isEqualTo("v0");
+  }
+
+  @Test
+  void twoEditsThatShortenTheDeadlineGiveNoKeyASecondFetch() {
+    Server server = cell.start("a", settings -> settings.withSource(this::answerLiveKeys));
+    server.send(prices, "dead");
+    var hasty = server.backend(prices).settings().withDeadlineNanos(100 * MS);
+    server.engine.replaceBackend(hasty, () -> {});
+    server.engine.replaceBackend(hasty, () -> {});
+
+    for (int i = 0; i < 20; i++) {
+      cell.time.pass(100 * MS);
+      server.send(prices, "dead");
+    }
+    assertThat(keysSent).isOne();
+
+    cell.time.pass(SECOND);
+    server.send(prices, "dead");
+    assertThat(keysSent).isEqualTo(2);
   }
 
   @Test

@@ -42,6 +42,11 @@ final class LoopScheduler implements Scheduler {
   }
 
   @Override
+  public long wallMillis() {
+    return others.wallMillis();
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     for (EventExecutor loop : loops) {
       if (loop.inEventLoop() && !loop.isShuttingDown()) {

@@ -27,6 +27,11 @@ record NetworkTransport(Network network, EventLoopGroup loops) implements Transp
   }
 
   @Override
+  public long wallMillis() {
+    return Clock.SYSTEM.wallMillis();
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     Future<?> scheduled = Tasks.schedule(loops, delayNanos, NANOSECONDS, task);
     return () -> scheduled.cancel(false);

@@ -193,6 +193,11 @@ public final class Cell implements AutoCloseable {
       }
 
       @Override
+      public long wallMillis() {
+        return clock.wallMillis();
+      }
+
+      @Override
       public Timer schedule(long delayNanos, Runnable task) {
         Future<?> timer = loop.schedule(() -> Tasks.runLogged(task), delayNanos, NANOSECONDS);
         return () -> timer.cancel(false);

@@ -14,6 +14,9 @@ import java.util.function.Supplier;
  * limit = min(max_fetches, what the source can carry, its {@link Budget} if it has one)
  *         or 0 while the backend has asked for a pause
  * </pre>
+ *
+ * <p>{@code max_fetches} belongs to the backend's name. So fetches that an earlier source or
+ * process made keep their places until they end.
  */
 final class BackendLimit {
   private final Concurrency concurrency;
@@ -31,6 +34,9 @@ final class BackendLimit {
 
   /** How many of those a later answer has overtaken, as if they were on dead sockets. */
   private int overtaken;
+
+  /** Keys that an earlier source or process has at the backend, or may yet send there. */
+  private int inherited;
 
   final Budget budget;
 
@@ -56,7 +62,14 @@ final class BackendLimit {
 
   /** One key may go beyond a cap that is full of overrun fetches, or none could overtake them. */
   private int roomUnderCap() {
-    return settings.get().maxFetches() - inFlight - Math.max(0, overrun - Math.max(1, overtaken));
+    int taken = inFlight + inherited + Math.max(0, overrun - Math.max(1, overtaken));
+    return settings.get().maxFetches() - taken;
+  }
+
+  /** Says whether a flight stands for a fetch of an earlier source or process that has a place. */
+  void setInherited(Flight flight, boolean hasPlace) {
+    inherited += (hasPlace ? 1 : 0) - (flight.hasInheritedPlace ? 1 : 0);
+    flight.hasInheritedPlace = hasPlace;
   }
 
   void overrunBegan() {
@@ -71,7 +84,7 @@ final class BackendLimit {
   boolean isFarOff(int more) {
     return !budget.isSet()
         && !isPaused()
-        && 2.0 * (inFlight + more) < settings.get().maxFetches()
+        && 2.0 * (inFlight + inherited + more) < settings.get().maxFetches()
         && (concurrency.keysPerBatch() > 1 || 2 * (roomAtSource() - more) > concurrency.batches());
   }
 

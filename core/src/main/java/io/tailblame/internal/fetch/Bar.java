@@ -3,8 +3,12 @@ package io.tailblame.internal.fetch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
-/** Keeps a key from being fetched until an instant has come and its last fetch has stopped. */
-public record Bar(long endsNanos, Future<?> stopped) {
+/**
+ * Keeps a key from being fetched until an instant has come and its last fetch has stopped.
+ *
+ * @param takesPlace whether that fetch counts toward {@code max_fetches} until the instant
+ */
+public record Bar(long endsNanos, Future<?> stopped, boolean takesPlace) {
   /** Stands for a fetch whose end cannot be seen, and which is taken to stop when it is told to. */
   static final CompletableFuture<?> UNSEEN = CompletableFuture.completedFuture(true);
 
@@ -12,7 +16,11 @@ public record Bar(long endsNanos, Future<?> stopped) {
   static final Bar ENDLESS = until(Long.MAX_VALUE);
 
   static Bar until(long endsNanos) {
-    return new Bar(endsNanos, UNSEEN);
+    return new Bar(endsNanos, UNSEEN, false);
+  }
+
+  Bar withoutPlace() {
+    return new Bar(endsNanos, stopped, false);
   }
 
   public boolean isOver(long nowNanos) {

@@ -10,6 +10,7 @@ import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.FetchTimes;
+import io.tailblame.internal.store.Note;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class Fetcher {
   final boolean failsWithCauses;
 
   final SentFetches sent;
+  final FetchLog log;
 
   private final FetchTimes times = new FetchTimes();
   private final BackendHealth health = new BackendHealth(times);
@@ -59,6 +61,7 @@ public final class Fetcher {
   public Fetcher(
       Source source,
       FetchLimits limits,
+      Note outstanding,
       Freshness freshness,
       Refetcher refetcher,
       KeyHomes homes,
@@ -82,6 +85,9 @@ public final class Fetcher {
     admission = new FetchAdmission(health, limit, overload, turns.minors, background, hasFallback);
     sent = new SentFetches(this, flights, turns, limit, overload, background, times);
     prospects = new Prospects(this, flights, turns.usual, limit, times);
+    Note note = source.endsWithProcess() ? Note.NONE : outstanding;
+    log = new FetchLog(note, clock, () -> flights.outstanding(clock.nanos()));
+    inherit(log.read());
   }
 
   public FetchLimits limits() {
@@ -225,6 +231,9 @@ public final class Fetcher {
     long nowNanos = clock.nanos();
     sent.expireOverdue(nowNanos, dispatch);
     for (Flight flight : flights.all()) {
+      if (nowNanos >= flight.bar.endsNanos()) {
+        limit.setInherited(flight, false);
+      }
       if (!flight.stillWanted(nowNanos)
           && (flight.stage == Stage.QUEUED || flight.stage == Stage.MINOR)) {
         if (flight.stage == Stage.QUEUED) {
@@ -236,6 +245,7 @@ public final class Fetcher {
         flights.forget(flight, dispatch);
       }
     }
+    log.tick();
     limit.budget.tick(nowNanos);
     overload.tick(health.isAiling(nowNanos), nowNanos);
     if (overload.isPriced()) {
@@ -267,20 +277,40 @@ public final class Fetcher {
     flights.handOverTo(next);
   }
 
-  synchronized void hold(Key key) {
-    flights.open(key).stage = Stage.HELD;
+  synchronized void hold(Key key, boolean hasPlace) {
+    Flight flight = flights.open(key);
+    flight.stage = Stage.HELD;
+    limit.setInherited(flight, hasPlace);
   }
 
   synchronized void release(Key key, Dispatch dispatch) {
     Flight flight = flights.get(key);
     if (flight != null && flight.stage == Stage.HELD) {
+      limit.setInherited(flight, false);
       turns.addIfWanted(flight, dispatch);
+      turns.drain(dispatch);
     }
   }
 
   /** Takes over what {@link #close} returned. It must have fetched none of those keys. */
   public synchronized void inherit(Map<Key, Bar> outstanding) {
-    outstanding.forEach((key, bar) -> flights.open(key).bar(Stage.LOST, bar));
+    Fetcher successor = flights.successor();
+    if (flights.isClosed() && successor != null) {
+      successor.inherit(outstanding);
+      return;
+    }
+    outstanding.forEach(
+        (key, bar) -> {
+          Flight flight = flights.open(key);
+          flight.bar(Stage.LOST, bar);
+          limit.setInherited(flight, bar.takesPlace());
+        });
+    log.rewrite();
+  }
+
+  /** Leaves the next process a note of only what is outstanding. */
+  public synchronized void keep() {
+    log.rewrite();
   }
 
   /** Sends what the limit has room for, given the flights that have just been queued together. */

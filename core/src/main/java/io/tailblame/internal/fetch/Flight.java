@@ -77,6 +77,9 @@ final class Flight {
   /** Whether it keeps its place in the limit until then. */
   boolean keepsPlace;
 
+  /** Whether the fetch that it is held or barred for has a place. See {@link BackendLimit}. */
+  boolean hasInheritedPlace;
+
   /** Whether an ailing server is trying it. Its key's retry may join it, so it is sent as one. */
   boolean isTrial;
 
@@ -104,6 +107,15 @@ final class Flight {
 
   void unbar() {
     bar(Stage.NEW, Bar.ENDLESS);
+  }
+
+  /** Returns whether it has a place under {@code max_fetches}, or is waiting for one. */
+  boolean needsPlace() {
+    return switch (stage) {
+      case NEW, QUEUED, MINOR, SENT -> true;
+      case HELD, LOST -> batch != null || keepsPlace || hasInheritedPlace;
+      case OVERRUN, PUT_OFF -> false;
+    };
   }
 
   void failWaiters(Failure failure, Dispatch dispatch) {

@@ -58,16 +58,15 @@ final class FlightTable {
 
   void handOverTo(Fetcher next) {
     successor = next;
-    flights.keySet().forEach(next::hold);
+    flights.forEach((key, flight) -> next.hold(key, flight.needsPlace()));
   }
 
   boolean isClosed() {
     return closed;
   }
 
-  /** Fails every waiter, and returns the keys that the backend may still be at work on. */
-  Map<Key, Bar> close(Failure why, long nowNanos, Dispatch dispatch) {
-    closed = true;
+  /** Returns the keys that the backend may still be at work on. */
+  Map<Key, Bar> outstanding(long nowNanos) {
     Map<Key, Bar> outstanding = new HashMap<>();
     for (Flight flight : flights.values()) {
       if (flight.batch != null) {
@@ -75,12 +74,22 @@ final class FlightTable {
       } else if (flight.stage == Stage.LOST || flight.stage == Stage.OVERRUN) {
         outstanding.put(flight.key, flight.bar);
       }
-      flight.failWaiters(why, dispatch);
     }
+    return outstanding;
+  }
+
+  /** Fails every waiter, and returns what is {@link #outstanding}. */
+  Map<Key, Bar> close(Failure why, long nowNanos, Dispatch dispatch) {
+    closed = true;
+    Map<Key, Bar> outstanding = outstanding(nowNanos);
+    flights.values().forEach(flight -> flight.failWaiters(why, dispatch));
     Fetcher next = successor;
     if (next != null) {
       next.inherit(outstanding);
-      flights.keySet().forEach(key -> next.release(key, dispatch));
+      // A held key is still at an earlier fetcher, which will pass its end on through this one.
+      flights.values().stream()
+          .filter(flight -> flight.stage != Stage.HELD)
+          .forEach(flight -> next.release(flight.key, dispatch));
     }
     return outstanding;
   }

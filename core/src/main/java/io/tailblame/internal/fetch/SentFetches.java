@@ -62,6 +62,7 @@ final class SentFetches {
     if (going.isEmpty()) {
       return List.of();
     }
+    fetcher.log.rewriteIfLong();
     overload.sent(going.size(), clock.nanos());
     int most = limit.keysPerBatch();
     if (going.size() <= most) {
@@ -81,6 +82,7 @@ final class SentFetches {
       going.get(i).sendIn(batch);
       health.sent(going.get(i).key, deadlineNanos, batch.beganNanos);
     }
+    fetcher.log.barred(batch.keys(), batch.bar(batch.beganNanos));
     limit.batchSent(going);
     batches.add(batch);
     return batch;
@@ -150,11 +152,13 @@ final class SentFetches {
     synchronized (fetcher) {
       failFetch(flight, failure, dispatch);
       long nowNanos = clock.nanos();
-      flight.bar(Stage.LOST, batch.bar(nowNanos));
       if (nowNanos - batch.beganNanos > Math.max(SLOWEST_REFUSAL_NANOS, 2 * times.usualNanos())) {
+        flight.bar(Stage.LOST, batch.bar(nowNanos));
         flight.batch = null;
         flight.keepsPlace = true;
       } else {
+        flight.bar(Stage.LOST, batch.bar(nowNanos).withoutPlace());
+        fetcher.log.barred(List.of(flight.key), flight.bar);
         freePlace(flight, dispatch);
       }
     }
@@ -168,6 +172,7 @@ final class SentFetches {
       health.putOff(batch.keys().get(0), untilNanos);
       flight.failWaiters(failure, dispatch);
       if (flights.size() < Turns.MAX_QUEUED) {
+        fetcher.log.ended(flight.key);
         flights.barLong(flight, Stage.PUT_OFF, Bar.until(untilNanos));
         freePlace(flight, dispatch);
       } else {
@@ -192,6 +197,7 @@ final class SentFetches {
 
   /** Ends a fetch, and starts another if any waiter is left. */
   private void endFetch(Flight flight, Dispatch dispatch) {
+    fetcher.log.ended(flight.key);
     freePlace(flight, dispatch);
     turns.addIfWanted(flight, dispatch);
   }

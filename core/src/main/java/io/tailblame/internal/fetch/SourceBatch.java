@@ -395,7 +395,7 @@ final class SourceBatch implements Batch {
 
   /** Returns what bars its unanswered keys for as long as the backend may be at work on them. */
   Bar bar(long nowNanos) {
-    return new Bar(endsNanos(nowNanos), stopped);
+    return new Bar(endsNanos(nowNanos), stopped, true);
   }
 
   /**

@@ -46,6 +46,9 @@ public final class ArenaStore implements Store {
   /** The length of the note that {@link #noteLastRanWithoutDisk} leaves. */
   private static final int WITHOUT_DISK_BYTES = 1;
 
+  private static final List<Note.Topic> WORTH_KEEPING =
+      List.of(Note.Topic.PROOF, Note.Topic.DROPS, Note.Topic.FETCHES);
+
   private final Memory memory;
   private final @Nullable Annex annex;
   private final Ledger ledger;
@@ -289,8 +292,9 @@ public final class ArenaStore implements Store {
 
   /**
    * Ends the store cleanly, and discards the partitions that were not {@linkplain Partition#keep
-   * kept}. Returns whether the next process could use any of the others: they have a proof, or
-   * drops. The same goes if a start has failed before it could empty a disk that was left out.
+   * kept}. Returns whether the next process could use any of the others: they have a proof, drops
+   * or outstanding fetches. The same goes if a start has failed before it could empty a disk that
+   * was left out.
    */
   public synchronized boolean close() {
     partitions().stream()
@@ -303,8 +307,7 @@ public final class ArenaStore implements Store {
     }
     return note(Note.Topic.DROPS).length() == WITHOUT_DISK_BYTES
         || partitions().stream()
-            .anyMatch(
-                it -> it.note(Note.Topic.PROOF).length() + it.note(Note.Topic.DROPS).length() > 0);
+            .anyMatch(it -> WORTH_KEEPING.stream().anyMatch(topic -> it.note(topic).length() > 0));
   }
 
   @Override

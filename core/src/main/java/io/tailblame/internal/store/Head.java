@@ -82,7 +82,14 @@ final class Head {
   boolean recover(Claims inArena, Claims inAnnex) {
     boolean sound = true;
     for (Map.Entry<Topic, StoredNote> note : notes.entrySet()) {
-      sound &= note.getValue().recover(note.getKey() == Topic.DICTIONARY ? inArena : inAnnex);
+      boolean whole =
+          note.getValue().recover(note.getKey() == Topic.DICTIONARY ? inArena : inAnnex);
+      if (!whole && note.getKey() == Topic.FETCHES) {
+        note.getValue()
+            .clear(); // No entry rests on it, and 0.9.0 frees its bytes but not its word.
+      } else {
+        sound &= whole;
+      }
     }
     return sound;
   }

@@ -28,7 +28,9 @@ public interface Note {
     /** The keys behind the miss curves. */
     SAMPLES(5),
     /** The servers that may have drops to tell. It is the whole store's. */
-    PEERS(1);
+    PEERS(1),
+    /** The keys that the backend may be at work on. */
+    FETCHES(3);
 
     /** Notes share their room. This one leaves so many sixteenths of it for those that matter. */
     final int leavesSixteenths;

@@ -1,5 +1,6 @@
 package io.tailblame.internal.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.HeapSink;
@@ -71,6 +72,23 @@ class KeptStoreTest {
       assertThat(store.usage().values().stream().mapToLong(Usage::heldBytes).sum())
           .isEqualTo(heldBytes);
     }
+  }
+
+  @Test
+  void aNoteOfFetchesWhoseBytesTheLastReleaseFreedCostsNoEntry() {
+    Machine machine = new Machine(1 << 20);
+    Partition first = machine.start().open("prices");
+    fill(first, 100);
+    String fetches = "outstanding fetches";
+    first.note(Note.Topic.FETCHES).replace(ByteBuffer.wrap(fetches.getBytes(ISO_8859_1)));
+    String image = new String(machine.image(), ISO_8859_1);
+
+    ArenaStore next =
+        new Machine(image.replace(fetches, "x".repeat(fetches.length())).getBytes(ISO_8859_1))
+            .start();
+
+    assertThat(next.inheritance().entries()).isEqualTo(100);
+    assertThat(next.reopen("prices").note(Note.Topic.FETCHES).length()).isZero();
   }
 
   @Test
