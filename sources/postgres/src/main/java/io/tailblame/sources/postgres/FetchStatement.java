@@ -298,7 +298,9 @@ final class FetchStatement {
       // A lookup by an index's later column reads all of it, and only the costs show that.
       boolean plainlyIndexed = !forEach.showsASubquery() && forEach.isNarrowedBy(KEY);
       staysFenced = plainlyIndexed || 2 * forEach.cost() / keys.length < join.cost();
-      if (!soughtViews && (staysFenced || join.loopsOverAFunction()) && forEach.gathersWithout(KEY)) {
+      if (!soughtViews
+          && (staysFenced || join.loopsOverAFunction())
+          && forEach.gathersWithout(KEY)) {
         sharedViews = SharedViews.clauseFor(transactions, fenced, keys, limit);
         soughtViews = true;
         staysFenced |= !sharedViews.isEmpty();

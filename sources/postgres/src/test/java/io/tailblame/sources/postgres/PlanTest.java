@@ -155,7 +155,8 @@ class PlanTest extends EachVersion {
   @Test
   @ExpectedToFail("a WITH clause cannot take a name that has a schema")
   void aViewThatIsNamedWithItsSchemaIsWorkedOutOnceInAQueryThatSorts() {
-    assertTheViewIsWorkedOutOnce("SELECT id, place FROM public.ranked WHERE id = ANY(?) ORDER BY 1");
+    assertTheViewIsWorkedOutOnce(
+        "SELECT id, place FROM public.ranked WHERE id = ANY(?) ORDER BY 1");
   }
 
   /** The view's last column fails for row 500, and only a shared view would work that out. */
