@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.util.JedisClusterCRC16;
@@ -30,7 +31,7 @@ final class ClusterSource implements OpenSource {
   private static final long OLDEST_SURVEY_NANOS = SECONDS.toNanos(1);
 
   private final String dataset;
-  private final String feedDataset;
+  private final UnaryOperator<ChangeFeed> follow;
   private final byte[] prefix;
   private final SlotSurvey survey;
   private final PerNode<Shard> shards;
@@ -39,10 +40,10 @@ final class ClusterSource implements OpenSource {
       RedisLogin seed,
       byte[] prefix,
       String dataset,
-      String feedDataset,
+      UnaryOperator<ChangeFeed> follow,
       Function<RedisLogin, OpenSource> open) {
     this.dataset = dataset;
-    this.feedDataset = feedDataset;
+    this.follow = follow;
     this.prefix = prefix;
     survey = SlotSurvey.start(seed, SURVEY_MILLIS, SlotMap::hasMajority);
     shards =
@@ -124,7 +125,7 @@ final class ClusterSource implements OpenSource {
 
   @Override
   public ChangeFeed follow(ChangeFeed feed) {
-    return feed.of(feedDataset);
+    return follow.apply(feed);
   }
 
   @Override

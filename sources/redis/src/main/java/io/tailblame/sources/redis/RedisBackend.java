@@ -3,6 +3,7 @@ package io.tailblame.sources.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.FetchThreads;
@@ -17,6 +18,7 @@ import java.net.URI;
 import java.net.URL;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Protocol;
@@ -128,9 +130,12 @@ public final class RedisBackend {
           threads.warmUp();
           return threads;
         };
+    String feedDataset = feedDataset();
+    UserMark mark = UserMark.of(user);
+    UnaryOperator<ChangeFeed> follow = feed -> mark.guard(feed.of(feedDataset));
     return cluster
-        ? new ClusterSource(login(), prefix.getBytes(UTF_8), dataset, feedDataset(), open::apply)
-        : new RedisSource(open.apply(login()), feedDataset());
+        ? new ClusterSource(login(), prefix.getBytes(UTF_8), dataset, follow, open::apply)
+        : new RedisSource(open.apply(login()), follow);
   }
 
   /** Returns every setting that decides the values. The user does, since it may be denied some. */
@@ -148,14 +153,19 @@ public final class RedisBackend {
    * {@link #openSource} has read, since only that knows when a key expires.
    */
   public OpenFeed openFeed() {
+    return openFeed(/* standsIn= */ false);
+  }
+
+  OpenFeed openFeed(boolean standsIn) {
     byte[] keyPrefix = prefix.getBytes(UTF_8);
     Allowance allowance = new Allowance();
     Function<RedisLogin, OpenFeed> follow =
         login -> {
           Primary primary = new Primary(login);
+          Headroom headroom = new Headroom(standsIn);
           return Follower.start(
               login.toString(),
-              log -> new Tracking(primary, keyPrefix, log, allowance, Clock.SYSTEM));
+              log -> new Tracking(primary, keyPrefix, log, allowance, headroom, Clock.SYSTEM));
         };
     return new RedisFeed(
         cluster ? new ClusterFeed(login(), follow) : follow.apply(login()), feedDataset());

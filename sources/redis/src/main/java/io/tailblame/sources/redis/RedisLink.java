@@ -102,7 +102,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   private Object statistics() {
     setSoTimeout(RedisBackend.TIMEOUT_MILLIS);
-    sendCommand(Command.INFO, "stats", "errorstats");
+    sendCommand(Command.INFO, "server", "stats", "errorstats");
     return getOne();
   }
 

@@ -36,7 +36,7 @@ public final class RedisPlugin implements SourcePlugin {
         new ConfiguredFeed(
                 backend.feedDataset(),
                 /* needsRelay= */ false,
-                context -> context.own(backend.openFeed()))
+                context -> context.own(backend.openFeed(context.standsIn())))
             .withStandIns(StandInRule.ALWAYS));
   }
 }

@@ -6,15 +6,16 @@ import io.tailblame.source.Concurrency;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.ServerRun;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches from Redis, and knows which of its feeds' epochs run side by side. Thread-safe. */
 final class RedisSource implements OpenSource {
   private final FetchThreads threads;
-  private final String feedDataset;
+  private final UnaryOperator<ChangeFeed> follow;
 
-  RedisSource(FetchThreads threads, String feedDataset) {
-    this.feedDataset = feedDataset;
+  RedisSource(FetchThreads threads, UnaryOperator<ChangeFeed> follow) {
+    this.follow = follow;
     this.threads = threads;
   }
 
@@ -60,7 +61,7 @@ final class RedisSource implements OpenSource {
 
   @Override
   public ChangeFeed follow(ChangeFeed feed) {
-    return feed.of(feedDataset);
+    return follow.apply(feed);
   }
 
   /** A round of {@link Tracking} covers every write that Redis had run before it began. */

@@ -17,7 +17,7 @@ import redis.clients.jedis.exceptions.JedisException;
  * then stand nearly still for as long again, and a server that refuses others without pause hears
  * no knock.
  *
- * @param info gives the open connection's reply to {@code INFO stats errorstats}
+ * @param info gives the open connection's reply to {@code INFO server stats errorstats}
  */
 record RefusalKnock(RedisLogin login, Callable<Object> info) implements PrimaryWatch.Knock {
   private static final int BURST = 16;
@@ -26,22 +26,37 @@ record RefusalKnock(RedisLogin login, Callable<Object> info) implements PrimaryW
   private static final Pattern REFUSALS =
       Pattern.compile("(?:rejected_connections:|errorstat_WRONGPASS:count=)(\\d{1,18})");
 
+  /** From 8.4, Redis answers only the first of a stranger's pipelined commands. */
+  private static final Pattern TAKES_PIPELINES =
+      Pattern.compile("\nredis_version:(7\\.|8\\.[0-2]\\.)");
+
   @Override
   public boolean isHeard() throws Exception {
     Connection stranger = login.withoutLogin();
     try {
-      // A Redis that is not full keeps the connection, so that a burst takes one round trip.
-      Runnable burst = isRefused(stranger, 1) ? () -> isRefused(stranger, BURST) : this::dialBurst;
+      // A Redis that is not full keeps the connection, so that a burst is quick.
+      boolean keepsStrangers = isRefused(stranger, 1);
       long beganNanos = Clock.SYSTEM.nanos();
-      long before = refusals();
-      burst.run();
-      long after = refusals();
+      String first = report();
+      if (keepsStrangers) {
+        sendBurst(stranger, TAKES_PIPELINES.matcher(first).find() ? BURST : 1);
+      } else {
+        dialBurst();
+      }
+      long after = refusals(report());
       long tookNanos = Clock.SYSTEM.nanos() - beganNanos;
       LockSupport.parkNanos(tookNanos);
-      long others = after - before - BURST;
-      return others >= 0 && Math.max(others, refusals() - after) <= MOST_OF_OTHERS;
+      long others = after - refusals(first) - BURST;
+      return others >= 0 && Math.max(others, refusals(report()) - after) <= MOST_OF_OTHERS;
     } finally {
       Primary.closeQuietly(stranger);
+    }
+  }
+
+  private static void sendBurst(Connection stranger, int atOnce) {
+    int sent = 0;
+    while (sent < BURST && isRefused(stranger, atOnce)) {
+      sent += atOnce;
     }
   }
 
@@ -65,9 +80,13 @@ record RefusalKnock(RedisLogin login, Callable<Object> info) implements PrimaryW
     }
   }
 
-  private long refusals() throws Exception {
+  private String report() throws Exception {
+    return new String((byte[]) info.call(), UTF_8);
+  }
+
+  private static long refusals(String report) {
     return REFUSALS
-        .matcher(new String((byte[]) info.call(), UTF_8))
+        .matcher(report)
         .results()
         .mapToLong(count -> Long.parseLong(count.group(1)))
         .sum();

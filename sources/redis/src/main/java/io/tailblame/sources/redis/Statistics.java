@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * What {@code INFO} says of Redis's clock, and of the commands that it has run.
  *
  * @param commands how many in all, before this one
+ * @param mayHideKeys whether this version may leave out of its invalidations the keys that their
+ *     reader may not read. Redis does from 8.10, and Valkey up to 9.2 does not.
  */
-record Statistics(long timeMicros, long commands, Map<String, Count> counts) {
+record Statistics(long timeMicros, long commands, Map<String, Count> counts, boolean mayHideKeys) {
   /** How often one command has run, and how long that took in all. */
   record Count(long calls, long micros) {}
 
@@ -23,17 +25,13 @@ record Statistics(long timeMicros, long commands, Map<String, Count> counts) {
    * its string even if every operation then overflows.
    */
   private static final List<String> SILENT_WRITES =
-      List.of(
-          "swapdb",
-          "replicaof",
-          "slaveof",
-          "failover",
-          "debug",
-          "pfdebug",
-          "bitfield",
-          "acl|setuser",
-          "acl|deluser",
-          "acl|load");
+      List.of("swapdb", "replicaof", "slaveof", "failover", "debug", "pfdebug", "bitfield");
+
+  private static final List<String> ACL_EDITS = List.of("acl|setuser", "acl|deluser", "acl|load");
+  private static final Pattern HIDES_NO_KEYS_IN_REDIS =
+      Pattern.compile("\nredis_version:(7\\.|8\\.[0-8]\\.)");
+  private static final Pattern HIDES_NO_KEYS_IN_VALKEY =
+      Pattern.compile("\nvalkey_version:([78]\\.|9\\.[0-2]\\.)");
 
   private static final String RESET = "config|resetstat";
   private static final Count NONE = new Count(0, 0);
@@ -57,7 +55,14 @@ record Statistics(long timeMicros, long commands, Map<String, Count> counts) {
     if (!time.find()) {
       throw new Refusal("this Redis does not tell its time; use version 7 or later");
     }
-    return new Statistics(number(time, 1), number(total, 1), counts);
+    return new Statistics(number(time, 1), number(total, 1), counts, !hidesNoKeys(info));
+  }
+
+  /** Valkey also gives a version of Redis, which is always 7.2. */
+  private static boolean hidesNoKeys(String info) {
+    return (info.contains("\nvalkey_version:") ? HIDES_NO_KEYS_IN_VALKEY : HIDES_NO_KEYS_IN_REDIS)
+        .matcher(info)
+        .find();
   }
 
   private static long number(MatchResult line, int group) {
@@ -87,6 +92,11 @@ record Statistics(long timeMicros, long commands, Map<String, Count> counts) {
         .filter(name -> calls(name) != earlier.calls(name))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns how many commands have edited the ACL. */
+  long aclEdits() {
+    return ACL_EDITS.stream().mapToLong(this::calls).sum();
   }
 
   private long calls(String command) {

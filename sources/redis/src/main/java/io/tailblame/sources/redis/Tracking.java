@@ -35,9 +35,11 @@ final class Tracking implements Follower.Session {
   private final byte[] prefix;
   private final ChangeLog log;
   private final Allowance allowance;
+  private final Headroom headroom;
   private final Clock clock;
   private final WallClock redisClock = new WallClock();
   private @Nullable Subscriber connection;
+  private @Nullable KeyRights rights;
   private @Nullable RunId runId;
   private @Nullable Statistics last;
   private long history;
@@ -45,17 +47,25 @@ final class Tracking implements Follower.Session {
   /** The invalidations that have come since the count was last read. */
   private Heard heard;
 
-  Tracking(Primary primary, byte[] prefix, ChangeLog log, Allowance allowance, Clock clock) {
+  Tracking(
+      Primary primary,
+      byte[] prefix,
+      ChangeLog log,
+      Allowance allowance,
+      Headroom headroom,
+      Clock clock) {
     this.primary = primary;
     this.prefix = prefix;
     this.log = log;
     this.allowance = allowance;
+    this.headroom = headroom;
     this.clock = clock;
     heard = new Heard(allowance);
   }
 
   @Override
   public void start() throws Refusal, InterruptedException {
+    headroom.awaitTurn();
     long beganNanos = Clock.SYSTEM.nanos();
     connection =
         primary.login.open((sockets, config) -> new Subscriber(sockets, config, primary, prefix));
@@ -64,6 +74,8 @@ final class Tracking implements Follower.Session {
       throw new Refusal("Redis does not answer INFO for this user; allow it +info");
     }
     history = Key.of(runId.text()).hash();
+    rights = new KeyRights(connection, prefix);
+    headroom.requireRoomToStart(connection);
     connection.listen(() -> heard);
     catchUp();
   }
@@ -80,11 +92,12 @@ final class Tracking implements Follower.Session {
                 Command.INFO, "server", "stats", "commandstats", "memory", "clients", "keyspace");
     long answeredNanos = clock.nanos();
     String report = new String(info, UTF_8);
-    Headroom.require(report, redis);
     Statistics now = Statistics.in(report);
     Heard earlier = heard;
     heard = new Heard(allowance);
     try {
+      headroom.requireRoomToStay(report, redis, answeredNanos);
+      checkRights(now, earlier);
       Role.requirePrimary(redis.send(Command.HELLO), primary.login);
       if (redisClock.hasJumped(now.timeMicros(), sentNanos, answeredNanos)) {
         earlier.addEverything("Redis's clock jumped ahead, so keys may have expired unnamed");
@@ -96,8 +109,22 @@ final class Tracking implements Follower.Session {
     primary.watch.checkRound(
         requireNonNull(runId),
         beganNanos,
-        new RefusalKnock(primary.login, () -> redis.send(Command.INFO, "stats", "errorstats")));
+        new RefusalKnock(
+            primary.login, () -> redis.send(Command.INFO, "server", "stats", "errorstats")));
     requireSamePrimary();
+  }
+
+  private void checkRights(Statistics now, Heard round) throws Refusal, InterruptedException {
+    // A reset of the counts may hide edits, so the rights are then tried as at the start.
+    Statistics before = last == null || now.resetSince(last) ? null : last;
+    switch (requireNonNull(rights).judge(before, now)) {
+      case EVERY_USER -> {}
+      case ITS_OWN_USER -> round.add(UserMark.of(primary.login.user).key());
+      case NOBODY ->
+          round.addEverything(
+              "Redis's ACL has changed, and may have taken keys from this user. Let it read every"
+                  + " key that starts with the backend's prefix");
+    }
   }
 
   private void requireSamePrimary() throws Refusal {

@@ -166,7 +166,8 @@ class FailoverTest {
     Primary primary = backend.primary();
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
     try (Tracking tracking =
-        new Tracking(primary, new byte[0], log, new Allowance(), Clock.SYSTEM)) {
+        new Tracking(
+            primary, new byte[0], log, new Allowance(), new Headroom(false), Clock.SYSTEM)) {
       tracking.start();
       eventually()
           .alias("a round vouches only up to its look, which may be an earlier round's")

@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
@@ -54,14 +53,8 @@ class FeedGuardsTest {
   /** How far the feed's clock has fallen behind Redis's. */
   private final AtomicLong lagNanos = new AtomicLong();
 
-  @AutoClose
-  private final Tracking tracking =
-      new Tracking(
-          RedisBackend.at(server.url()).primary(),
-          new byte[0],
-          log,
-          new Allowance(budget),
-          () -> DAYS.toNanos(1) + Clock.SYSTEM.nanos() - lagNanos.get());
+  private final Clock lagging = () -> DAYS.toNanos(1) + Clock.SYSTEM.nanos() - lagNanos.get();
+  @AutoClose private final Tracking tracking = reader(log, /* standsIn= */ false, lagging);
 
   @Test
   void moreKeysThanFitResetTheFeedWhichThenGoesOn() throws Exception {
@@ -262,31 +255,101 @@ class FeedGuardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a reader is counted from when it subscribes, and every reader then gives way",
-      withExceptions = AssertionError.class)
   void aReaderThatHasNoRoomStopsNoneThatWasReading() throws Exception {
     redis.configSet("maxmemory", "80mb");
     tracking.start();
     try (OpenFeed second = RedisBackend.at(server.url()).prefix("other:").openFeed();
-        Tracking third =
-            new Tracking(
-                RedisBackend.at(server.url()).primary(),
-                new byte[0],
-                ChangeLog.mirror(Clock.SYSTEM, 1 << 20),
-                new Allowance(budget),
-                Clock.SYSTEM)) {
+        Tracking third = reader(/* standsIn= */ false)) {
       FeedReader.caughtUp(second);
-      var unusedRefusal = catchThrowable(third::start);
+      assertThatThrownBy(third::start).hasMessageContaining("raise maxmemory");
 
+      assertThat(redis.info("clients")).contains("tracking_clients:2");
       assertThatCode(tracking::catchUp).doesNotThrowAnyException();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any change to a user is taken for a change to what the source may read",
-      withExceptions = AssertionError.class)
+  void aStandInLeavesRoomForARelayAndGivesWayWhenThatComes() throws Exception {
+    redis.configSet("maxmemory", "110mb");
+    tracking.start();
+    try (Tracking standIn = reader(/* standsIn= */ true);
+        Tracking secondStandIn = reader(/* standsIn= */ true);
+        Tracking relay = reader(/* standsIn= */ false)) {
+      standIn.start();
+      assertThatThrownBy(secondStandIn::start).hasMessageContaining("stand_ins: never");
+      relay.start();
+
+      standIn.catchUp();
+      lagNanos.addAndGet(-SECONDS.toNanos(1));
+      assertThatThrownBy(standIn::catchUp).hasMessageContaining("under 128 MB to spare");
+      assertThat(round(() -> {}).from()).isNotNull();
+    }
+  }
+
+  @Test
+  void readersThatCameTogetherAreGivenAWhileToLeave() throws Exception {
+    redis.configSet("maxmemory", "80mb");
+    tracking.start();
+    try (Jedis one = trackingClient();
+        Jedis other = trackingClient()) {
+      redis.aclSetUser("default", "-pubsub"); // They now count as feeds.
+
+      assertThat(round(() -> {}).from()).isNotNull();
+      lagNanos.addAndGet(-SECONDS.toNanos(3));
+      assertThatThrownBy(tracking::catchUp).hasMessageContaining("under 96 MB to spare");
+    }
+  }
+
+  @Test
+  void aReaderStopsAtOnceWhenRedisFills() throws Exception {
+    redis.configSet("maxmemory", "80mb");
+    tracking.start();
+    redis.setrange("large", 20 << 20, "v");
+
+    assertThatThrownBy(tracking::catchUp).hasMessageContaining("under 64 MB to spare");
+  }
+
+  @Test
+  void aWriteWhileTheFeedsAreCountedIsInTheNextRoundToo() throws Exception {
+    redis.configSet("maxmemory", "80mb");
+    AtomicLong readingsLeft = new AtomicLong(-1);
+    Clock writesOnceInfoHasAnswered =
+        () -> {
+          if (readingsLeft.decrementAndGet() == 0) {
+            redis.set("a", "v");
+          }
+          return Clock.SYSTEM.nanos();
+        };
+    try (Jedis one = trackingClient();
+        Jedis other = trackingClient();
+        Tracking feed = reader(log, /* standsIn= */ false, writesOnceInfoHasAnswered)) {
+      feed.start();
+      readingsLeft.set(2);
+      feed.catchUp();
+      Position beforeTheWrite = log.head();
+      feed.catchUp();
+
+      assertThat(log.read(beforeTheWrite).keys()).contains(Key.of("a"));
+    }
+  }
+
+  private Jedis trackingClient() {
+    Jedis client = new Jedis(address, config);
+    client.sendCommand(Command.CLIENT, "TRACKING", "ON");
+    return client;
+  }
+
+  private Tracking reader(boolean standsIn) {
+    return reader(ChangeLog.mirror(Clock.SYSTEM, 1 << 20), standsIn, lagging);
+  }
+
+  private Tracking reader(ChangeLog into, boolean standsIn, Clock clock) {
+    Primary primary = RedisBackend.at(server.url()).primary();
+    return new Tracking(
+        primary, new byte[0], into, new Allowance(budget), new Headroom(standsIn), clock);
+  }
+
+  @Test
   void aNewPasswordCostsNoEntry() throws Exception {
     tracking.start();
 
@@ -308,10 +371,8 @@ class FeedGuardsTest {
 
   private void startBesideTwoTrackingClients() throws Refusal, InterruptedException {
     redis.configSet("maxmemory", "80mb");
-    try (Jedis one = new Jedis(address, config);
-        Jedis other = new Jedis(address, config)) {
-      one.sendCommand(Command.CLIENT, "TRACKING", "ON");
-      other.sendCommand(Command.CLIENT, "TRACKING", "ON");
+    try (Jedis one = trackingClient();
+        Jedis other = trackingClient()) {
       tracking.start();
       tracking.catchUp();
     }

@@ -92,7 +92,8 @@ class RedisBackendTest {
         OpenSource wrong = backend.password("hunter3").openSource()) {
       FeedReader reader = FeedReader.caughtUp(feed);
       redis.set("s:a", "1");
-      assertThat(reader.catchUp()).containsExactly("a");
+      String mark = UserMark.of("cache").key().toString(); // Only Redis 8.10 needs it.
+      assertThat(reader.catchUp()).filteredOn(key -> !key.equals(mark)).containsExactly("a");
       List<String> outcomes = Outcomes.of("b", "a").after(new Position(1, 1)).from(limited);
       assertThat(outcomes.get(0)).startsWith("failed: ").contains("NOPERM");
       assertThat(outcomes.get(1)).isEqualTo("1");
@@ -239,13 +240,30 @@ class RedisBackendTest {
     }
   }
 
+  /** Redis 8.10 names to a user only the keys that it may read. */
+  @Test
+  void aFeedWhoseUserMayReadNoKeyLeavesNoValueStale() {
+    redis.set("s:a", "old");
+    run("ACL SETUSER relay on >hunter2 &* +@all");
+    try (OpenFeed feed = backend.user("relay").password("hunter2").openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      FeedReader.caughtUp(feed);
+      letTheBoundPass();
+      assertThat(cache.get("a")).isEqualTo("old");
+      redis.set("s:a", "new");
+      letTheBoundPass();
+      assertThat(cache.get("a")).isEqualTo("new");
+    }
+  }
+
   private void run(String command) {
     String[] words = command.split(" ", -1);
     redis.sendCommand(() -> words[0].getBytes(UTF_8), Arrays.copyOfRange(words, 1, words.length));
   }
 
   private Tracking tracking(ChangeLog log) {
-    return new Tracking(backend.primary(), new byte[0], log, new Allowance(), Clock.SYSTEM);
+    return new Tracking(
+        backend.primary(), new byte[0], log, new Allowance(), new Headroom(false), Clock.SYSTEM);
   }
 
   @Test

@@ -137,6 +137,21 @@ class RedisClusterTest implements SourceContract, FeedContract {
   }
 
   @Test
+  void aNewUserCostsNoEntryAndALostRightEndsThem() {
+    String key = cluster.keyAt(0);
+    try (TestCache cache = cacheWithOld(key)) {
+      IntStream.range(0, cluster.nodes.size())
+          .forEach(node -> cluster.at(node).aclSetUser("app", ">new"));
+      letTheBoundPass();
+      assertThat(cache.hits(key)).isTrue();
+
+      cluster.at(0).aclSetUser("default", "resetkeys");
+      letTheBoundPass();
+      assertThat(cache.tryGet(key)).contains("NOPERM");
+    }
+  }
+
+  @Test
   void aKeyThatIsLeftBehindByItsSlotIsGone() {
     String key = cluster.keyAt(0);
     try (TestCache cache = cacheWithOld(key)) {

@@ -1,0 +1,125 @@
+package io.tailblame.sources.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.redis.KeyRights.Coverage;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.testkit.ScratchRedis;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import redis.clients.jedis.Jedis;
+
+/** What an edit of the ACL costs. Each test says which version Redis is taken to have. */
+class KeyRightsTest {
+  private static final byte[] PREFIX = "s:".getBytes(UTF_8);
+  private static final String LEAST =
+      "&tailblame:feed +mget +pttl +ping +select +info +subscribe +client|tracking";
+
+  @AutoClose private final ScratchRedis server = new ScratchRedis();
+  @AutoClose private final Jedis admin = new Jedis("127.0.0.1", server.port());
+
+  @ParameterizedTest
+  @CsvSource({
+    "7.4.0,  ~s:*, , EVERY_USER",
+    "7.4.0,  ~s:1*, , EVERY_USER",
+    "7.4.0,  ~s:*, >new, ITS_OWN_USER",
+    "7.4.0,  ~*, >new; <secret; resetkeys ~s*, ITS_OWN_USER",
+    "7.4.0,  ~s:*, resetkeys; ~s:*, ITS_OWN_USER",
+    "7.4.0,  ~s:*, resetkeys, NOBODY",
+    "7.4.0,  ~s:*, resetkeys ~s:[^x]*, NOBODY",
+    "7.4.0,  ~s:*, resetkeys ~s: ~s:?, NOBODY",
+    "7.4.0,  ~s:*, resetkeys %W~s:*, NOBODY",
+    "7.4.0,  ~s:*, -mget, NOBODY",
+    "8.10.0, ~s:*, , EVERY_USER",
+    "8.10.0, ~s:1*, , ITS_OWN_USER",
+    "8.10.0, ~s:*, >new, ITS_OWN_USER",
+    "8.10.0, ~s:*, resetkeys, NOBODY",
+    "8.10.0, ~s:1*, ~s:*, NOBODY",
+    "8.10.0, ~s:*, resetkeys; ~s:*, NOBODY",
+  })
+  void aRoundIsEnoughOnlyForThoseWhoseRightsAreProved(
+      String version, String keys, String edits, Coverage expected) throws Exception {
+    edit("on >secret " + keys + " " + LEAST);
+    try (Subscriber redis = logIn()) {
+      KeyRights rights = new KeyRights(redis, PREFIX);
+      Statistics first = statistics(version);
+      rights.judge(null, first);
+      for (String rules : edits == null ? new String[0] : edits.split("; ", -1)) {
+        edit(rules);
+      }
+
+      assertThat(rights.judge(first, statistics(version))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aRightThatCameJustAfterTheCountWasReadProvesNothingAboutTheTimeBefore() throws Exception {
+    edit("on >secret " + LEAST);
+    try (Subscriber redis = logIn()) {
+      KeyRights rights = new KeyRights(redis, PREFIX);
+      Statistics first = statistics("8.10.0");
+      edit("~s:*");
+      rights.judge(null, first);
+
+      assertThat(rights.judge(first, statistics("8.10.0"))).isEqualTo(Coverage.NOBODY);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7.0.15, , false",
+    "8.8.6, , false",
+    "8.9.240, , true",
+    "8.10.0, , true",
+    "9.0.0, , true",
+    "7.2.4, 8.1.0, false",
+    "7.2.4, 9.2.2, false",
+    "7.2.4, 9.20.0, true",
+    "7.2.4, 10.0.0, true",
+  })
+  void aVersionMayHideKeysUnlessItIsKnownNotTo(String redis, String valkey, boolean mayHide)
+      throws Refusal {
+    String version = valkey == null ? redis : redis + "\r\nvalkey_version:" + valkey;
+
+    assertThat(statistics(version).mayHideKeys()).isEqualTo(mayHide);
+  }
+
+  @Test
+  void onlyAnotherUsersMarkIsAReset() {
+    Position from = new Position(1, 1);
+    List<Key> keys = List.of(Key.of("a"), UserMark.of(null).key());
+    Changes changes = new Changes(from, new Position(1, 2), keys, 0, false);
+    ChangeFeed feed = since -> CompletableFuture.completedFuture(changes);
+
+    assertThat(UserMark.of("default").guard(feed).changesSince(from).join()).isEqualTo(changes);
+    assertThat(UserMark.of("cache").guard(feed).changesSince(from).join().from()).isNull();
+  }
+
+  private void edit(String rules) {
+    admin.aclSetUser("cache", rules.split(" ", -1));
+  }
+
+  private Subscriber logIn() {
+    Primary primary = RedisBackend.at(server.url()).user("cache").password("secret").primary();
+    return primary.login.open(
+        (sockets, config) -> new Subscriber(sockets, config, primary, PREFIX));
+  }
+
+  private Statistics statistics(String version) throws Refusal {
+    admin.ping(); // A new Redis has no count to show.
+    return Statistics.in(
+        admin
+            .info("all")
+            .replaceAll("valkey_version:.*", "")
+            .replaceFirst("redis_version:.*", "redis_version:" + version));
+  }
+}
