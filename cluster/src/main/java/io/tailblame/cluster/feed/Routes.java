@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each feed has one list: the relays in a random order, and then the feed's {@link StandIns}.
  * Asking a stand-in makes it open the feed. So stand-ins that are not reading already join the list
  * only when no relay answers at all, and stay on it for as long as their answers are the best.
+ *
+ * <p>A stand-in that newcomers have outranked stays last on the list while it serves. They may have
+ * opened the feed too late to go on from the reader's position.
  */
 final class Routes {
   /** A server that has said nothing for this long after a poll is asked last. */
@@ -32,13 +35,15 @@ final class Routes {
 
   private static final long STAND_INS_STAY_NANOS = SECONDS.toNanos(2);
 
+  private record Served(Upstream standIn, long nanos) {}
+
   private final Transport transport;
   private final List<Upstream> relays = new ArrayList<>();
   private final Map<Link, Upstream> byLink = new LinkedHashMap<>();
   private final Map<Topic, Upstream> current = new HashMap<>();
 
-  /** When each backend last needed a stand-in. */
-  private final Map<String, Long> neededNanos = new HashMap<>();
+  /** Which stand-in each backend last needed, and when. */
+  private final Map<String, Served> served = new HashMap<>();
 
   private @Nullable StandIns standIns;
 
@@ -84,13 +89,23 @@ final class Routes {
     }
     List<Upstream> all = new ArrayList<>(relays);
     standIns.linksFor(backend).forEach(link -> all.add(at(link)));
+    Upstream last = lastStandIn(backend);
+    if (last != null && !all.contains(last) && byLink.containsKey(last.link) && !isSilent(last)) {
+      all.add(last);
+    }
     return all;
   }
 
   /** Returns whether a stand-in has lately given a backend's best answer. */
   boolean needsStandIns(String backend) {
-    Long needed = neededNanos.get(backend);
-    return needed != null && transport.nanos() - needed < STAND_INS_STAY_NANOS;
+    return lastStandIn(backend) != null;
+  }
+
+  private @Nullable Upstream lastStandIn(String backend) {
+    Served last = served.get(backend);
+    return last != null && transport.nanos() - last.nanos() < STAND_INS_STAY_NANOS
+        ? last.standIn()
+        : null;
   }
 
   boolean noRelayAnswers() {
@@ -133,7 +148,7 @@ final class Routes {
     if (server != null) {
       moveTo(server, topic);
       if (!server.isRelay) {
-        neededNanos.put(topic.backend(), transport.nanos());
+        served.put(topic.backend(), new Served(server, transport.nanos()));
       }
     }
   }

@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This server's own reading of one feed, which it has open only while it is one of the feed's
- * {@link StandIns}. For the scheduler's one thread.
+ * This server's own reading of one feed, which it opens only if it is one of the feed's {@link
+ * StandIns}, and keeps open until its readers have moved on. For the scheduler's one thread.
  *
  * <p>A poll that comes before the feed is open waits for it. The reader may have noticed a moment
  * sooner than this server that the relays, or a better-ranked server, are gone.
@@ -117,7 +117,7 @@ final class StandIn implements ChangeFeed {
       if (reading == null && !opening && nowNanos - triedNanos >= HOLD_NANOS) {
         open();
       }
-    } else if (nowNanos - wantedNanos > LINGER_NANOS) {
+    } else if (nowNanos - wantedNanos > LINGER_NANOS && !(ready && wasAsked())) {
       close();
     }
     if (reading != null && !ready) {

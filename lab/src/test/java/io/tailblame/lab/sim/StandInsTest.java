@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.cluster.feed.StandIns;
 import io.tailblame.lab.sim.FeedFleet.Feed;
 import io.tailblame.lab.sim.FeedFleet.Node;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -134,6 +137,30 @@ class StandInsTest {
     assertHandedBack(fleet, seed % 3 == 2 ? 3 : 2);
     assertThat(fleet.feeds.get(0).resets).isZero();
     assertThat(fleet.feeds).allMatch(feed -> feed.oldestNanos < SECOND / 2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void serversThatJoinWhileNoRelayRunsCostNoHit(long seed) {
+    FeedFleet fleet = new FeedFleet(seed, 1, 14, 1);
+    List<Node> shuffled = new ArrayList<>(fleet.servers);
+    Collections.shuffle(shuffled, new Random(seed));
+    List<Node> newcomers = shuffled.subList(2, shuffled.size());
+    fleet.at(1, () -> newcomers.forEach(Node::kill));
+    fleet.at(12, () -> fleet.relays.forEach(Node::kill));
+    double joinSecond = 15 + fleet.random.nextDouble(5);
+    for (int i = 0; i < newcomers.size(); i++) {
+      int wave = seed % 2 == 0 ? 0 : i / 3;
+      fleet.at(joinSecond + 4.5 * wave, newcomers.get(i)::recover);
+    }
+
+    fleet.run(60);
+
+    for (Feed feed : fleet.feeds) {
+      assertThat(feed.resets).isZero();
+      assertThat(feed.oldestNanos).isLessThan(USABLE_NANOS);
+      assertThat(feed.standIns()).isBetween(1, 2);
+    }
   }
 
   @Test
