@@ -1,4 +1,4 @@
-# A backend that is newer than a hard policy is not cached
+# A backend that is newer than a hard policy was not cached
 
 **Found by** an independent, model-run test of the controllers.
 
@@ -7,7 +7,10 @@
 **Cause.** Under `robinhood` and `static`, shares are limits and idle space stays idle. The last policy gives all the space to the backends that it names,
 and no controller issues another.
 
-**Open.** No fix was tried. A hard store never takes space back from another backend, so lending to the new one would cut into the others' shares. It
-is cached as soon as a controller leads. Under `tail-blame` it is cached anyway.
+**Fix.** While a store has an open backend that its hard policy does not name, it lends. Each named backend is guaranteed its share, and idle space goes to whoever needs it. The next policy that names every backend cuts them to their limits again.
 
-**Test.** `ArenaStoreTest.aBackendThatIsNewerThanAHardPolicyUsesIdleSpace` is expected to fail.
+Scaling the shares down on each server, to make one for the newcomer, would have evicted in bulk with no controller to judge the harm.
+
+**Cost.** The baselines are not as published for that time. If every share is full, the new backend still gets next to nothing.
+
+**Test.** `ArenaStoreTest.aBackendThatIsNewerThanAHardPolicyUsesIdleSpace`, which was expected to fail, and `suchABackendTakesNothingFromAShareAndLimitsReturnWithoutIt`.

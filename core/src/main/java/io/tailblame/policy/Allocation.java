@@ -37,7 +37,10 @@ public record Allocation(Mode mode, Map<String, Share> shares, Map<String, Float
      */
     LENDING,
 
-    /** A share is a limit. A backend over it is cut down at once, and idle space stays idle. */
+    /**
+     * A share is a limit. A backend over it is cut down at once, and idle space stays idle. A store
+     * lends instead while it has a backend that is not named.
+     */
     HARD,
 
     /** Shares are ignored: all entries compete for one space, of which copies may claim a tenth. */

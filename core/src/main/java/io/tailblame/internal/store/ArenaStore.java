@@ -55,6 +55,7 @@ public final class ArenaStore implements Store {
   private final Upkeep upkeep;
   private final boolean standIns;
   private Inheritance inheritance = Inheritance.NOTHING;
+  private Allocation allocation = Allocation.SHARED;
 
   /**
    * Takes {@code capacityBytes} of direct memory.
@@ -247,12 +248,15 @@ public final class ArenaStore implements Store {
         }
         if (earlier.state() == State.INHERITED && inherits) {
           earlier.adopt();
+          allocate(allocation);
           return earlier;
         }
         earlier.discard();
       }
     }
-    return add(backend, annex == null ? Head.NONE : annex.newHead(backend));
+    Partition added = add(backend, annex == null ? Head.NONE : annex.newHead(backend));
+    allocate(allocation);
+    return added;
   }
 
   private ArenaPartition add(String backend, Head head) {
@@ -311,8 +315,13 @@ public final class ArenaStore implements Store {
   }
 
   @Override
-  public void allocate(Allocation allocation) {
-    ledger.allocate(allocation);
+  public synchronized void allocate(Allocation next) {
+    allocation = next;
+    // Hard limits would leave nothing for a backend that is newer than they are.
+    boolean isOutdated =
+        next.mode() == Allocation.Mode.HARD
+            && !openPartitions().stream().allMatch(each -> next.shares().containsKey(each.backend));
+    ledger.allocate(isOutdated ? new Allocation(Allocation.Mode.LENDING, next.shares()) : next);
     partitions().forEach(ArenaPartition::cutToLimit);
   }
 

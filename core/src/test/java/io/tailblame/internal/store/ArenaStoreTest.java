@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who gets the space, and what it is spent on. */
 class ArenaStoreTest {
@@ -109,13 +108,27 @@ class ArenaStoreTest {
   }
 
   @Test
-  @ExpectedToFail("hard shares leave nothing for a backend that they do not name")
   void aBackendThatIsNewerThanAHardPolicyUsesIdleSpace() {
     allocate(Mode.HARD, 50, 0, 50);
     Partition added = store.open("added");
     use(added, 1, 100, Tier.HOME);
 
     assertThat(use(added, 1, 100, Tier.HOME)).isTrue();
+  }
+
+  @Test
+  void suchABackendTakesNothingFromAShareAndLimitsReturnWithoutIt() {
+    allocate(Mode.HARD, 50, 0, 50);
+    Partition added = store.open("added");
+    useMany(added, 0, 50_000, 50_000, Tier.HOME);
+    useMany(a, 0, 50_000, 100_000, Tier.HOME);
+    useMany(added, 0, 50_000, 200_000, Tier.HOME);
+    assertThat(heldPercent("a")).isGreaterThan(49);
+
+    added.close();
+    useMany(a, 0, 50_000, 100_000, Tier.HOME);
+    allocate(Mode.HARD, 50, 0, 50);
+    assertThat(heldPercent("a")).isBetween(49.0, 50.0);
   }
 
   @Test
