@@ -14,13 +14,12 @@ The forms are a whole dump into an empty database, `--clean`, an archive with `-
 - No row of ours may conflict with its own copy.
 - Whoever owns the user's tables owns ours.
 
-For the head row, a trigger that skips the copy was the first idea. `--disable-triggers` is common with rows alone, and turns that off. So the head has no key.
+For the head row, a trigger that skips the copy was the first idea. `--disable-triggers` is common with rows alone, and turns that off. So the head has no key. The heartbeat and Debezium's probe need theirs, so [a check makes room](bugs/restore-without-triggers-fails-over-heartbeat.md).
 
 ## What is open
 
 | case | what was considered |
 | --- | --- |
-| `--disable-triggers`, with the heartbeat or Debezium's probe | Release 0.9.0 writes the heartbeat by `ON CONFLICT`, and Debezium's trial needs a primary key, so both keep their keys. A `CHECK` whose function deletes the old row would run with triggers off. It would have to tell a restore by the statement's text, and would put the probes' count back. |
 | The schema `tailblame` gains a table | Writers, Debezium's topics and 0.9.0 name these tables, so they cannot move. Only a superuser can make a dump skip a schema, and the dump then cannot make it. |
 | A watched table is renamed, and a `--clean` dump is to undo that | The trigger stays on a table that the dump does not know, and holds its function. A constraint trigger `FROM` a view in the function's schema would go when the dump drops that view. But it cannot be replaced in place, so each change of key would block readers, and 0.9.0's SQL would fail on it. It was not built. |
 | A watched table has partitions | Only a superuser can restore an event trigger. |

@@ -195,6 +195,19 @@ class ProbeTableTest {
   }
 
   @Test
+  void aDumpThatDisablesTriggersLoadsAndPutsTheCountBackOnlyInANewHistory() throws Exception {
+    DATABASE.client(
+        ScratchPostgres.USER,
+        "pg_dump --data-only --disable-triggers -t tailblame.debezium_probe -f rows postgres");
+    String before = view(watching("id")).history();
+
+    DATABASE.client(ScratchPostgres.USER, "psql -q -1 -v ON_ERROR_STOP=1 -f rows postgres");
+
+    assertThat(DATABASE.sql("SELECT beat FROM tailblame.debezium_probe")).isEqualTo("0");
+    assertThat(view(watching("id")).history()).isNotEqualTo(before);
+  }
+
+  @Test
   void aPrimaryKeyThatMovesOffTheCachesKeyStopsTheFeed() throws Exception {
     DATABASE.sql(
         "CREATE TABLE offers (sku text PRIMARY KEY, id int NOT NULL); ALTER PUBLICATION p ADD TABLE offers");

@@ -105,7 +105,7 @@ class RestoreTest extends EachVersion {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ROWS_WITH_NO_TRIGGERS")
+  @EnumSource
   void aDumpRestoresWithAHeartbeat(Form form) {
     setUpHeartbeat();
     dump(form);
@@ -114,14 +114,20 @@ class RestoreTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the dump has a row that the table has too, and turns off the trigger that skips it",
-      withExceptions = AssertionError.class)
-  void aDumpThatDisablesTriggersRestoresWithAHeartbeat() {
+  void aHeartbeatGoesOnWhileTriggersAreDisabledAndSoDoASubscribersUpdates() throws Exception {
+    db.sql("ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC");
     setUpHeartbeat();
-    dump(Form.ROWS_WITH_NO_TRIGGERS);
+    db.sql("ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO PUBLIC");
+    db.sql("ALTER TABLE tailblame._heartbeat DISABLE TRIGGER ALL");
 
-    assertThatItRestores(Form.ROWS_WITH_NO_TRIGGERS);
+    HeartbeatRow row = HeartbeatRow.open(new Database(db.url(), "follower", null));
+    try (var unused = row.connection()) {
+      row.write(1, 2);
+    }
+    db.sql(
+        "SET session_replication_role = replica; UPDATE tailblame._heartbeat SET nanos = nanos + 1");
+
+    assertThat(db.sql("SELECT nanos FROM tailblame._heartbeat")).isEqualTo("3");
   }
 
   @Test

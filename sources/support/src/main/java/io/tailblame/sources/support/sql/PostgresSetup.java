@@ -110,10 +110,12 @@ public final class PostgresSetup {
           + " AND NOT starts_with(relnamespace::regnamespace::text, 'tailblame')";
 
   /**
-   * A dump of rows alone brings rows that the table still has. The function has a schema of its
-   * own, which an older dump leaves alone.
+   * A dump of rows alone brings rows that the table still has, so a trigger skips those. A restore
+   * that disables triggers still runs checks, so a check then deletes the table's copy. It also
+   * rewrites the table's row in the catalog, by which feeds see that the rows have gone back. The
+   * functions have a schema of their own, which an older dump leaves alone.
    */
-  private static final String SKIP_RESTORED_ROWS =
+  private static final String TAKE_RESTORED_ROWS =
       """
       IF to_regnamespace('%2$s') IS NULL THEN CREATE SCHEMA %2$s; END IF;
       CREATE OR REPLACE FUNCTION %2$s.skip() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -122,15 +124,33 @@ public final class PostgresSetup {
       CREATE OR REPLACE TRIGGER restored BEFORE INSERT ON %1$s
       FOR EACH ROW WHEN (%3$s) EXECUTE FUNCTION %2$s.skip();
       ALTER TABLE %1$s ENABLE ALWAYS TRIGGER restored;
+      CREATE OR REPLACE FUNCTION %2$s.make_room(bigint) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+        IF current_setting('session_replication_role') <> 'replica' AND EXISTS (SELECT FROM pg_trigger
+          WHERE tgrelid = to_regclass('%1$s') AND tgname = 'restored' AND tgenabled = 'D')
+        THEN
+          DELETE FROM %1$s WHERE id = $1;
+          REVOKE GRANT OPTION FOR SELECT ON %1$s FROM PUBLIC; -- This changes no right.
+        END IF;
+        RETURN true;
+      END $$;
+      GRANT EXECUTE ON FUNCTION %2$s.make_room TO PUBLIC;
+      IF EXISTS (%5$s) THEN -- NOT VALID keeps the function out of the CREATE TABLE in a dump.
+        ALTER TABLE %1$s ADD CONSTRAINT restored CHECK (NOT (%4$s) OR %2$s.make_room(id)) NOT VALID;
+      END IF;
       FOR item IN SELECT nspowner::regrole, nspowner = relowner AS owns
         FROM pg_namespace n JOIN pg_class c ON n.oid = relnamespace
         WHERE c.oid = '%1$s'::regclass AND pg_has_role(nspowner, 'USAGE')
       LOOP
         EXECUTE format('ALTER SCHEMA %2$s OWNER TO %%1$s; ALTER FUNCTION %2$s.skip OWNER TO %%1$s', item.nspowner);
+        EXECUTE format('ALTER FUNCTION %2$s.make_room OWNER TO %%s', item.nspowner);
         CONTINUE WHEN item.owns;
         EXECUTE format('ALTER TABLE %1$s OWNER TO %%s', item.nspowner);
       END LOOP;
       """;
+
+  private static final String LACKS_CHECK =
+      "SELECT oid FROM pg_class c WHERE oid = to_regclass('%s')"
+          + " AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conname = 'restored')";
 
   /** A publisher cannot see its subscribers' tables. Debezium and our own slots need none. */
   private static final String UNREADY_SUBSCRIBERS =
@@ -182,11 +202,15 @@ public final class PostgresSetup {
   public static String loggedTable(String table, String columns, String restored, String steps) {
     String functionSchema = table.replaceFirst("\\._?", "_restored_");
     String create = "CREATE TABLE IF NOT EXISTS %s (%s);".formatted(table, columns);
+    String lacksCheck = LACKS_CHECK.formatted(table);
+    String takeRestoredRows =
+        TAKE_RESTORED_ROWS.formatted(
+            table, functionSchema, restored, restored.replace("NEW.", ""), lacksCheck);
     return script(
         UNREADY_SUBSCRIBERS.formatted(table, create, PUBLISHES_ALL),
         "SELECT to_regclass('%s')::oid".formatted(table),
-        "SELECT NULL::oid",
-        create + "\n" + SKIP_RESTORED_ROWS.formatted(table, functionSchema, restored) + steps,
+        lacksCheck,
+        create + "\n" + takeRestoredRows + steps,
         List.of(table));
   }
 
