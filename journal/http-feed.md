@@ -68,5 +68,7 @@ That also makes requests follow a name that moves. A balancer that pins each cli
 Each poll opens a connection, which takes a second round trip. At 150 ms an answer is then 300 ms old as it arrives, and at least 550 ms old before the next, where a deadline of 1.5 s allows 490.
 Opening the connection ahead of the poll would not help: it shows only where the name led as it opened, so the evidence would have to be dated from then. That was not built, and `DistantFeedTest` still fails.
 
+No way of polling reaches that deadline with TLS. A balancer may choose the process as soon as the dial begins, so evidence is dated from then. A poll that needs *n* round trips is *n* old on arrival. The next poll needs its position, so it arrives at least one round trip later, even if it was dialled ahead. Plain HTTP then reaches 3 round trips, or 450 ms, but only with polls back to back and no jitter. TLS 1.3 reaches 4, or 600 ms. A kept connection would need 2, and [misses a deploy](bugs/http-deploy-behind-balancer.md). A relay near the service has no such limit.
+
 `Authorization` used to be left out of a source's identity. A token can select a tenant, so now its digest counts for pooling. The way back is a header and not a field, so that
 one fleet file serves both releases during an upgrade.

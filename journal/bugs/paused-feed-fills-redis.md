@@ -19,6 +19,7 @@ A paused process can neither learn that Redis is filling nor act on it, so only 
 | Tracking only the keys that were read | Redis's table of those keys counts toward `maxmemory` all the time. |
 | Reading as a replica, whose buffer is not counted | Each connection starts with a fork and a full copy, and hosted services refuse it. |
 | Connections that each end themselves after a second, by `BLPOP` and a queued `QUIT`, and overlap | This is a lease too. It needs a blocking command that the feed's user has no right to today. Every pause of over a second would drop the entries, where now a pause costs nothing until the buffer is full. |
+| A large socket buffer, which the kernel fills for a paused process | It only moves the limit by a few megabytes. Linux caps what a process may ask for at about 200 KB by default. |
 | Polling, with no subscription | Redis keeps no log that a client can read from a position. `WATCH` says only that some key of a set has changed, and Redis holds each watched key's name in the same memory. |
 
 **No feed can bring the bytes to nothing.** Take a full Redis, and one command that overwrites many keys with values of the same size. With no cache, Redis needs no more memory afterwards, and evicts nothing. A feed must later tell that history from the history in which other keys were written, so Redis must hold something for it:

@@ -16,4 +16,6 @@ An independent, model-run test of the feeds then found three wrong answers that 
 
 A read under an older snapshot would also show an emptied table. That was not built, since it gives no number that two relays could agree on.
 
+No finer counter can be had with a user that has only `SELECT`. The server has one `Com_truncate`, for temporary tables too. The performance schema's digests name the table, but need a grant, are off by default on MariaDB, and fill up. The binary log names it, but a user that may read that log can use it as the feed. And a feed's `tables` cannot narrow the count, since `TRUNCATE other.prices` must still count for a source that names no schema.
+
 **Test.** `MysqlIdentityTest.emptyingATemporaryTableInAnotherSchemaStartsNoHistory` is expected to fail. `anExchangeAndBackOrAnotherSchemasTruncationStartsAHistory` guards the next attempt.
