@@ -6,6 +6,8 @@
 
 **Fix.** A server with a drop that no peer has heard waits for any peer that may be running: one that is silent, or one that the file or a missing controller leads it to expect. A server whose peers stopped cleanly waits for nobody.
 
+**A gap in the first fix.** The job still closed after 2 s, with its drops unheard. The restarted controller's first directive named no peer, since none had dialled it yet, and the job took that for proof that it was the whole fleet. A new server's disk could begin to confirm drops in the same way. Only a map now counts, which a controller sends once it has finished listening.
+
 **Cost.** Such a stop takes 10 s more if the peers are really gone, or if a lone server's controller never answers.
 
-**Tests.** `DropDeliveryTest.aStoppingServerWaitsForPeersThatHaveBeenSilentForSeconds`, `aJobThatStopsBeforeItHasMetItsPeersWaitsForThem` and `theLastServerToStopWaitsForNobody`.
+**Tests.** `DropDeliveryTest.aStoppingServerWaitsForPeersThatHaveBeenSilentForSeconds`, `aJobThatStopsBeforeItHasMetItsPeersWaitsForThem` and `theLastServerToStopWaitsForNobody`, and `ControlLinkTest.aServerTakesItselfForTheWholeFleetOnlyOnceAControllerHasMappedIt`.

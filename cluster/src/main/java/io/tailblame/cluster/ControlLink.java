@@ -80,7 +80,7 @@ final class ControlLink implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> caughtUp = new CompletableFuture<>();
   private final String name;
   private boolean left;
-  private volatile boolean directed;
+  private volatile boolean listed;
   private volatile boolean toldOfPeer;
 
   // Whose map of the fleet it last followed, and when. Only the links' loop uses them.
@@ -138,9 +138,12 @@ final class ControlLink implements AutoCloseable {
     return caughtUp;
   }
 
-  /** Returns whether a controller has answered, and none has named another server. */
+  /**
+   * Returns whether a controller has sent a map of the fleet, and none has named another server. A
+   * controller that is still listening for its servers sends no map.
+   */
   boolean isToldOfNoPeer() {
-    return directed && !toldOfPeer;
+    return listed && !toldOfPeer;
   }
 
   List<String> controllers() {
@@ -269,7 +272,9 @@ final class ControlLink implements AutoCloseable {
             || directive.cell().stream().anyMatch(it -> !it.name().equals(name))) {
           toldOfPeer = true;
         }
-        directed = true;
+        if (map != null) {
+          listed = true;
+        }
       }
     }
 
