@@ -13,6 +13,7 @@ import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,25 @@ class LeasesTest {
     time.pass(6 * SECOND);
 
     assertThat(home.peek(origin, KEY)).doesNotContain("v0");
+  }
+
+  @Test
+  void aServerThatWakesServesNoValueThatItsFeedNamedMeanwhileThoughItsPeersAnswerFirst() {
+    UnaryOperator<BackendSettings> aMinute = each -> each.withMaxStalenessNanos(60 * SECOND);
+    cell.start("a", aMinute);
+    Server home = cell.start("b", aMinute);
+    cell.join();
+    home.read(origin, KEY);
+    home.host.pause();
+    home.feedReplies.hold();
+    origin.write(KEY);
+    time.pass(6 * SECOND);
+    home.host.resume(new Random(1));
+
+    for (int step = 0; step < 19; step++) {
+      time.pass(100 * MS);
+      assertThat(home.peek(origin, KEY)).doesNotContain("v0");
+    }
   }
 
   @Test

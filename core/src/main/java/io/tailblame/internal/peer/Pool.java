@@ -588,6 +588,11 @@ public final class Pool implements Pooling {
   }
 
   @Override
+  public boolean wokeLately(long nowNanos) {
+    return rollCall.unread.wokeLately(nowNanos);
+  }
+
+  @Override
   public void shareSpotChecks(PooledBackend backend) {
     synchronized (lock) {
       if (backends.get(backend.id) == backend) {

@@ -227,7 +227,13 @@ public final class PooledBackend implements KeyHomes {
   /** Returns how old the evidence may be for a lookup that begins now. */
   public long leaseNanos(long nowNanos) {
     long longestNanos = freshness.leaseNanos();
-    return longestNanos > Lease.NANOS && mayHaveUnreadDrops(nowNanos) ? Lease.NANOS : longestNanos;
+    return longestNanos > Lease.NANOS && mayHaveUnreadNews(nowNanos) ? Lease.NANOS : longestNanos;
+  }
+
+  private boolean mayHaveUnreadNews(long nowNanos) {
+    Pooling current = cell;
+    return current != null
+        && (current.mayHaveUnreadDrops(nowNanos) || (hasFeed && current.wokeLately(nowNanos)));
   }
 
   /** Forgets a key here, and soon on every server of the fleet. */

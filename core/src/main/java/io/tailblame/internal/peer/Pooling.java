@@ -45,6 +45,9 @@ public interface Pooling {
   /** See {@link UnreadDrops}. It takes no lock. */
   boolean mayHaveUnreadDrops(long nowNanos);
 
+  /** See {@link UnreadDrops#wokeLately}. It takes no lock. */
+  boolean wokeLately(long nowNanos);
+
   /** Returns a backend's drops, for whichever pool it joins after this one has closed. */
   byte[] saveDrops(PooledBackend backend);
 

@@ -21,6 +21,7 @@ final class UnreadDrops {
 
   private final Clock clock;
   private volatile long caughtUpNanos = Long.MIN_VALUE;
+  private volatile long awakeNanos = Long.MIN_VALUE;
   private volatile long stalledAfterNanos = Long.MAX_VALUE;
   private volatile long heededWokeNanos = Long.MAX_VALUE;
 
@@ -36,7 +37,8 @@ final class UnreadDrops {
     long wokeNanos = clock.wokeNanos();
     boolean woke = nowNanos > stalledAfterNanos || wokeNanos > heededWokeNanos;
     if (woke) {
-      caughtUpNanos = nowNanos + Lease.USUAL_BOUND_NANOS;
+      awakeNanos = nowNanos + Lease.USUAL_BOUND_NANOS;
+      caughtUpNanos = awakeNanos;
     }
     boolean watches = hasPeers || nowNanos < caughtUpNanos;
     heededWokeNanos = watches ? wokeNanos : Long.MAX_VALUE;
@@ -50,6 +52,11 @@ final class UnreadDrops {
         || clock.wokeNanos() > heededWokeNanos
         || nowNanos < caughtUpNanos
         || hasNamesake;
+  }
+
+  /** Returns whether it woke so lately that a feed may have yet to name what changed meanwhile. */
+  boolean wokeLately(long nowNanos) {
+    return nowNanos < awakeNanos;
   }
 
   void caughtUp() {
