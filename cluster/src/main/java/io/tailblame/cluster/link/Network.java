@@ -16,6 +16,8 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -24,6 +26,7 @@ import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorChooserFactory.EventExecutorChooser;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +70,7 @@ public final class Network implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final EventLoopGroup upkeep;
+  private final ChannelGroup listeners = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Ticker ticker;
   private final Security security;
   private final Dns dns;
@@ -202,6 +206,7 @@ public final class Network implements AutoCloseable {
     if (!bound.isSuccess()) {
       throw cannotListen(address, bound.cause());
     }
+    listeners.add(bound.channel());
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     return new Bound(bound.channel(), new Address(address.host(), port));
   }
@@ -329,6 +334,11 @@ public final class Network implements AutoCloseable {
   /** Closes every socket, and waits for the threads to end. */
   @Override
   public void close() {
+    if (!loops.isShuttingDown()) {
+      // A loop that is shutting down still accepts, and then logs that it cannot take the socket.
+      listeners.close().awaitUninterruptibly();
+      loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+    }
     loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     upkeep.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     dnsThreads.shutdownNow();

@@ -225,6 +225,9 @@ public final class HttpPort implements AutoCloseable {
       act(request)
           .whenComplete(
               (response, failure) -> {
+                if (!context.channel().isOpen()) {
+                  return; // Its event loop may have ended too.
+                }
                 if (failure == null) {
                   context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
                 } else {
