@@ -78,7 +78,7 @@ Peers that work through a growing queue at a steady pace answer with no lull. [R
 
 **When every server's link is full both ways, a fleet serves 80% of the links' nominal speed,** where the target is 85%. That was four real servers at 1.25 and at 3 times, in two runs each. A saturated link gives 95 of its 100 Mbit/s. In one run the four servers received 94, 90, 95 and 37 Mbit/s, and sent 73, 75, 75 and 93.
 
-So one server starved, which has [since been mended](one-way-delays.md). In `FullLinkTest`, the four served 139, 388, 394 and 390 pages. Its asks queue behind its own answers on its way out, and refusing its own pages does not shorten that queue. It asks for less, which leaves its peers' links the room to ask it for more. Two cures were tried, while other work shared the cores:
+So one server starved, which has [since been mended in part](one-way-delays.md). In `FullLinkTest`, the four served 139, 388, 394 and 390 pages. Its asks queue behind its own answers on its way out, and refusing its own pages does not shorten that queue. It asks for less, which leaves its peers' links the room to ask it for more. Two cures were tried, while other work shared the cores:
 
 | design | served, of nominal | served pages over 150 ms |
 | --- | --- | --- |

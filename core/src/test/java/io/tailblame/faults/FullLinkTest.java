@@ -204,6 +204,22 @@ class FullLinkTest {
     assertThat(served).allMatch(count -> count > 0.85 * 3 * CARRIED);
   }
 
+  @Test
+  void aServerThatHasGonePastAllItsPeersOnAFullLinkGoesBackToThem() {
+    narrow.fetchesUseLink = true;
+    List<Server> peers = Stream.of("b", "c", "d").map(cell.servers::get).toList();
+    peers.forEach(peer -> peer.host.pause());
+    cell.time.after(500 * MS, () -> peers.forEach(peer -> peer.host.resume(cell.random)));
+    offer(3, 3, PRODUCT);
+    narrow.fetches = 0;
+
+    List<Page> pages = offer(3, 2, PRODUCT);
+    cell.time.pass(SECOND);
+
+    assertThat(narrow.fetches).isZero();
+    assertThat(pages).allMatch(page -> page.isServed() || page.isRefusedAtOnce());
+  }
+
   private static long count(List<Page> pages, Predicate<Page> which) {
     return pages.stream().filter(which).count();
   }

@@ -26,6 +26,16 @@ final class Nic {
     }
   }
 
+  /** Carries bytes that are no peer's, and so are not counted once they have arrived. */
+  void carryForOthers(int bytes, Runnable delivery) {
+    carry(
+        bytes,
+        () -> {
+          givenBytes -= bytes;
+          delivery.run();
+        });
+  }
+
   /** Returns how much it has been given and has yet to carry. */
   long backlogBytes() {
     return freeNanos <= time.now() ? 0 : (long) ((freeNanos - time.now()) / nanosAByte);

@@ -105,6 +105,9 @@ final class Server {
   final Nic sending;
   final Nic receiving;
 
+  /** Whether the values that it fetches come over that link too. */
+  boolean fetchesUseLink;
+
   /** How long its loop takes over each frame from a peer. */
   long frameNanos;
 
@@ -409,7 +412,9 @@ final class Server {
           () -> {
             Value value = origin.value(key);
             Runnable end = () -> host.run(() -> endFetch(origin, batch, index, value, fetch));
-            origin.serve(() -> fetchReplies.carry(end));
+            Runnable arrive =
+                fetchesUseLink ? () -> receiving.carryForOthers(value.sizeBytes(), end) : end;
+            origin.serve(() -> fetchReplies.carry(arrive));
           });
     }
     Backend backend = backend(origin);

@@ -51,7 +51,10 @@ final class Inflow {
    * its rate alone it would ask for ever less, and leave its peers the room to keep that queue
    * long. So it may be owed more: this many times what it falls short by while an ask is queued.
    */
-  private static final double CLAIM = 2.5;
+  private static final double CLAIM = 4;
+
+  /** The claim is at most this part of the best rate, or it would prolong a sudden jam. */
+  private static final double MOST_CLAIMED = 0.35;
 
   private static final double ROOM_A_RANK = 1.5;
   private static final int MOST_RANKS = 2;
@@ -246,7 +249,7 @@ final class Inflow {
     }
     if (isLimited(nowNanos)) {
       limitBytes = bytesANano * (targetNanos + distanceNanos());
-      limitBytes += CLAIM * shortfall(bytesANano, sinceNanos) * Math.min(thereNanos, TARGET_NANOS);
+      limitBytes += claimedRate(bytesANano, sinceNanos) * Math.min(thereNanos, TARGET_NANOS);
       lastLimitBytes = limitBytes;
       owe(0, nowNanos);
       seenNanos = Math.max(seenNanos, TARGET_NANOS);
@@ -256,11 +259,13 @@ final class Inflow {
     return 2 * Math.min(seenNanos, LONGEST_QUEUE_NANOS);
   }
 
-  /** Returns how far the rate is below the best that the link has lately shown. */
-  private double shortfall(double bytesANano, long sinceNanos) {
+  /**
+   * Returns the {@link #CLAIM} for a rate that is below the best that the link has lately shown.
+   */
+  private double claimedRate(double bytesANano, long sinceNanos) {
     double fadedBytesANano = bestBytesANano * MEMORY_NANOS / (MEMORY_NANOS + sinceNanos);
     bestBytesANano = Math.max(bytesANano, fadedBytesANano);
-    return bestBytesANano - bytesANano;
+    return Math.min(CLAIM * (bestBytesANano - bytesANano), MOST_CLAIMED * bestBytesANano);
   }
 
   /**
