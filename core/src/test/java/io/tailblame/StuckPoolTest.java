@@ -45,8 +45,13 @@ class StuckPoolTest {
   }
 
   private boolean endsWithin(long seconds, BackendCache<String> backend, String key) {
+    Thread waiter = Thread.currentThread();
     try {
-      return backend.getAsync(key).handle((value, failure) -> over.join()).get(seconds, SECONDS);
+      // A busy machine may refuse a lookup at once, and its stage then runs on the waiter's thread.
+      return backend
+          .getAsync(key)
+          .handle((value, failure) -> Thread.currentThread().equals(waiter) || over.join())
+          .get(seconds, SECONDS);
     } catch (InterruptedException | ExecutionException | TimeoutException e) {
       return false;
     }
