@@ -11,3 +11,5 @@
 **Cost.** In a pool with no spare thread, a caller that does nothing but time out for 5 s is then refused for 5 s, as the JDK would refuse it at once.
 
 **Test.** `StuckPoolTest.waitsWithShortLimitsDoNotEachTakeTheirTurn`. Its limit went from 12 s to 40 s, to suit a busy machine. It takes 8 s, and at least 50 s without the fix.
+
+Its backend used to answer nothing. Later misses then failed at once, and their stages blocked the pool's own threads, which failed 6 runs of 6 on busy cores. The backend now answers after 200 ms, and 12 runs of 12 passed on two cores.

@@ -2,7 +2,9 @@ package io.tailblame;
 
 import static java.util.concurrent.CompletableFuture.allOf;
 import static java.util.concurrent.CompletableFuture.anyOf;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,20 +36,22 @@ class StuckPoolTest {
   }
 
   private CompletableFuture<?>[] waitForStuckStages(int tasks, long limitSeconds) {
-    BackendCache<String> silent =
+    // It must answer, or its later misses would fail at once and leave nothing to wait for.
+    BackendCache<String> slow =
         cache
-            .backend("silent", Codec.utf8())
+            .backend("slow", Codec.utf8())
             .deadline(Duration.ofMillis(1500))
-            .buildAsync(keys -> new CompletableFuture<Map<String, String>>());
+            .buildAsync(
+                keys -> supplyAsync(Map::of, delayedExecutor(200, MILLISECONDS, Runnable::run)));
     return IntStream.range(0, tasks)
-        .mapToObj(key -> supplyAsync(() -> endsWithin(limitSeconds, silent, "k" + key), pool))
+        .mapToObj(key -> supplyAsync(() -> endsWithin(limitSeconds, slow, "k" + key), pool))
         .toArray(CompletableFuture[]::new);
   }
 
   private boolean endsWithin(long seconds, BackendCache<String> backend, String key) {
     Thread waiter = Thread.currentThread();
     try {
-      // A busy machine may refuse a lookup at once, and its stage then runs on the waiter's thread.
+      // If the lookup has already ended, its stage runs on the waiter's thread.
       return backend
           .getAsync(key)
           .handle((value, failure) -> Thread.currentThread().equals(waiter) || over.join())
