@@ -40,5 +40,5 @@ The process gets 9% of the core, and divides that among twenty threads. So a cli
 ## What is left
 
 - A quarter more of the pages pass between two threads. With `--threads 1` nothing changes.
-- `TB.DROP` still takes the pool's lock on its client's loop.
+- `TB.DROP` still takes the pool's lock on its client's loop. Handing the drop to the peers' loop is not enough: a `GET` that follows could ask a peer before the drop is in the log, and take the old value back. Every section under the lock would first have to log the waiting drops. The wait has not been measured, so that was not built.
 - A miss that is still queued at its deadline is never sought, so it fills no cache.
