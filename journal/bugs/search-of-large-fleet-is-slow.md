@@ -13,6 +13,6 @@
 
 **Cost.** When the whole network stalls, each server hails each peer once, and answers as many. Among 260 servers, a server sent 168 frames about drops during a stall of 0.7 s and the next 3 s, 737 for a stall of 1.2 s, and 992 for one of 2 s. That has not been measured on real machines. A lost zone costs no such wave, since its first hails reach other zones.
 
-**Still open.** A search ends at the first server that leads on, and a server whose head answers does not search. So a group that is cut off together, but for one link from a server that is not its head, waits for that link's turn. The head could tell its followers to search, but only a small group can know that it is the one that is cut off. For two large parts, finding one link means trying every pair whenever a zone is lost.
+**Still open.** A search ends at the first server that leads on, and a server whose head answers does not search. So a group that is cut off together, but for one link, can wait for that link's turn. [A head's first few followers now look too](stranded-head-splits-tree.md). But finding any one link between two parts means trying every pair whenever a zone is lost.
 
-**Tests.** `DropFailoverTest.aServerOfALargeFleetMayBeCutFromAllItsPeersButOne` and `aStallOfTheWholeNetworkCostsEachPairAFewFrames`. `aHeadMayReachTheFleetOnlyThroughItsFollower` is expected to fail.
+**Tests.** `DropFailoverTest.aServerOfALargeFleetMayBeCutFromAllItsPeersButOne` and `aStallOfTheWholeNetworkCostsEachPairAFewFrames`. `aCellMayReachTheFleetOnlyThroughItsLastServer` is expected to fail.

@@ -11,7 +11,9 @@ import io.tailblame.engine.Round;
 import io.tailblame.internal.peer.MessageKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -106,19 +108,54 @@ class DropFailoverTest {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A server whose head answers does not search, and the head has no way on",
-      withExceptions = AssertionError.class)
-  void aHeadMayReachTheFleetOnlyThroughItsFollower() {
-    start(30, 15);
-    Server follower = last();
-    List<Server> rest = new ArrayList<>(servers);
-    rest.removeIf(it -> it.name.charAt(0) == follower.name.charAt(0));
-    Server head = servers.stream().filter(it -> !rest.contains(it)).findFirst().orElseThrow();
+  @ParameterizedTest(name = "it is the root: {0}, and its links have closed: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aHeadInAZoneOfSeveralCellsMayReachOnlyItsOwnCell(boolean isRoot, boolean closed) {
+    start(72, 6);
+    servers.forEach(server -> placeInOneZone(server, servers));
+    time.pass(3 * SECOND);
+    List<Server> heads = servers.stream().filter(it -> cellOf(it).get(0) == it).toList();
+    Server head = heads.get(isRoot ? 0 : heads.size() - 1);
+    List<Server> cell = cellOf(head);
+    List<Server> rest = servers.stream().filter(it -> !cell.contains(it)).toList();
 
     rest.forEach(server -> cut(head, server));
-    rest.subList(0, rest.size() - 1).forEach(server -> cut(follower, server));
+    if (closed) {
+      placeInOneZone(head, cell);
+      List<Server> others = servers.stream().filter(it -> it != head).toList();
+      rest.forEach(server -> placeInOneZone(server, others));
+      time.pass(3 * SECOND);
+    }
+
+    // Peers' turns repair so many streams only slowly.
+    servers.forEach(server -> server.drop(origin, server.name));
+    time.pass(1400 * MS);
+
+    assertThat(servers.stream().map(it -> it.pool.dropPosition())).containsOnly(73L);
+  }
+
+  private List<Server> cellOf(Server server) {
+    return servers.stream().filter(it -> it.name.charAt(0) == server.name.charAt(0)).toList();
+  }
+
+  private void placeInOneZone(Server server, List<Server> linked) {
+    List<String> cell = cellOf(server).stream().map(it -> it.name).toList();
+    Map<String, String> others = new HashMap<>();
+    linked.stream().filter(it -> !cell.contains(it.name)).forEach(it -> others.put(it.name, "z"));
+    server.pool.setMembers(cell, "z", others);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the first few servers of a cell look beyond it",
+      withExceptions = AssertionError.class)
+  void aCellMayReachTheFleetOnlyThroughItsLastServer() {
+    start(90, 3);
+    List<Server> cell = cellOf(last());
+    List<Server> rest = servers.stream().filter(it -> !cell.contains(it)).toList();
+
+    cell.forEach(inside -> rest.subList(0, 59).forEach(server -> cut(inside, server)));
+    cell.subList(0, 29).forEach(inside -> cut(inside, rest.get(59)));
 
     assertAllHearWithin(rest.get(10), 1500 * MS);
   }

@@ -41,6 +41,9 @@ final class DropBatches {
   /** The receiver is the sender's neighbour, and so should have all that comes before the batch. */
   private static final int NEIGHBOUR = 8;
 
+  /** The sender is joined to no server beyond its cell, and follows none that might be. */
+  private static final int STRANDED = 16;
+
   // The period grows with the fleet, between these bounds. A drop waits for it up to four times.
   private static final long NANOS_A_PEER = MILLISECONDS.toNanos(1);
   static final long SHORTEST_PERIOD_NANOS = MILLISECONDS.toNanos(10);
@@ -103,6 +106,7 @@ final class DropBatches {
     boolean isOwed;
 
     boolean leftGap;
+    boolean isStranded;
   }
 
   private final Members members;
@@ -125,6 +129,7 @@ final class DropBatches {
   private int[] ends = {};
   private boolean anyIsOwed;
   private boolean anyIsNew;
+  private boolean stranded;
   private long flushedNanos;
   private long nextNanos;
 
@@ -240,7 +245,7 @@ final class DropBatches {
 
   private void begin(Peer peer, int flags, long upTo, long nowNanos) {
     Neighbour neighbour = neighbours.get(peer);
-    int all = flags;
+    int all = flags | (stranded ? STRANDED : 0);
     if (neighbour != null) {
       all |= NEIGHBOUR | (neighbour.isFollowed ? FOLLOWS : 0) | (neighbour.leftGap ? GAP : 0);
     }
@@ -309,6 +314,7 @@ final class DropBatches {
         owe(neighbour);
       }
       neighbour.leftGap = gap;
+      neighbour.isStranded = batch.has(STRANDED);
     }
     if (scouts.heard(peer, heading.echoNanos())) {
       keepUp(peer, neighbour(peer), /* isFollowed= */ true, nowNanos);
@@ -352,10 +358,19 @@ final class DropBatches {
             tree.fellSilent(peer);
           }
         });
-    Set<Peer> followed = withScouts(tree.choose(nowNanos), nowNanos);
+    Set<Peer> chosen = tree.choose(nowNanos);
+    Set<Peer> followed = new LinkedHashSet<>(withScouts(chosen, nowNanos));
+    if (chosen.stream().anyMatch(this::isStrandedHead)) {
+      followed.addAll(tree.chooseForStrandedCell(nowNanos));
+    }
     followed.forEach(this::neighbour);
     neighbours.forEach((peer, it) -> keepUp(peer, it, followed.contains(peer), nowNanos));
     neighbours.values().removeIf(it -> !it.isFollowed && nowNanos > it.followsUntilNanos);
+    boolean wasStranded = stranded;
+    stranded = scouts.isSearching() ? scouts.findNoWayOn() : !hasWayOn(nowNanos);
+    if (stranded && !wasStranded && members.hasOtherCells()) {
+      oweAll();
+    }
     if (nowNanos >= trySilentNanos) {
       trySilentNanos = nowNanos + TRY_SILENT_EVERY_NANOS;
       Peer tried = tree.nextSilent();
@@ -364,6 +379,21 @@ final class DropBatches {
       }
     }
     anyIsOwed |= tree.isRoot() && marks.reach(new Mark(log.id, log.position())) < log.position();
+  }
+
+  private boolean isStrandedHead(Peer peer) {
+    Neighbour neighbour = neighbours.get(peer);
+    return peer.inCell && tree.isAhead(peer) && neighbour != null && neighbour.isStranded;
+  }
+
+  private boolean hasWayOn(long nowNanos) {
+    long followsLatelyNanos = nowNanos + FOLLOWER_STAYS_NANOS - PATIENCE_NANOS;
+    return neighbours.entrySet().stream()
+        .anyMatch(
+            it ->
+                it.getValue().isFollowed
+                    ? tree.leadsOn(it.getKey())
+                    : !it.getKey().inCell && it.getValue().followsUntilNanos > followsLatelyNanos);
   }
 
   /** Searches from when a chosen peer leaves a hail unanswered, until all the chosen answer. */

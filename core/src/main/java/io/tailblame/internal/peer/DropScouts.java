@@ -63,12 +63,13 @@ final class DropScouts {
       return false;
     }
     boolean wasLost = lost;
-    lost &= !leadsOn(peer);
+    lost &= !tree.leadsOn(peer);
     return wasLost && !lost && waves == WIDTHS.length;
   }
 
-  private boolean leadsOn(Peer peer) {
-    return !peer.inCell || tree.isAhead(peer);
+  /** Returns whether a whole wave has gone by with no answer from a peer that leads on. */
+  boolean findNoWayOn() {
+    return lost && waves > 1;
   }
 
   /** Returns the peers to follow for now, besides the tree's choice. */
@@ -78,7 +79,7 @@ final class DropScouts {
 
   /** Begins or widens the search, and returns the peers to hail. */
   List<Peer> nextWave(long nowNanos) {
-    lost = found(nowNanos).stream().noneMatch(this::leadsOn);
+    lost = found(nowNanos).stream().noneMatch(tree::leadsOn);
     if (!lost) {
       return List.of();
     }

@@ -28,6 +28,9 @@ final class DropTree {
   /** After this many failures in its cell, a server looks beyond the cell. */
   private static final int MOST_SILENT_IN_CELL = 2;
 
+  /** This many followers of a head that reaches no other cell try for themselves. */
+  private static final int DEPUTIES = 4;
+
   /** A server that is starting has yet to catch up, so it comes after all the rest. */
   private static final Comparator<Peer> ORDER =
       Comparator.<Peer, Boolean>comparing(peer -> peer.phase == Phase.STARTING)
@@ -89,6 +92,23 @@ final class DropTree {
     List<Peer> ordered = inOrder(peers, nowNanos).toList();
     Peer head = headAmong(ordered, nowNanos);
     return head == null ? firstOfZones(ordered, nowNanos) : Set.of(head);
+  }
+
+  /**
+   * Returns the peers to follow besides a head that reaches no other cell. Only the next few of the
+   * cell follow any, since the whole cell may be cut off.
+   */
+  Set<Peer> chooseForStrandedCell(long nowNanos) {
+    if (!members.hasOtherCells()
+        || inOrder(members.cellPeers(), nowNanos).filter(this::isAhead).count() > DEPUTIES) {
+      return Set.of();
+    }
+    return firstOfZones(members.peers().stream().filter(it -> !it.inCell).toList(), nowNanos);
+  }
+
+  /** Returns whether following a peer could join this server to the rest of the fleet. */
+  boolean leadsOn(Peer peer) {
+    return !peer.inCell || isAhead(peer);
   }
 
   /** Returns those of these peers that may be followed. */
