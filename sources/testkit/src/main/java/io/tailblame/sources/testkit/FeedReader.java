@@ -39,9 +39,15 @@ public final class FeedReader {
         .until(
             () ->
                 feed.changesSince(null)
-                    .handle((changes, failure) -> failure == null ? FOLLOWED : failure.getMessage())
+                    .handle((changes, failure) -> failure == null ? FOLLOWED : reasonFor(failure))
                     .join(),
             verdict -> !verdict.equals("the feed is starting"));
+  }
+
+  /** A feed that wraps another wraps its failures too. */
+  private static String reasonFor(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : null;
+    return String.valueOf((cause == null ? failure : cause).getMessage());
   }
 
   /** Waits until the feed fails for a reason that holds these words. */
