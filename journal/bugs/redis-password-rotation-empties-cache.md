@@ -21,6 +21,6 @@ The first plan was only that, and it was wrong in two ways.
 
 **Cost.** Two commands for each reader and edit. A user that may read only part of the prefix still loses its entries at each edit, and leaves a denial in `ACL LOG`.
 
-Two keys cannot show every glob. An edit goes unnoticed if the new patterns admit the bare prefix by one that does not end in `*`, and admit a random tail too, as `~*[^x]` does. The keys that it excludes are then still served. A server of 0.9.0 ignores the mark, which matters only if its user is not its relay's.
+Two keys cannot show every glob. An edit goes unnoticed if the new patterns admit the bare prefix by one that does not end in `*`, and admit a random tail too, as `~*[^x]` does. The keys that it excludes are then still served, and from Redis 8.10 their changes are missed. `KeyRightsTest.aRightThatIsNarrowedByTheEndsOfKeysIsNoticed` is expected to fail. A server of 0.9.0 ignores the mark, which matters only if its user is not its relay's.
 
 **Test.** `FeedGuardsTest.aNewPasswordCostsNoEntry`, which was expected to fail, `KeyRightsTest`, and `RedisClusterTest.aNewUserCostsNoEntryAndALostRightEndsThem`. `RedisBackendTest.aKeyThatItsUserMayNoLongerReadIsNotServed` needs the mark.

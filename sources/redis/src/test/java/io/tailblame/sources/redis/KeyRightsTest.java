@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.Jedis;
 
 /** What an edit of the ACL costs. Each test says which version Redis is taken to have. */
@@ -58,6 +59,21 @@ class KeyRightsTest {
       }
 
       assertThat(rights.judge(first, statistics(version))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two keys cannot show what a pattern excludes by its last character",
+      withExceptions = AssertionError.class)
+  void aRightThatIsNarrowedByTheEndsOfKeysIsNoticed() throws Exception {
+    edit("on >secret ~* " + LEAST);
+    try (Subscriber redis = logIn()) {
+      KeyRights rights = new KeyRights(redis, PREFIX);
+      Statistics first = statistics("7.4.0");
+      edit("resetkeys ~*[^x]");
+
+      assertThat(rights.judge(first, statistics("7.4.0"))).isEqualTo(Coverage.NOBODY);
     }
   }
 
