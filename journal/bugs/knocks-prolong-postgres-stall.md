@@ -6,11 +6,21 @@
 
 **Fix.** Such knocks overlap only while they are being heard.
 
-**It went on.** In one more run of that fleet, every page still failed for 13 s after the stall. With TLS and a password, it had not recovered after 16 s.
+**It went on.** In one more run of that fleet, every page still failed for 13 s after the stall.
 
 **Second cause.** While logins took over 0.5 s, each server began one every 240 ms, and not every 900 ms. That rule is for a distant primary. At a primary that is behind, it keeps the logins slow, and so keeps itself in force. The driver also dials again without TLS after a timeout, which doubles the connections.
 
 **Second fix.** `Stall` tells the two apart. If no login or knock has ended in time to be of use for 1.49 s, logins go back to one every 900 ms. They stay there until one is answered or refused within 0.5 s, or for 5 s after they are of use again. Redis and MySQL share this code.
+
+Ten servers with no feed shared two cores with PostgreSQL, with TLS and a password, and the postmaster was stopped for 6 s. When well, it got 10 connections a second. These are three runs of each build, in turn.
+
+| after the stall | before | after |
+| --- | --- | --- |
+| Last failed page | over 16, 6.5 and 5.3 s | 2.0, 1.4 and 1.3 s |
+| Connections in 16 s | 1,291, 851 and 809 | 333, 320 and 331 |
+| Most processes | 64, 103 and 93 | 58, 46 and 57 |
+
+Logins that were given up during the stall still wait in the kernel's queue, and each costs PostgreSQL a process.
 
 **Weighed, not built.**
 
