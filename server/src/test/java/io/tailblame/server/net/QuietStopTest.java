@@ -20,27 +20,29 @@ import org.junit.jupiter.api.Timeout;
 class QuietStopTest {
   @Test
   void aConnectionThatComesAsTheLoopsEndIsNoFault() throws Exception {
+    CompletableFuture<Boolean> busy = new CompletableFuture<>();
+    CompletableFuture<Boolean> bothWaiting = new CompletableFuture<>();
+    CompletableFuture<Boolean> accepting = new CompletableFuture<>();
     CompletableFuture<Boolean> closing = new CompletableFuture<>();
-    Network network = new Network(Security.NONE, 2);
-    Address address = network.bind(Address.loopback(0), channel -> {}).address();
-    var first = (SingleThreadEventExecutor) network.firstLoop();
-    for (var loop : network.loops()) {
-      CompletableFuture<Boolean> busy = new CompletableFuture<>();
-      loop.execute(
-          () -> {
-            busy.complete(true);
-            closing.join();
-          });
-      busy.get();
-    }
+    Network network = new Network(Security.NONE, 1);
+    Address address =
+        network.bind(Address.loopback(0), channel -> holdUp(accepting, closing)).address();
+    var loop = (SingleThreadEventExecutor) network.firstLoop();
+    loop.execute(() -> holdUp(busy, bothWaiting));
+    busy.get();
     try (CapturedLog log = new CapturedLog();
-        Socket client = new Socket(address.host(), address.port())) {
+        Socket unused = new Socket(address.host(), address.port());
+        Socket second = new Socket(address.host(), address.port())) {
+      bothWaiting.complete(true);
+      accepting.get();
+      int tasks = loop.pendingTasks();
+
       CompletableFuture<Void> closed = CompletableFuture.runAsync(network::close);
-      await().forever().until(() -> first.isShuttingDown() || hasTasks(network));
+      await().forever().until(() -> loop.isShuttingDown() || loop.pendingTasks() > tasks);
       closing.complete(true);
       closed.get();
 
-      assertThat(log.text()).doesNotContain(":" + client.getLocalPort() + "]");
+      assertThat(log.text()).doesNotContain(":" + second.getLocalPort() + "]");
     }
   }
 
@@ -64,12 +66,8 @@ class QuietStopTest {
     }
   }
 
-  private static boolean hasTasks(Network network) {
-    for (var loop : network.loops()) {
-      if (((SingleThreadEventExecutor) loop).pendingTasks() > 0) {
-        return true;
-      }
-    }
-    return false;
+  private static void holdUp(CompletableFuture<Boolean> began, CompletableFuture<Boolean> until) {
+    began.complete(true);
+    until.join();
   }
 }
