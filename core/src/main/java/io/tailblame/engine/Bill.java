@@ -2,6 +2,8 @@ package io.tailblame.engine;
 
 import static java.util.Comparator.comparingDouble;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingDouble;
 import static java.util.stream.Collectors.toSet;
 
 import io.tailblame.internal.fetch.Failure;
@@ -27,6 +29,10 @@ final class Bill {
   /** An optional part is fetched only if it costs at most this much of the purse. */
   private static final double OPTIONAL_PART = 1 / 8.0;
 
+  // Past so many fetches from one backend, their cost grows only by this power of their number.
+  private static final double FULL_PRICE_KEYS = 5;
+  private static final double POWER_BEYOND = 0.1;
+
   private static final Failure TOO_DEAR =
       new Failure(
           Failure.Kind.OVERLOADED,
@@ -49,7 +55,6 @@ final class Bill {
   private int heard;
 
   private final List<OpenMiss> unpaid = new ArrayList<>();
-  private double total;
   private Verdict verdict = Verdict.OPEN;
   private Scheduler.@Nullable Timer timer;
 
@@ -75,7 +80,6 @@ final class Bill {
       known = verdict;
       if (onBill && known == Verdict.OPEN) {
         unpaid.add(miss);
-        total += price;
       }
     }
     if (onBill && known == Verdict.OPEN) {
@@ -111,7 +115,7 @@ final class Bill {
       if (verdict != Verdict.OPEN) {
         return;
       }
-      affordable = total <= purse;
+      affordable = total() <= purse;
       verdict = affordable ? Verdict.PAID : Verdict.REFUSED;
       if (timer != null) {
         timer.cancel();
@@ -119,6 +123,21 @@ final class Bill {
     }
     // Nothing is added to the bill after its verdict.
     settle(unpaid, affordable ? miss -> true : worthFetchingAnyway());
+  }
+
+  /** Dozens of fetches from one backend cost little more than a few, or no price would fit them. */
+  private double total() {
+    return unpaid.stream()
+        .filter(miss -> Quote.charges(miss.price))
+        .collect(groupingBy(miss -> miss.backend.name(), summarizingDouble(miss -> miss.price)))
+        .values()
+        .stream()
+        .mapToDouble(prices -> prices.getSum() * discount(prices.getCount()))
+        .sum();
+  }
+
+  private static double discount(long keys) {
+    return Math.min(1, Math.pow(FULL_PRICE_KEYS / keys, 1 - POWER_BEYOND));
   }
 
   /** A refused page still fills the cache with hot keys, and from backends that have room. */

@@ -173,6 +173,7 @@ public final class Engine implements AutoCloseable {
             scheduler,
             gate::lateNanos,
             seed + name.hashCode());
+    backend.fetcher.setKinds(pageKinds);
     Remains earlier = remains.remove(backend.identity);
     if (earlier != null) {
       backend.inherit(earlier);
@@ -307,9 +308,10 @@ public final class Engine implements AutoCloseable {
   }
 
   /** Replaces the kinds of page. Pages that are open keep theirs. */
-  public void setPageKinds(PageKinds kinds) {
+  public synchronized void setPageKinds(PageKinds kinds) {
     recorder.setKinds(kinds);
     pageKinds = kinds;
+    backends.values().forEach(backend -> backend.fetcher.setKinds(kinds));
   }
 
   public PageKinds pageKinds() {

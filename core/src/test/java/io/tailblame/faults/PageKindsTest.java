@@ -171,10 +171,10 @@ class PageKindsTest {
   @Test
   void aRefusedMinorPageGetsNoFetchFromAnyServer() {
     start(3);
-    asker.fetchReplies.delay(100 * MS, 0);
+    prices.serviceNanos = 5 * MS;
     sendForSeconds(2);
     List<List<Read>> crawls = new ArrayList<>();
-    for (int step = 0; step < 300; step++) {
+    for (int step = 0; step < 1000; step++) {
       crawls.add(send(CRAWLER, prices, 4));
       time.pass(MS);
     }

@@ -19,8 +19,7 @@ import io.tailblame.allocator.observe.Observation;
  *
  * <pre>
  *           when                                  budget
- * watching  the wait is rising to the deadline    throughput × deadline
- *           fetches time out, with no answer      the most that it has served × deadline ÷ 3
+ * watching  fetches time out, with no answer      the most that it has served × deadline ÷ 3
  * cutting   at first, as answers come too late    throughput × 0.7 × aim
  *           then                                  budget × √(aim ÷ p96)
  * raising   a cut has cost throughput             enough to regain it, then × 1.5 until a queue shows
@@ -66,7 +65,6 @@ final class FetchBudgetController {
   private Phase phase = Phase.CUTTING;
 
   private double lastMedianNanos;
-  private double lastPerSecond;
 
   /** For how long lookups have been failing as they would behind a queue. */
   private double troubledNanos;
@@ -113,7 +111,6 @@ final class FetchBudgetController {
       next = phase == Phase.WATCHING ? watch(budget, round, wasTroubled) : steer(budget, round);
     }
     lastMedianNanos = silent ? 0 : round.medianNanos();
-    lastPerSecond = round.answersPerSecond();
     return next / fleet.serversKnown();
   }
 
@@ -156,7 +153,7 @@ final class FetchBudgetController {
     // Late answers with little left in flight are from a stall that is over.
     double leastBacklogNanos =
         queueing && (rising || standing)
-            ? failingNanos / 2
+            ? Math.min(failingNanos / 2, round.isCapped() ? MEAN_OF_AIM * aimNanos : failingNanos)
             : Math.max(2 * failingNanos, round.slowNanos());
     if (troubledNanos > 0 && round.backlogNanos() > leastBacklogNanos) {
       phase = Phase.CUTTING;
@@ -164,14 +161,7 @@ final class FetchBudgetController {
       unsettledNanos = Math.min(BLIP_NANOS, round.backlogNanos() + LAG_NANOS);
       return firstCut(round);
     }
-    // A round's news is a round old, and its budget takes two more to act.
-    double comingNanos = round.slowNanos() + 3 * (medianNanos - lastMedianNanos);
-    // With no queue, one round's throughput can be well under the demand by chance.
-    double perSecond = Math.max(lastPerSecond, round.answersPerSecond());
-    // A delay that stops short of the deadline then loses nothing, and a queue stops there.
-    return queueing && rising && comingNanos > failingNanos && round.meanNanos() < failingNanos
-        ? round.skew() * perSecond * failingNanos / 1e9
-        : 0;
+    return 0;
   }
 
   /**
@@ -282,7 +272,8 @@ final class FetchBudgetController {
    */
   private boolean answersManyAsUsual(FetchRound round) {
     double usualNanos = speed.usualNanos();
-    return round.partOver(usualNanos / 2) - round.partOver(Math.min(2 * usualNanos, aimNanos))
-        > MANY;
+    double part = round.partOver(usualNanos / 2) - round.partOver(Math.min(2 * usualNanos, aimNanos));
+    // Where only a few are as usual, the backend must also keep up, once its slow answers are due.
+    return part > MANY || (part > FEW && (troubledNanos < 2 * round.slowNanos() || round.keepsUp()));
   }
 }

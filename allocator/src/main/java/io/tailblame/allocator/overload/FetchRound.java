@@ -98,6 +98,11 @@ record FetchRound(BackendObservation backend, Observation fleet) {
     return !shedsFetches() && backend.lostLookupsPerSecond() < SAME * sentPerSecond();
   }
 
+  /** Returns whether about every miss is sent, and answers come about as fast. */
+  boolean keepsUp() {
+    return answersAll() && SAME * answersPerSecond() > sentPerSecond();
+  }
+
   boolean shedsFetches() {
     return backend.shedFetchesPerSecond() > FEW * sentPerSecond();
   }

@@ -134,22 +134,13 @@ class FetchBudgetControllerTest {
   }
 
   @Test
-  void aQueueThatIsBuildingGetsABudgetBeforeAnyLookupFails() {
+  void aWaitThatIsRisingGetsNoBudgetBeforeAnyLookupFails() {
     run(30).networkSeconds = 0.06;
     assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
     networkSeconds = 0.18;
 
     assertThat(observe().lostLookupsPerSecond()).isZero();
-    assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
-  }
-
-  @Test
-  void aQueuesBudgetHasRoomForWhatCanBeAnsweredInTimeAndNoMore() {
-    run(30).networkSeconds = 0.06;
-    run(1).networkSeconds = 0.18;
-    double inFlight = SERVERS * run(1).last.allocation().fetchBudgets().get("a");
-
-    assertThat(inFlight / WANTED_PER_SECOND).isBetween(0.44, 0.46);
+    assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
   }
 
   @Test

@@ -22,15 +22,12 @@ final class Budget {
   /** One fetch of slack is one fetch in flight for this long. */
   private static final double TURN_NANOS = (double) MILLISECONDS.toNanos(100);
 
-  private static final int SEVERAL = 3;
-
   private final Clock clock;
   private double fetches;
   private long endsNanos;
   private double slack;
   private long settledNanos;
   private double window;
-  private int failedLookups;
 
   /** Only these can leave a debt: earlier fetches may be from an outage that is over. */
   private long sent;
@@ -50,7 +47,6 @@ final class Budget {
       window = waitsAreBrief ? 1 : 0;
       slack = 0;
       sent = 0;
-      failedLookups = 0;
       settledNanos = nowNanos;
     }
     fetches = next;
@@ -78,11 +74,6 @@ final class Budget {
   /** Moves the window by a value whose fetch has yet to end. */
   void answered(int inFlight, boolean waitsAreBrief) {
     window = waitsAreBrief ? Math.max(window, Math.min(window + 1, 2 * inFlight + 1)) : 0;
-  }
-
-  /** Notes a lookup that has failed unsent, and returns whether this budget has failed several. */
-  boolean failedLookup() {
-    return isSet() && ++failedLookups >= SEVERAL;
   }
 
   /** Returns how many more keys may go now. */

@@ -30,7 +30,6 @@ final class FetchAdmission {
   }
 
   private final BackendHealth health;
-  private final BackendLimit limit;
   private final Overload overload;
   private final MinorQueue minors;
   private final BackgroundFetches background;
@@ -38,13 +37,11 @@ final class FetchAdmission {
 
   FetchAdmission(
       BackendHealth health,
-      BackendLimit limit,
       Overload overload,
       MinorQueue minors,
       BackgroundFetches background,
       boolean hasFallback) {
     this.health = health;
-    this.limit = limit;
     this.overload = overload;
     this.minors = minors;
     this.background = background;
@@ -67,7 +64,7 @@ final class FetchAdmission {
       double price = overload.priceOf(waiter.key, standing, nowNanos);
       if (hasFlight) {
         price = Quote.SHARED;
-      } else if (Standing.isMinor(standing) && minors.refuses(limit.deadlineNanos())) {
+      } else if (Standing.isMinor(standing) && minors.refuses(waiter, nowNanos)) {
         price = Math.max(price, BEYOND_MINOR_PAGES);
       }
       Terms terms = Standing.termsOf(standing);

@@ -56,6 +56,10 @@ final class FetchWaits {
     lastValueNanos = nowNanos;
   }
 
+  long lastValueNanos() {
+    return lastValueNanos;
+  }
+
   /** Returns the usual time between two values. */
   double gapNanos() {
     return recentValues == 0 ? RATE_OVER_NANOS : recentNanos / recentValues;

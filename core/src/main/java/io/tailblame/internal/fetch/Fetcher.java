@@ -11,6 +11,7 @@ import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.FetchTimes;
 import io.tailblame.internal.store.Note;
+import io.tailblame.policy.PageKinds;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.List;
@@ -79,10 +80,10 @@ public final class Fetcher {
     this.clock = clock;
     limit = new BackendLimit(source.concurrency(), this::limitsInForce, times, health, clock);
     overload = new Overload(limit, lateNanos);
-    turns = new Turns(this, flights, limit, times);
+    turns = new Turns(this, flights, limit, times, overload);
     background =
         new BackgroundFetches(this, flights, turns, limit, refetcher, new Headroom(times, seed));
-    admission = new FetchAdmission(health, limit, overload, turns.minors, background, hasFallback);
+    admission = new FetchAdmission(health, overload, turns.minors, background, hasFallback);
     sent = new SentFetches(this, flights, turns, limit, overload, background, times);
     prospects = new Prospects(this, flights, turns.usual, limit, times);
     Note note = source.endsWithProcess() ? Note.NONE : outstanding;
@@ -126,6 +127,11 @@ public final class Fetcher {
   /** Says whether this server may put a price on fetches with no budget. */
   public synchronized void pace(boolean allowed) {
     overload.pace(allowed);
+  }
+
+  /** Takes the fleet's kinds of page, whose goals say how long a queue may be. */
+  public synchronized void setKinds(PageKinds kinds) {
+    overload.setKinds(kinds);
   }
 
   /** Takes the controller's {@link Budget}, or 0 for none. */
@@ -253,7 +259,7 @@ public final class Fetcher {
     } else {
       recorder.end(Condition.OVERLOADED);
     }
-    turns.minors.tick(isOverloaded() || overload.isClimbing());
+    turns.minors.tick(isOverloaded(), nowNanos);
     turns.drain(dispatch);
     background.tick(nowNanos, dispatch);
   }

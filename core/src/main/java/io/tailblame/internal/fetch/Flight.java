@@ -44,6 +44,9 @@ final class Flight {
   /** Whether it counts against the {@link MinorQueue}'s window. */
   boolean isInMinorWindow;
 
+  /** Whether it stands for its burst in the {@link Baseline}. */
+  boolean isTimed;
+
   /** Why it is being fetched. See {@link Waiter#cause}. */
   @Nullable FetchCause cause;
 
@@ -127,6 +130,15 @@ final class Flight {
   boolean stillWanted(long nowNanos) {
     waiters.removeIf(waiter -> !waiter.waiting(nowNanos));
     return !waiters.isEmpty() || nowNanos < wantedUntilNanos;
+  }
+
+  /** Returns when the last of its waiters gives up. */
+  long expiresNanos() {
+    long lastNanos = queuedNanos;
+    for (int i = 0; i < waiters.size(); i++) {
+      lastNanos = Math.max(lastNanos, waiters.get(i).expiresNanos);
+    }
+    return lastNanos;
   }
 
   /** Returns the highest standing of its waiters, or the usual one if it is also a refresh. */

@@ -1,10 +1,9 @@
 package io.tailblame.internal.fetch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.fetch.Flight.Stage;
-import io.tailblame.internal.stats.FetchTimes;
-import io.tailblame.policy.Allocation;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,35 +11,47 @@ import java.util.List;
  * Holds the flights that only {@linkplain Standing minor} pages wait for, and lets them use what
  * the other pages leave of a backend. Guarded by its {@link Fetcher}.
  *
- * <p>They have a window of their own, as a background transfer has under LEDBAT. Each value moves
- * it:
+ * <p>They have a window of their own, as a background transfer has under LEDBAT. It grows while the
+ * wait is within a small allowance of the {@link Baseline}, and shrinks while the wait is longer. A
+ * window under 1 is a rest after each fetch.
  *
- * <pre>
- * window × e^(gain × (aim − took) ÷ aim), where aim = a little over the backend's calm latency
- * </pre>
- *
- * <p>So they give way before a queue at the backend is long enough to slow any page, and with no
- * word from a controller. The window grows only while flights wait for it, so a sudden crawl starts
- * from what it was using. A window under 1 is a rest after each fetch. See
- * journal/kinds-of-page.md.
+ * <p>The window alone only delays a flight. A page is refused only if a queue has lately been seen.
+ * With no queue, a flight passes the window while it still has time. See journal/one-limit.md.
  */
 final class MinorQueue {
   private static final double LEAST_WINDOW = 0.05;
-  private static final double GAIN = 0.5;
-  private static final double AIM_OF_CALM = 1.5;
+  private static final double GAIN = 0.25;
 
-  /** A window that has not been tried has room for about one fetch in this time. */
-  private static final double FIRST_GAP_NANOS = (double) MILLISECONDS.toNanos(15);
+  /** The window grows only to this many times the fetches in flight, and one more. */
+  private static final double MOST_OF_USED = 1.25;
 
-  private static final double MOST_FIRST_WINDOW = 12;
-
-  // What each tick keeps of the recent latency, of a lower calm latency, and of an unused window.
-  private static final double RECENT_KEPT = 0.875;
-  private static final double CALM_KEPT = 0.99;
+  /** What each tick keeps of a window that is not used. */
   private static final double UNUSED_KEPT = 0.98;
 
+  /** A queue, or a flight that had to wait, is remembered for this long. */
+  private static final long LATELY_NANOS = SECONDS.toNanos(2);
+
+  /** A queue delays every fetch, and chance seldom delays so many in a row. */
+  private static final int LATE_VALUES = 8;
+
+  /** What a tick adds to the calm latency of any longer wait, while the window is not used. */
+  private static final double LEARNED = 0.02;
+
+  // A wait that the least window has not shortened in so many ticks is not minor pages' doing. The
+  // second time in one spell it may be that of other servers' minor pages, so the trial is longer.
+  private static final int TRIAL_TICKS = 3;
+  private static final int LATER_TRIAL_TICKS = 24;
+  private static final long SPELL_ENDS_AFTER_NANOS = SECONDS.toNanos(10);
+
+  /** Hardly any fetch takes longer than this many times the mean and the jitter. */
+  private static final double SLOWEST = 4;
+
+  private static final long TOGETHER_NANOS = MILLISECONDS.toNanos(1);
+
   private final FlightTable flights;
-  private final FetchTimes times;
+  private final BackendLimit limit;
+  private final Overload overload;
+  private final Baseline baseline;
 
   /** By standing, with the highest last. */
   private final List<Flight> waiting = new ArrayList<>();
@@ -48,28 +59,48 @@ final class MinorQueue {
   private double window = 1;
   private int inFlight;
   private long lastEndedNanos = Long.MIN_VALUE;
+  private long pressingUntilNanos = Long.MIN_VALUE;
+  private long queueUntilNanos = Long.MIN_VALUE;
 
-  /** Whether a flight has had to wait since the last tick. */
-  private boolean isHoldingBack;
+  // When the last prompt value's fetch left, and how many that left after it have been late.
+  private long promptSentNanos = Long.MIN_VALUE;
+  private int lateInARow;
 
-  private double recentNanos;
-  private double calmNanos;
+  // The ticks for which the least window has not helped, and whether this spell has had a trial.
+  private int ticksInVain;
+  private boolean hasTried;
 
-  MinorQueue(FlightTable flights, FetchTimes times) {
+  // The page that last asked for room, and how many fetches it has asked for.
+  private int askerStanding;
+  private long askedNanos;
+  private int asked;
+
+  MinorQueue(FlightTable flights, BackendLimit limit, Overload overload) {
     this.flights = flights;
-    this.times = times;
+    this.limit = limit;
+    this.overload = overload;
+    this.baseline = overload.baseline;
   }
 
   boolean isEmpty() {
     return waiting.isEmpty();
   }
 
-  /** Returns whether a new page's flight would wait too long, and notes it if so. */
-  boolean refuses(long deadlineNanos) {
-    double servedInTime = window * deadlineNanos / 2 / Math.max(1, times.medianNanos());
-    boolean full = waiting.size() >= Math.min(Turns.MAX_QUEUED, servedInTime);
-    isHoldingBack |= full;
-    return full;
+  /** Returns whether minor pages have lately had fetches, or wanted some. */
+  boolean isInUse(long nowNanos) {
+    return nowNanos < pressingUntilNanos || lastEndedNanos > nowNanos - LATELY_NANOS;
+  }
+
+  /** Returns whether there is a queue, and the waiter's page would wait for over half its time. */
+  boolean refuses(Waiter waiter, long nowNanos) {
+    boolean samePage = waiter.standing() == askerStanding && nowNanos - askedNanos < TOGETHER_NANOS;
+    asked = samePage ? asked + 1 : 0;
+    askerStanding = waiter.standing();
+    askedNanos = nowNanos;
+    double waitNanos = (waiting.size() + asked) * baseline.meanNanos() / window;
+    boolean full = nowNanos < queueUntilNanos && 2 * waitNanos > waiter.expiresNanos - nowNanos;
+    pressingUntilNanos = full ? nowNanos + LATELY_NANOS : pressingUntilNanos;
+    return full || waiting.size() >= Turns.MAX_QUEUED;
   }
 
   void add(Flight flight) {
@@ -87,55 +118,70 @@ final class MinorQueue {
   }
 
   /**
-   * Removes and returns the flights that may go now. A page's flights go together.
-   *
-   * @param room the most that the backend's own limit allows
+   * Removes and returns the flights that may go now, up to the backend's own limit. One that has
+   * waited for three quarters of its time gives way.
    */
-  List<Flight> take(int room, long deadlineNanos, long nowNanos, Dispatch running) {
+  List<Flight> take(int room, long nowNanos, Dispatch running) {
     List<Flight> going = new ArrayList<>();
-    while (!waiting.isEmpty() && going.size() < room) {
-      Flight best = waiting.get(waiting.size() - 1);
-      boolean samePage = !going.isEmpty() && going.get(0).standing == best.standing;
-      if (!samePage && (inFlight >= window || nowNanos < restEndsNanos(deadlineNanos))) {
-        break;
-      }
-      remove(best);
-      if (best.stillWanted(nowNanos)) {
-        best.isInMinorWindow = true;
+    boolean hasQueue = nowNanos < queueUntilNanos;
+    double slowestNanos = SLOWEST * (baseline.meanNanos() + baseline.jitterNanos());
+    for (int place = waiting.size() - 1; place >= 0; place--) {
+      Flight flight = waiting.get(place);
+      long waitedNanos = nowNanos - flight.queuedNanos;
+      long leftNanos = flight.expiresNanos() - nowNanos;
+      boolean fits = inFlight < window && nowNanos >= restEndsNanos();
+      boolean due = !hasQueue && leftNanos < Math.max((double) waitedNanos, slowestNanos);
+      boolean wanted = flight.stillWanted(nowNanos);
+      if (wanted && going.size() < room && (fits || due)) {
+        waiting.remove(place).stage = Stage.NEW;
+        flight.isInMinorWindow = true;
         inFlight++;
-        going.add(best);
-      } else {
-        flights.forget(best, running);
+        going.add(flight);
+      } else if (!wanted || 3 * leftNanos <= waitedNanos) {
+        waiting.remove(place).stage = Stage.NEW;
+        flight.failWaiters(Failure.GIVES_WAY, running);
+        flights.forget(flight, running);
       }
+      pressingUntilNanos = fits ? pressingUntilNanos : nowNanos + LATELY_NANOS;
     }
-    // The worst wait longest, and the first of them that is not yet late ends the search.
-    while (!waiting.isEmpty()
-        && (waiting.size() > Turns.MAX_QUEUED
-            || nowNanos - waiting.get(0).queuedNanos > deadlineNanos / 2)) {
-      Flight worst = waiting.get(0);
-      remove(worst);
-      worst.failWaiters(Failure.GIVES_WAY, running);
-      flights.forget(worst, running);
-    }
-    isHoldingBack |= !waiting.isEmpty();
     return going;
   }
 
   /** A rest follows the window and the latency as they recover, and a stall cannot prolong it. */
-  private long restEndsNanos(long deadlineNanos) {
-    long turnNanos = Math.min(times.medianNanos(), deadlineNanos / 5);
+  private long restEndsNanos() {
+    double turnNanos = Math.min(baseline.meanNanos(), limit.deadlineNanos() / 5.0);
     return lastEndedNanos + (long) (turnNanos * Math.max(0, 1 / window - 1));
   }
 
-  /** Moves the window by any page's value. */
-  void answered(long tookNanos, long deadlineNanos) {
-    double calm = calmNanos > 0 ? calmNanos : (double) times.medianNanos();
-    double aimNanos =
-        Math.max(AIM_OF_CALM * calm, calm + Allocation.briefWaitNanos(deadlineNanos) / 2.0);
-    double headroom = Math.max(-1, 1 - tookNanos / aimNanos);
-    double moved = window * Math.exp(GAIN * headroom / Math.max(1, Math.sqrt(window)));
-    double most = waiting.isEmpty() ? Math.max(firstWindow(), window) : moved;
-    window = Math.max(LEAST_WINDOW, Math.min(moved, most));
+  /** Moves the window by the time of any page's burst. */
+  void answered(long tookNanos, long nowNanos) {
+    double allowedNanos = allowedNanos();
+    double headroom = Math.max(-3, 1 - (tookNanos - baseline.calmNanos()) / allowedNanos);
+    double moved = window * Math.exp(GAIN * Math.min(2, headroom) / Math.sqrt(Math.max(1, window)));
+    window = Math.max(LEAST_WINDOW, Math.min(moved, Math.max(window, MOST_OF_USED * inFlight + 1)));
+    long sentNanos = nowNanos - tookNanos;
+    if (headroom > (baseline.isSettled() ? 0 : -1)) {
+      promptSentNanos = Math.max(promptSentNanos, sentNanos);
+      lateInARow = 0;
+    } else if (sentNanos > promptSentNanos) {
+      lateInARow += headroom > -2 ? 1 : 2;
+    }
+    boolean lasts =
+        nowNanos < queueUntilNanos
+            && baseline.meanNanos() > baseline.calmNanos() + 0.75 * allowedNanos;
+    if (lasts || (lateInARow >= LATE_VALUES && !baseline.mayHaveLeapt())) {
+      queueUntilNanos = nowNanos + LATELY_NANOS;
+    }
+  }
+
+  /**
+   * Returns the wait that minor pages may add. It is shorter at a slow backend, which leaves less
+   * of the goal, but never too short to be told from chance.
+   */
+  private double allowedNanos() {
+    double briefNanos = (double) overload.briefNanos();
+    double spareNanos = Math.min(briefNanos / 2, briefNanos - baseline.calmNanos() / 2);
+    return Math.max(spareNanos, Math.max(baseline.jitterNanos(), baseline.calmNanos() / 8));
   }
 
   /** Notes that a flight no longer counts against the backend's limit. */
@@ -147,38 +193,31 @@ final class MinorQueue {
     }
   }
 
-  /**
-   * A higher latency becomes the calm one only while this queue's own flights cannot be its cause.
-   * That is slow, unless the rise shows no sign of being any queue's.
-   */
-  void tick(boolean mayBeQueueing) {
-    if (!times.isEmpty()) {
-      double medianNanos = (double) times.medianNanos();
-      recentNanos = recentNanos == 0 ? medianNanos : toward(medianNanos, recentNanos, RECENT_KEPT);
-      if (calmNanos == 0 || recentNanos < calmNanos) {
-        calmNanos = recentNanos;
-      } else if (window == LEAST_WINDOW && !mayBeQueueing) {
-        recentNanos = medianNanos;
-        calmNanos = medianNanos;
-        window = isHoldingBack ? 1 : firstWindow();
-      } else if (!isHoldingBack || window == LEAST_WINDOW) {
-        calmNanos = toward(recentNanos, calmNanos, CALM_KEPT);
-      }
+  /** Takes whether other pages are being held back or refused. */
+  void tick(boolean overloaded, long nowNanos) {
+    boolean isUnused = nowNanos >= pressingUntilNanos;
+    if (isUnused && window > 1) {
+      window = Math.max(1, window * UNUSED_KEPT);
     }
-    if (!isHoldingBack && window > firstWindow()) {
-      window = toward(firstWindow(), window, UNUSED_KEPT);
+    double overNanos = baseline.meanNanos() - baseline.calmNanos();
+    ticksInVain = window < 2 * LEAST_WINDOW && overNanos > allowedNanos() ? ticksInVain + 1 : 0;
+    hasTried &= nowNanos < queueUntilNanos + SPELL_ENDS_AFTER_NANOS;
+    if (overloaded) {
+      queueUntilNanos = nowNanos + LATELY_NANOS;
+    } else if (!overload.isSuspected(nowNanos)) {
+      learnCalm(isUnused ? LEARNED * overNanos : 0, nowNanos);
     }
-    isHoldingBack = !waiting.isEmpty();
   }
 
-  /**
-   * A slower backend needs more fetches in flight for the same rate, and has the workers for it.
-   */
-  private double firstWindow() {
-    return Math.max(1, Math.min(MOST_FIRST_WINDOW, calmNanos / FIRST_GAP_NANOS));
-  }
-
-  private static double toward(double next, double last, double kept) {
-    return kept * last + (1 - kept) * next;
+  /** While minor pages use the backend, its calm latency rises only here, or by a leap. */
+  private void learnCalm(double creepNanos, long nowNanos) {
+    if (ticksInVain >= (hasTried ? LATER_TRIAL_TICKS : TRIAL_TICKS)) {
+      baseline.setCalm(baseline.meanNanos() - allowedNanos() / 2);
+      queueUntilNanos = nowNanos;
+      ticksInVain = 0;
+      hasTried = true;
+    } else if (isInUse(nowNanos)) {
+      baseline.setCalm(baseline.calmNanos() + creepNanos);
+    }
   }
 }

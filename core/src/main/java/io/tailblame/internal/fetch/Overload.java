@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.policy.Allocation;
+import io.tailblame.policy.PageKind;
+import io.tailblame.policy.PageKinds;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * the overload is found by     when                                       the price follows
  * this server, in a moment     its own extra fetches have made a queue    the wait: {@link QueuePrice}
+ * this server, in a deadline   lookups fail for want of a connection      the wait for one
  * the controller, in seconds   lookups fail under its {@link Budget}      what is left of the budget
  * </pre>
  *
@@ -41,6 +45,9 @@ final class Overload {
   /** A server whose timers run this late may itself be why values are slow. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(4);
 
+  /** So many lookups must fail unsent before a limit has a price. */
+  private static final int SEVERAL = 3;
+
   /** A price under this is not worth a round trip. */
   private static final double FREE = 1 / 64.0;
 
@@ -48,7 +55,12 @@ final class Overload {
   private final Budget budget;
   private final LongSupplier lateNanos;
   private final FetchWaits waits = new FetchWaits();
-  private final QueueSigns signs = new QueueSigns();
+  final Baseline baseline = new Baseline();
+  private final QueueSigns signs = new QueueSigns(baseline);
+
+  /** The kinds of page that are not minor. */
+  private List<PageKind> vital = List.of();
+
   private boolean pacing = true;
   private long suspectedUntilNanos = Long.MIN_VALUE;
   private long heardUntilNanos = Long.MIN_VALUE;
@@ -59,8 +71,11 @@ final class Overload {
   /** It is there while that price follows the wait. */
   private @Nullable QueuePrice own;
 
-  /** Since when fetches have waited in this server without a break, or the largest long. */
-  private long heldSinceNanos = Long.MAX_VALUE;
+  /** The fetches that wait in this server for room. */
+  private int heldBack;
+
+  /** The lookups that have failed while they waited so, in the present spell. */
+  private int heldInVain;
 
   private long chargedNanos;
   private volatile boolean mayBePriced;
@@ -81,9 +96,12 @@ final class Overload {
     return mayBePriced;
   }
 
-  /** Returns whether the wait has risen value by value, as a queue's does. */
-  boolean isClimbing() {
-    return signs.isClimbing();
+  /** Returns whether a longer wait may be a queue. */
+  boolean isSuspected(long nowNanos) {
+    return isPriced()
+        || nowNanos < suspectedUntilNanos
+        || heldBack > 0
+        || signs.isClimbing();
   }
 
   /** Takes a peer's word that the backend has a queue. */
@@ -93,58 +111,63 @@ final class Overload {
     mayBePriced = true;
   }
 
+  void setKinds(PageKinds kinds) {
+    vital = kinds.all().stream().filter(kind -> kinds.rankOf(kind) >= 0).toList();
+  }
+
   /** Says whether the server may find overloads for itself. */
   void pace(boolean allowed) {
     pacing = allowed;
     own = allowed ? own : null;
   }
 
-  /** Notes fetches that leave together, as a page's do, in however many batches. */
-  void sent(int keys, long nowNanos) {
+  /** Notes a burst, which may be empty, and how many fetches it leaves waiting in this server. */
+  void sent(List<Flight> burst, int stillWaiting, long nowNanos) {
+    heldBack = stillWaiting;
+    if (burst.isEmpty()) {
+      return;
+    }
+    burst.forEach(flight -> flight.isTimed = false);
+    Flight first = burst.get(0);
+    // A fetch that has waited for a connection follows the rest of its own burst.
+    first.isTimed = first.isInMinorWindow || nowNanos - first.queuedNanos < LATE_NANOS;
     waits.sent(nowNanos);
-    signs.sent(keys, nowNanos);
+    signs.sent(burst.size(), nowNanos);
     if (own != null) {
       own.sent(nowNanos);
     }
   }
 
-  void ended(long sentNanos) {
-    waits.ended(sentNanos);
+  void ended(Flight flight) {
+    waits.ended(flight.sentNanos);
   }
 
-  /**
-   * Notes how many fetches wait in this server for room. Once a source's connections are all busy,
-   * the wait at the backend stops climbing, and the rest of the queue is here.
-   */
-  void heldBack(int fetches, long nowNanos) {
-    boolean held = fetches > 0 && !budget.isSet();
-    heldSinceNanos = held ? Math.min(heldSinceNanos, nowNanos) : Long.MAX_VALUE;
-  }
-
-  /** Returns whether that queue has outlasted a deadline, and extra fetches explain it. */
-  private boolean hasQueueHere(long nowNanos) {
-    return heldSinceNanos < nowNanos - limit.deadlineNanos() && signs.showExtraFetches(nowNanos);
-  }
-
-  void answered(long sentNanos, boolean entriesWereLost, long nowNanos) {
-    long tookNanos = nowNanos - sentNanos;
+  /** Takes a value, and whether minor pages may be why it was slow. */
+  void answered(Flight flight, boolean hasMinors, boolean entriesWereLost, long nowNanos) {
+    long tookNanos = nowNanos - flight.sentNanos;
     var unused = ownPrice(nowNanos);
-    waits.ended(sentNanos);
+    ended(flight);
     waits.answered(tookNanos, nowNanos);
-    boolean suspected = isPriced() || nowNanos < suspectedUntilNanos || heldSinceNanos <= nowNanos;
-    signs.answered(tookNanos, suspected, nowNanos);
+    if (flight.isTimed) {
+      signs.answered(tookNanos, nowNanos);
+      boolean suspected = isSuspected(nowNanos) || (hasMinors && baseline.isSettled());
+      baseline.answered((double) tookNanos, suspected, nowNanos);
+    }
     if (own != null) {
-      own.answered(signs.meanNanos(), signs.calmNanos(), aimNanos(), nowNanos);
-    } else if (hasQueueHere(nowNanos)
-        || (tookNanos > briefNanos() && signs.showQueue(entriesWereLost, nowNanos))) {
+      own.answered(baseline.meanNanos(), baseline.calmNanos(), aimNanos(), nowNanos);
+    } else if (tookNanos > briefNanos() && signs.showQueue(entriesWereLost, nowNanos)) {
       beginIfUnbearable(nowNanos);
     }
   }
 
-  /** Notes that a lookup has failed while its fetch waited for a turn. */
+  /** Notes a lookup that has failed unsent. With no budget, it counts only while values come. */
   void heldBackInVain(long nowNanos) {
-    if (budget.failedLookup()) {
+    boolean isFull = pacing && nowNanos - waits.lastValueNanos() < limit.deadlineNanos() / 2;
+    if ((budget.isSet() || isFull) && ++heldInVain >= SEVERAL) {
       begin(nowNanos);
+      if (signs.showExtraFetches(nowNanos)) {
+        beginIfUnbearable(nowNanos);
+      }
     }
   }
 
@@ -153,6 +176,7 @@ final class Overload {
     if (pacing
         && lateNanos.getAsLong() < LATE_NANOS
         && own == null
+        && !baseline.mayHaveLeapt()
         && !budget.isSet()
         && waits.seenNanos(nowNanos) > bearableNanos
         && waits.expectedNanos(limit.inFlight(), aimNanos(), nowNanos) > bearableNanos) {
@@ -179,7 +203,7 @@ final class Overload {
     if (pages == null) {
       return Quote.UNPRICED;
     }
-    double price = Math.max(ownPrice(nowNanos), budget.price(limit.inFlight()));
+    double price = Math.max(ownPrice(nowNanos), limitsPrice());
     boolean idle = own != null && own.isIdle();
     // Minor pages get nothing for as long as other pages may be refused.
     double part = Math.max(price, idle ? 0 : FREE) * pages.add(key);
@@ -194,30 +218,40 @@ final class Overload {
     return Standing.isMajor(standing) && !limit.isMostlyMajor() ? FREE : part;
   }
 
+  /** Under a budget, it follows the slack. Otherwise it follows the wait for a connection. */
+  private double limitsPrice() {
+    return budget.isSet()
+        ? budget.price(limit.inFlight())
+        : heldBack * waits.gapNanos() / briefNanos();
+  }
+
   private double ownPrice(long nowNanos) {
     QueuePrice current = own;
     if (current == null) {
       return 0;
     }
-    double price = current.at(limit.inFlight(), signs.calmNanos(), aimNanos(), nowNanos);
+    double calmNanos = baseline.calmNanos() + baseline.jitterNanos();
+    double price = current.at(limit.inFlight(), calmNanos, aimNanos(), nowNanos);
     if (!current.isSpent(aimNanos(), nowNanos)) {
       return price;
     }
     own = null;
     suspectedUntilNanos = Long.MIN_VALUE;
-    signs.startAfresh(/* wasVain= */ signs.meanNanos() > aimNanos());
+    signs.startAfresh(/* wasVain= */ baseline.meanNanos() > aimNanos());
     return 0;
   }
 
   void tick(boolean ailing, long nowNanos) {
     signs.tick(ailing || isPriced() || budget.isSet() || nowNanos < suspectedUntilNanos, nowNanos);
     var unused = ownPrice(nowNanos);
-
+    boolean isLimited = budget.isSet() || (pacing && !ailing && (heldBack > 0 || isPriced()));
+    heldInVain = isLimited ? heldInVain : 0;
     if (demand != null) {
       demand.fade(nowNanos);
-      if (nowNanos - chargedNanos > ENDS_AFTER_NANOS || (own == null && !budget.isSet())) {
+      if (nowNanos - chargedNanos > ENDS_AFTER_NANOS || (own == null && heldInVain == 0)) {
         suspectedUntilNanos = own == null ? suspectedUntilNanos : nowNanos + RELAPSE_NANOS;
         demand = null;
+        heldInVain = 0;
         own = null;
       }
     }
@@ -225,10 +259,17 @@ final class Overload {
   }
 
   private double aimNanos() {
-    return AIM_OF_CALM * signs.calmNanos() + AIM_OF_BRIEF * briefNanos();
+    return AIM_OF_CALM * baseline.calmNanos() + AIM_OF_BRIEF * briefNanos();
   }
 
-  private long briefNanos() {
-    return Allocation.briefWaitNanos(limit.deadlineNanos());
+  /** Returns a wait that no page would mind. Kinds with long goals can bear a longer one. */
+  long briefNanos() {
+    long deadlineNanos = limit.deadlineNanos();
+    long nanos = Long.MAX_VALUE;
+    for (int i = 0; i < vital.size(); i++) {
+      PageKind kind = vital.get(i);
+      nanos = Math.min(nanos, Math.min(kind.goalNanos() / 3, kind.deadlineOr(deadlineNanos) / 10));
+    }
+    return Math.max(Allocation.briefWaitNanos(deadlineNanos), vital.isEmpty() ? 0 : nanos);
   }
 }

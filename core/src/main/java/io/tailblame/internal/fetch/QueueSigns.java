@@ -1,6 +1,5 @@
 package io.tailblame.internal.fetch;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
@@ -15,12 +14,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *   <li>The server has sent enough <b>extra</b> fetches, above its usual rate, to explain the wait.
  * </ul>
  *
- * <p>Fetches that leave together, as a page's do, are one <b>burst</b>. Their values come back in
- * order of latency, queue or no queue. So each step of a climb needs a later burst than the last,
- * and extra fetches are measured in bursts.
- *
- * <p>It also keeps the <b>calm</b> latency, which it stops raising once the wait has begun to
- * climb.
+ * <p>Both are measured in bursts, as the {@link Baseline} is.
  */
 final class QueueSigns {
   // A step of a climb raises the longest wait by at least STEP, and by less than a LEAP.
@@ -29,15 +23,8 @@ final class QueueSigns {
   private static final double LEAST_OF_CALM = 1.5;
   private static final int STEPS_OF_A_CLIMB = 3;
 
-  /** Fetches that leave within this time of each other are of one burst. */
-  private static final long TOGETHER_NANOS = MILLISECONDS.toNanos(1);
-
   /** A climb is over after this many values with no step, if they took two round trips. */
   private static final int VALUES_OF_A_PLATEAU = 32;
-
-  // The calm latency is a mean of this many values, or over this long if that is more.
-  private static final double CALM_VALUES = 16;
-  private static final double CALM_NANOS = (double) MILLISECONDS.toNanos(400);
 
   /** Only fetches above this many times the usual rate are extra. */
   private static final double ALLOWANCE = 1.25;
@@ -55,17 +42,11 @@ final class QueueSigns {
   /** Extra fetches are counted up to this much of the usual work. */
   private static final double MOST_EXTRA_SECONDS = 2;
 
+  private final Baseline baseline;
   private long values;
-  private long answeredNanos;
-  private double meanNanos;
-  private double calmNanos;
   private double topNanos;
   private long valuesAtTop;
   private long toppedNanos;
-
-  /** When the fetch left that made the last step. */
-  private long stepSentNanos;
-
   private int steps;
   private boolean hasTriedInVain;
 
@@ -80,9 +61,8 @@ final class QueueSigns {
 
   private long countedNanos;
 
-  /** Returns what a value takes with no queue, as far as this server knows, or 0 before any. */
-  double calmNanos() {
-    return calmNanos;
+  QueueSigns(Baseline baseline) {
+    this.baseline = baseline;
   }
 
   /** Returns whether it has seen too little calm to know what is usual. */
@@ -92,12 +72,9 @@ final class QueueSigns {
 
   /** A server that starts while others report a queue has timed only that queue. */
   void capCalmIfNew(double nanos) {
-    calmNanos = isNew() && !hasTriedInVain ? Math.min(calmNanos, nanos) : calmNanos;
-  }
-
-  /** Returns the mean time of the last few values. */
-  double meanNanos() {
-    return meanNanos;
+    if (isNew() && !hasTriedInVain) {
+      baseline.setCalm(Math.min(baseline.calmNanos(), nanos));
+    }
   }
 
   double usualPerSecond() {
@@ -109,7 +86,9 @@ final class QueueSigns {
     steps = 0;
     extra = 0;
     hasTriedInVain |= wasVain;
-    calmNanos = wasVain ? meanNanos : calmNanos;
+    if (wasVain) {
+      baseline.setCalm(baseline.meanNanos());
+    }
   }
 
   void sent(int keys, long nowNanos) {
@@ -125,25 +104,18 @@ final class QueueSigns {
   }
 
   double extraAt(long nowNanos) {
-    return Math.max(0, extra - ALLOWANCE * usualPerSecond() * (nowNanos - countedNanos) / 1e9);
+    // A usual rate that rests on few bursts may be too low by chance.
+    double bursts = Math.max(1, usualPerSecond * observedNanos / 1e9 / burst);
+    double allowance = Math.max(ALLOWANCE, 1 + 3 / Math.sqrt(bursts));
+    return Math.max(0, extra - allowance * usualPerSecond() * (nowNanos - countedNanos) / 1e9);
   }
 
-  /** Takes a value's time. While a queue is {@code suspected}, the calm latency can only fall. */
-  void answered(long tookNanos, boolean suspected, long nowNanos) {
-    if (values++ == 0) {
-      calmNanos = (double) tookNanos;
-      topNanos = calmNanos;
-    }
-    meanNanos += (tookNanos - meanNanos) / Math.min((double) values, CALM_VALUES);
+  /** Takes a burst's time. */
+  void answered(long tookNanos, long nowNanos) {
+    double calmNanos = baseline.calmNanos();
+    topNanos = values++ == 0 ? (double) tookNanos : topNanos;
     if (tookNanos > STEP * topNanos) {
-      boolean climbs = tookNanos > LEAST_OF_CALM * calmNanos && tookNanos < LEAP * topNanos;
-      long sentNanos = nowNanos - tookNanos;
-      if (!climbs) {
-        steps = 0;
-      } else if (steps == 0 || sentNanos - stepSentNanos > TOGETHER_NANOS) {
-        steps++;
-        stepSentNanos = sentNanos;
-      }
+      steps = tookNanos > LEAST_OF_CALM * calmNanos && tookNanos < LEAP * topNanos ? steps + 1 : 0;
       topNanos = (double) tookNanos;
       valuesAtTop = values;
       toppedNanos = nowNanos;
@@ -155,13 +127,6 @@ final class QueueSigns {
         && nowNanos - toppedNanos > 2 * topNanos) {
       steps = 0;
     }
-    if (!suspected && !isClimbing()) {
-      calmNanos +=
-          (tookNanos - calmNanos)
-              * Math.min(1 / CALM_VALUES, (nowNanos - answeredNanos) / CALM_NANOS);
-    }
-    calmNanos = Math.min(calmNanos, meanNanos);
-    answeredNanos = nowNanos;
   }
 
   /** Returns whether the wait has made at least the start of a climb. */
@@ -171,7 +136,7 @@ final class QueueSigns {
 
   /** Returns whether both signs show. Lost entries stand for extra fetches that are to come. */
   boolean showQueue(boolean entriesWereLost, long nowNanos) {
-    double needed = CHANCE * burst + usualPerSecond() * (topNanos - calmNanos) / 1e9;
+    double needed = CHANCE * burst + usualPerSecond() * (topNanos - baseline.calmNanos()) / 1e9;
     return steps >= STEPS_OF_A_CLIMB && (entriesWereLost || extraAt(nowNanos) > needed);
   }
 

@@ -59,11 +59,11 @@ final class SentFetches {
 
   /** Returns batches of these flights, which count as sent from now. */
   List<SourceBatch> formBatches(List<Flight> going) {
+    overload.sent(going, turns.usual.size(), clock.nanos());
     if (going.isEmpty()) {
       return List.of();
     }
     fetcher.log.rewriteIfLong();
-    overload.sent(going.size(), clock.nanos());
     int most = limit.keysPerBatch();
     if (going.size() <= most) {
       return List.of(formBatch(going));
@@ -108,10 +108,12 @@ final class SentFetches {
       long nowNanos = clock.nanos();
       background.headroom.answered(flight.key, tookNanos);
       times.add(tookNanos, nowNanos);
-      turns.minors.answered(tookNanos, limit.deadlineNanos());
       limit.answered();
-      overload.heldBack(turns.usual.size(), nowNanos);
-      overload.answered(batch.beganNanos, fetcher.freshness.hasLostEntries(), nowNanos);
+      overload.answered(
+          flight, turns.minors.isInUse(nowNanos), fetcher.freshness.hasLostEntries(), nowNanos);
+      if (flight.isTimed) {
+        turns.minors.answered(tookNanos, nowNanos);
+      }
       health.answered(tookNanos, limit.inFlight() > 1, limit.deadlineNanos(), nowNanos);
       List<Waiter> waiters = flight.waiters;
       for (int i = waiters.size() - 1; i >= 0; i--) {
@@ -215,7 +217,7 @@ final class SentFetches {
   private void freePlace(Flight flight, Dispatch dispatch) {
     flight.batch = null;
     limit.fetchEnded(flight);
-    overload.ended(flight.sentNanos);
+    overload.ended(flight);
     turns.minors.ended(flight, clock.nanos());
     // Waiting for room lets queued keys leave in batches, not one for each answer.
     if (!turns.isEmpty() && limit.room(false) >= limit.inFlight() / 3) {
@@ -239,7 +241,7 @@ final class SentFetches {
 
   private void failFetch(Flight flight, Failure failure, Dispatch dispatch) {
     health.failed(failure, clock.nanos() - flight.sentNanos, limit.deadlineNanos());
-    overload.ended(flight.sentNanos);
+    overload.ended(flight);
     flight.failWaiters(failure, dispatch);
   }
 }

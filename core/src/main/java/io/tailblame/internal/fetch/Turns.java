@@ -22,12 +22,12 @@ final class Turns {
   private final FlightTable flights;
   private final BackendLimit limit;
 
-  Turns(Fetcher fetcher, FlightTable flights, BackendLimit limit, FetchTimes times) {
+  Turns(Fetcher fetcher, FlightTable flights, BackendLimit limit, FetchTimes times, Overload overload) {
     this.fetcher = fetcher;
     this.flights = flights;
     this.limit = limit;
     this.usual = new FlightQueue(flights, limit, times);
-    this.minors = new MinorQueue(flights, times);
+    this.minors = new MinorQueue(flights, limit, overload);
   }
 
   boolean isEmpty() {
@@ -114,7 +114,7 @@ final class Turns {
     }
     if (!minors.isEmpty()) {
       int room = usual.size() > 0 ? 0 : limit.room(false) - going.size();
-      going.addAll(minors.take(room, deadlineNanos, nowNanos, running));
+      going.addAll(minors.take(room, nowNanos, running));
     }
     return going;
   }

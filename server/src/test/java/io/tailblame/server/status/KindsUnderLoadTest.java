@@ -20,7 +20,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of several kinds read new keys of one backend. Each case stands beside its control. */
 class KindsUnderLoadTest {
@@ -187,9 +186,6 @@ class KindsUnderLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the usual slow answers of a service that has its own cache look like a queue",
-      withExceptions = AssertionError.class)
   void aLightCrawlOfAnIdleBackendIsServedThoughMostAnswersAreFarQuickerThanTheRest() {
     backend.quickPart = 0.6;
 
@@ -218,9 +214,6 @@ class KindsUnderLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one page fills the window for minor pages, which then never grows",
-      withExceptions = AssertionError.class)
   void twoMinorPagesAtOnceAreServedByABackendThatIsSlowButIdle() {
     assertThat(failedPartOfOverlappingPagesAtASlowBackend(CRAWLER.priority())).isZero();
   }
@@ -242,9 +235,6 @@ class KindsUnderLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a minor page's fetches all leave at once, whatever the window",
-      withExceptions = AssertionError.class)
   void pagesMeetTheirGoalBesideLargeMinorPages() {
     assertThat(goodProductsBesideACrawlInPagesOf(48)).isGreaterThan(0.99);
   }

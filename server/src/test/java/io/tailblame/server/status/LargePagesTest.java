@@ -74,9 +74,6 @@ class LargePagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the wait at the backend stays short, and a price goes by that wait alone",
-      withExceptions = AssertionError.class)
   void aSurgeIsFoundThoughTheBackendHasNearlyAWorkerForEachConnection() {
     checkSurgeThrough64Connections(40, 32);
   }

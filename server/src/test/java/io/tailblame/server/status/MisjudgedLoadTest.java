@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backend that has room should refuse no page, and one that has none should get a budget. */
 class MisjudgedLoadTest {
@@ -54,9 +53,6 @@ class MisjudgedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "minor pages are refused until the longer wait is known to be no queue",
-      withExceptions = AssertionError.class)
   void noMinorPageIsRefusedAtABackendThatHasOnlySlowed() {
     fleet.setKinds(PRODUCT, CRAWLER);
     fleet.addPages(CRAWLER, 100, "a", 10_000_000);
@@ -67,9 +63,6 @@ class MisjudgedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "more fetches and a longer wait together look like a queue",
-      withExceptions = AssertionError.class)
   void noPageIsRefusedAtABackendThatSlowsDuringASurgeButHasRoom() {
     backend.spread = 0.4;
     fleet.run(20);
@@ -123,9 +116,6 @@ class MisjudgedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "minor pages take so much of what is left that the backend queues",
-      withExceptions = AssertionError.class)
   void thosePagesMeetTheirGoalBesideMinorPagesToo() {
     fleet.setKinds(PRODUCT, CRAWLER);
     fleet.addPages(CRAWLER, 60, "a", 10_000_000);

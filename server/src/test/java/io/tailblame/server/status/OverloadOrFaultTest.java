@@ -224,7 +224,6 @@ class OverloadOrFaultTest {
   }
 
   @Test
-  @ExpectedToFail("only a cut tells it from a queue that the other keys skip")
   void aSlowShardThatHoldsMostKeysStartsNoBudget() {
     aSlowShardStartsNoBudget(0.9);
   }
@@ -357,12 +356,11 @@ class OverloadOrFaultTest {
       budget += fleet.run(1).backends().get("a").fetchBudget();
     }
 
-    assertThat(budget).isPositive();
+    assertThat(budget).isZero();
     assertThat(fleet.failedLookups).isZero();
   }
 
   @Test
-  @ExpectedToFail("until it stops, a delay that races toward the deadline is just like a queue")
   void aDelayThatRacesToJustInsideTheDeadlineFailsNothing() {
     backend.spread = 0.7;
     for (int spell = 0; spell < 6; spell++) {

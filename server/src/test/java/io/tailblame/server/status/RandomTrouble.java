@@ -45,6 +45,10 @@ final class RandomTrouble {
   private double pagesPerSecond;
 
   RandomTrouble(Kind kind, long seed) {
+    this(kind, seed, /* pacing= */ true);
+  }
+
+  RandomTrouble(Kind kind, long seed, boolean pacing) {
     random = new SplittableRandom(seed * 1000 + kind.name().hashCode());
     servers = oneOf(1, 3, 10, 40);
     deadlineMillis = oneOf(500, 500, 500, 1000, 1500);
@@ -61,7 +65,7 @@ final class RandomTrouble {
     IntStream.rangeClosed(4, servers).forEach(i -> fleet.start("s" + i));
     BackendRule rule = BackendRule.FREE.withDeadlineNanos(MILLISECONDS.toNanos(deadlineMillis));
     var settings = AllocatorSettings.of(MILLISECONDS.toNanos(150)).withRule("a", rule);
-    fleet.configure(new ControllerSettings("shared-lru", settings, false));
+    fleet.configure(new ControllerSettings("shared-lru", settings.withPacing(pacing), false));
     fleet.setDeadline("a", deadlineMillis);
     fleet.sendAtRandom(() -> pagesPerSecond);
     fleet.run(kind == Kind.FEED_RESET ? 40 : 10);

@@ -53,11 +53,15 @@ class RandomTroubleTest {
     assertThat(trouble.fleet.run(10).backends().get("a").fetchBudget()).isZero();
   }
 
+  /** The slowest of a backend's answers can pass the deadline with no help. */
   @Test
-  @ExpectedToFail("the first budget is from two rounds' throughput, which can be low by chance")
-  void aGradualDelayNeverFailsALookup() {
+  void aGradualDelayFailsNoLookupThatWouldBeServedWithPacingOff() {
     for (long seed = 101; seed <= 120; seed++) {
-      assertThat(new RandomTrouble(Kind.GRADUAL_DELAY, seed).run().failed()).isZero();
+      double failed = new RandomTrouble(Kind.GRADUAL_DELAY, seed).run().failed();
+      if (failed > 0) {
+        var unpaced = new RandomTrouble(Kind.GRADUAL_DELAY, seed, /* pacing= */ false);
+        assertThat(failed).as("seed %d", seed).isEqualTo(unpaced.run().failed());
+      }
     }
   }
 
