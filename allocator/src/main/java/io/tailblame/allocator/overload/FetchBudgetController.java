@@ -272,8 +272,10 @@ final class FetchBudgetController {
    */
   private boolean answersManyAsUsual(FetchRound round) {
     double usualNanos = speed.usualNanos();
-    double part = round.partOver(usualNanos / 2) - round.partOver(Math.min(2 * usualNanos, aimNanos));
+    double part =
+        round.partOver(usualNanos / 2) - round.partOver(Math.min(2 * usualNanos, aimNanos));
     // Where only a few are as usual, the backend must also keep up, once its slow answers are due.
-    return part > MANY || (part > FEW && (troubledNanos < 2 * round.slowNanos() || round.keepsUp()));
+    return part > MANY
+        || (part > FEW && (troubledNanos < 2 * round.slowNanos() || round.keepsUp()));
   }
 }

@@ -98,10 +98,7 @@ final class Overload {
 
   /** Returns whether a longer wait may be a queue. */
   boolean isSuspected(long nowNanos) {
-    return isPriced()
-        || nowNanos < suspectedUntilNanos
-        || heldBack > 0
-        || signs.isClimbing();
+    return isPriced() || nowNanos < suspectedUntilNanos || heldBack > 0 || signs.isClimbing();
   }
 
   /** Takes a peer's word that the backend has a queue. */

@@ -22,7 +22,12 @@ final class Turns {
   private final FlightTable flights;
   private final BackendLimit limit;
 
-  Turns(Fetcher fetcher, FlightTable flights, BackendLimit limit, FetchTimes times, Overload overload) {
+  Turns(
+      Fetcher fetcher,
+      FlightTable flights,
+      BackendLimit limit,
+      FetchTimes times,
+      Overload overload) {
     this.fetcher = fetcher;
     this.flights = flights;
     this.limit = limit;

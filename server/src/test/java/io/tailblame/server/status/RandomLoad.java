@@ -168,8 +168,7 @@ final class RandomLoad {
     fleet.idle = true;
     IntStream.rangeClosed(1, 3).forEach(i -> fleet.silence("s" + i));
     IntStream.rangeClosed(1, servers).forEach(i -> fleet.start("s" + i));
-    fleet.configure(
-        new ControllerSettings("shared-lru", AllocatorSettings.of(150_000_000), false));
+    fleet.configure(new ControllerSettings("shared-lru", AllocatorSettings.of(150_000_000), false));
     fleet.setKinds(products.kind, checkouts.kind, crawls.kind);
   }
 
