@@ -56,12 +56,7 @@ final class Readers {
               + fleet.kind(kind.name()).lookupsPerSecond(backend) * fleet.seconds();
       if (lookups > FEWEST_LOOKUPS && settings.pages().rankOf(kind) >= 0) {
         recentLookups.put(kind.name(), lookups);
-        long ownNanos = kind.deadlineOr(deadlineNanos);
-        // A page that goes on without a value needs it only by the deadline, for the next page.
-        boolean goesOn =
-            kind.optional().containsKey(backend) && fleet.kind(kind.name()).thinPerSecond() > 0;
-        long goalNanos = Math.max(kind.goalNanos(), goesOn ? ownNanos : 0);
-        readers.add(new Reader(goalNanos, ownNanos, lookups));
+        readers.add(new Reader(kind.goalNanos(), kind.deadlineOr(deadlineNanos), lookups));
       }
     }
     if (readers.isEmpty()) {

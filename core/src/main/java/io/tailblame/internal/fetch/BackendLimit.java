@@ -100,6 +100,14 @@ final class BackendLimit {
     return concurrency.keysPerBatch();
   }
 
+  /** Returns how many keys must wait for each of its connections to leave with a full batch. */
+  double keysOfFullBatches() {
+    int most = settings.get().maxFetches();
+    return concurrency.keysPerBatch() > 1 && concurrency.batches() < most
+        ? Math.min(most, (double) concurrency.batches() * concurrency.keysPerBatch())
+        : 0;
+  }
+
   void setBudget(double fetches) {
     budget.set(fetches, waitsAreBrief());
   }

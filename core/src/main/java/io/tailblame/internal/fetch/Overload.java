@@ -48,6 +48,8 @@ final class Overload {
   /** So many lookups must fail unsent before a limit has a price. */
   private static final int SEVERAL = 3;
 
+  private static final double ONE_FETCH_PASSES = 0.9;
+
   /** A price under this is not worth a round trip. */
   private static final double FREE = 1 / 64.0;
 
@@ -77,6 +79,7 @@ final class Overload {
   /** The lookups that have failed while they waited so, in the present spell. */
   private int heldInVain;
 
+  private long beganNanos;
   private long chargedNanos;
   private volatile boolean mayBePriced;
 
@@ -183,7 +186,10 @@ final class Overload {
   }
 
   private void begin(long nowNanos) {
-    demand = demand == null ? new KeyDemand(nowNanos) : demand;
+    if (demand == null) {
+      demand = new KeyDemand(nowNanos);
+      beganNanos = nowNanos;
+    }
     chargedNanos = nowNanos;
     mayBePriced = true;
   }
@@ -200,7 +206,7 @@ final class Overload {
     if (pages == null) {
       return Quote.UNPRICED;
     }
-    double price = Math.max(ownPrice(nowNanos), limitsPrice());
+    double price = Math.max(ownPrice(nowNanos), limitsPrice(nowNanos));
     boolean idle = own != null && own.isIdle();
     // Minor pages get nothing for as long as other pages may be refused.
     double part = Math.max(price, idle ? 0 : FREE) * pages.add(key);
@@ -216,10 +222,14 @@ final class Overload {
   }
 
   /** Under a budget, it follows the slack. Otherwise it follows the wait for a connection. */
-  private double limitsPrice() {
-    return budget.isSet()
-        ? budget.price(limit.inFlight())
-        : heldBack * waits.gapNanos() / briefNanos();
+  private double limitsPrice(long nowNanos) {
+    if (budget.isSet()) {
+      return budget.price(limit.inFlight());
+    }
+    double ahead = Math.max(0, heldBack - limit.keysOfFullBatches());
+    double price = ahead * waits.gapNanos() / briefNanos();
+    // New fetches pass the backlog from before the price, which lasts for up to a deadline.
+    return nowNanos - beganNanos < limit.deadlineNanos() ? Math.min(price, ONE_FETCH_PASSES) : price;
   }
 
   private double ownPrice(long nowNanos) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backend that has room should refuse no page, and one that has none should get a budget. */
 class MisjudgedLoadTest {
@@ -58,6 +59,20 @@ class MisjudgedLoadTest {
     fleet.addPages(CRAWLER, 100, "a", 10_000_000);
     fleet.run(20);
     backend.millis = 120;
+
+    assertThat(fleet.run(5).kinds().get(1).failedPagesPerSecond()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only holding minor pages back shows that a small rise is no queue",
+      withExceptions = AssertionError.class)
+  void noMinorPageIsRefusedAtABackendThatHasSlowedOnlyALittle() {
+    fleet.setKinds(PRODUCT, CRAWLER);
+    fleet.addPages(CRAWLER, 100, "a", 10_000_000);
+    backend.millis = 40;
+    fleet.run(15);
+    backend.millis = 100;
 
     assertThat(fleet.run(5).kinds().get(1).failedPagesPerSecond()).isZero();
   }
