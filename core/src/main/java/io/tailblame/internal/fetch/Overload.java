@@ -229,7 +229,9 @@ final class Overload {
     double ahead = Math.max(0, heldBack - limit.keysOfFullBatches());
     double price = ahead * waits.gapNanos() / briefNanos();
     // New fetches pass the backlog from before the price, which lasts for up to a deadline.
-    return nowNanos - beganNanos < limit.deadlineNanos() ? Math.min(price, ONE_FETCH_PASSES) : price;
+    return nowNanos - beganNanos < limit.deadlineNanos()
+        ? Math.min(price, ONE_FETCH_PASSES)
+        : price;
   }
 
   private double ownPrice(long nowNanos) {
