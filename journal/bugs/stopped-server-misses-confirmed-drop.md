@@ -20,6 +20,8 @@ Such a controller cannot name the server, so it now repeats its drops to any ser
 | A returning server discards its cache unless its controller is the process that it left | Rejected on paper. It would empty every disk at each power cut, and make a start wait for a controller. |
 | **Repeat the drops** | Kept, though we had rejected it. The drop is now lost only if the controller restarts both before and after it. |
 
+An independent, model-run test found the same bug in a fleet that was moving to a new controller, where two servers of three kept 50 of 50 dropped values. None does now once it has moved, but `drop` still exits with 0 while they have yet to.
+
 **Left.** That case, and the moment between the server's start and its link to the controller. A controller would need a disk to close the first.
 
 **Cost.** A controller keeps its last 256 drops. A server that has missed an earlier one loses that backend's entries.

@@ -337,7 +337,9 @@ public final class Network implements AutoCloseable {
     if (!loops.isShuttingDown()) {
       // A loop that is shutting down still accepts, and then logs that it cannot take the socket.
       listeners.close().awaitUninterruptibly();
+      // It also closes its sockets before it writes the frames that are queued.
       loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+      upkeep.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
     }
     loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     upkeep.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
