@@ -6,8 +6,8 @@
 
 **Cause.** From 8.10, Redis filters broadcast invalidations by the subscriber's ACL. No tag of 7.2 to 8.8 does, and Valkey 9.2 does not. A relay's user needed no right to any key before. With one user for both there is no fault, since a key that it may not read is never cached.
 
-**Fix.** Unless the version is known not to filter, the feed tries its right to the prefix as it connects. Without that right, each round carries the mark of its user, and a source with another user is reset and logs why.
+**Fix.** Unless the version is known not to filter, the feed proves its right to the prefix as it connects, by `ACL GETUSER`. A first fix tried two sample keys, and left stale what `~*[^x]` excludes. Without the proof, each round carries the mark of its user, and a source with another user is reset and logs why.
 
-**Cost.** On such a Redis, a relay whose own user may not read the whole prefix gives no lasting hits. A single such user for both costs one key in each round.
+**Cost.** On such a Redis, a relay whose own user has no proof gives no lasting hits, even if it may read every key. A single such user for both costs one key in each round. A user without `+acl|getuser` leaves one denial in `ACL LOG` each time the feed connects: Redis has no way to ask whether a command is allowed that the least ACL may use.
 
-**Test.** `RedisBackendTest.aFeedWhoseUserMayReadNoKeyLeavesNoValueStale`, which shows the bug only with Redis 8.10 or later on the `PATH`. `KeyRightsTest` checks the rule on any Redis.
+**Test.** `RedisBackendTest.aFeedWhoseUserMayNotReadAKeyLeavesNoValueStale`, which shows the bug only with Redis 8.10 or later on the `PATH`. `KeyRightsTest` checks the rule on any Redis.

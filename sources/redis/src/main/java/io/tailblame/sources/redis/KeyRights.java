@@ -1,10 +1,16 @@
 package io.tailblame.sources.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.sources.support.Refusal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisRedirectionException;
@@ -13,11 +19,11 @@ import redis.clients.jedis.exceptions.JedisRedirectionException;
  * Tells whether an edit of Redis's ACL has taken keys from a feed's user. For one connection.
  *
  * <p>Redis counts the edits, but says neither whose rights they changed nor how. So after an edit
- * the user tries two keys: the bare prefix, and the prefix with a random tail. A pattern that
- * admits the bare prefix and ends in {@code *} admits every key of the backend.
+ * the user reads its own rules, with {@code ACL GETUSER}. Trying keys would prove nothing, since
+ * patterns can exclude any one key. A user that may not read its rules has no proof.
  *
  * <p>Redis 8.10 names to a user only the keys that it may read at that moment. There the right must
- * also have held between two tries, which is sure only if a single edit came between them.
+ * also have held between two proofs, which is sure only if a single edit came between them.
  */
 final class KeyRights {
   /** Whose entries a round's keys are enough for. */
@@ -27,14 +33,19 @@ final class KeyRights {
     NOBODY
   }
 
+  /** A right to read every key that starts with some plain text. */
+  private static final Pattern READS_FROM = Pattern.compile("(?:%RW?)?~([^*?\\[\\\\]*)\\*");
+
   private final Subscriber redis;
+  private final String user;
   private final String prefix;
 
-  /** Whether the user was seen to read the whole prefix, under the last round's ACL. */
+  /** Whether the user was proved to read the whole prefix, under the last round's ACL. */
   private boolean readsAll;
 
-  KeyRights(Subscriber redis, byte[] prefix) {
+  KeyRights(Subscriber redis, @Nullable String user, byte[] prefix) {
     this.redis = redis;
+    this.user = requireNonNullElse(user, "default");
     this.prefix = new String(prefix, UTF_8);
   }
 
@@ -42,11 +53,11 @@ final class KeyRights {
   Coverage judge(@Nullable Statistics last, Statistics now) throws Refusal, InterruptedException {
     long edits = last == null ? 0 : now.aclEdits() - last.aclEdits();
     if (!now.mayHideKeys()) {
-      return edits == 0 ? Coverage.EVERY_USER : ownUserIf(tryKeys());
+      return edits == 0 ? Coverage.EVERY_USER : ownUserIf(provesRight());
     }
     boolean readAll = readsAll;
     if (last == null || edits != 0) {
-      readsAll = tryKeys() && aclEdits() == now.aclEdits();
+      readsAll = provesRight() && aclEdits() == now.aclEdits();
     }
     if (edits == 0) {
       return readsAll ? Coverage.EVERY_USER : Coverage.ITS_OWN_USER;
@@ -64,8 +75,26 @@ final class KeyRights {
   }
 
   /** The bare prefix may be a key that exists, so its value is not asked for. */
-  private boolean tryKeys() throws InterruptedException {
-    return mayRun(Command.PTTL, prefix) && mayRun(Command.MGET, prefix + UUID.randomUUID());
+  private boolean provesRight() throws InterruptedException {
+    return rulesAdmitPrefix()
+        && mayRun(Command.PTTL, prefix)
+        && mayRun(Command.MGET, prefix + UUID.randomUUID());
+  }
+
+  /** With selectors, a command that may be run on one key could still be denied on another. */
+  private boolean rulesAdmitPrefix() throws InterruptedException {
+    Map<String, Object> rules;
+    try {
+      rules = BuilderFactory.ENCODED_OBJECT_MAP.build(redis.send(Command.ACL, "GETUSER", user));
+    } catch (JedisDataException e) {
+      return false;
+    }
+    return rules != null
+        && List.of().equals(rules.get("selectors"))
+        && rules.get("keys") instanceof String patterns
+        && Arrays.stream(patterns.split(" ", -1))
+            .map(READS_FROM::matcher)
+            .anyMatch(right -> right.matches() && prefix.startsWith(right.group(1)));
   }
 
   private boolean mayRun(Command command, String key) throws InterruptedException {

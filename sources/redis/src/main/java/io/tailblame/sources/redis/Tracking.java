@@ -74,7 +74,7 @@ final class Tracking implements Follower.Session {
       throw new Refusal("Redis does not answer INFO for this user; allow it +info");
     }
     history = Key.of(runId.text()).hash();
-    rights = new KeyRights(connection, prefix);
+    rights = new KeyRights(connection, primary.login.user, prefix);
     headroom.requireRoomToStart(connection);
     connection.listen(() -> heard);
     catchUp();
@@ -115,15 +115,16 @@ final class Tracking implements Follower.Session {
   }
 
   private void checkRights(Statistics now, Heard round) throws Refusal, InterruptedException {
-    // A reset of the counts may hide edits, so the rights are then tried as at the start.
+    // A reset of the counts may hide edits, so the rights are then proved as at the start.
     Statistics before = last == null || now.resetSince(last) ? null : last;
     switch (requireNonNull(rights).judge(before, now)) {
       case EVERY_USER -> {}
       case ITS_OWN_USER -> round.add(UserMark.of(primary.login.user).key());
       case NOBODY ->
           round.addEverything(
-              "Redis's ACL has changed, and may have taken keys from this user. Let it read every"
-                  + " key that starts with the backend's prefix");
+              "Redis's ACL has changed, and may have taken keys from this user. Allow it"
+                  + " +acl|getuser and every key that starts with the backend's prefix, with no"
+                  + " selectors");
     }
   }
 

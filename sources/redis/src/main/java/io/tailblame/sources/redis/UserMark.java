@@ -20,7 +20,7 @@ record UserMark(Key key) {
   private static final byte[] LEAD_BYTES = LEAD.getBytes(UTF_8);
   private static final String OTHER_USER =
       "the feed logs in to Redis as another user than the source, and Redis's ACL has changed or"
-          + " hides keys from the feed. Give both the same user";
+          + " may hide keys from the feed. Give both the same user";
 
   static UserMark of(@Nullable String user) {
     return new UserMark(Key.of(LEAD + Key.of(requireNonNullElse(user, "default")).hash()));

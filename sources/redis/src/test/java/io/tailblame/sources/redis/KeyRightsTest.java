@@ -24,6 +24,7 @@ class KeyRightsTest {
   private static final byte[] PREFIX = "s:".getBytes(UTF_8);
   private static final String LEAST =
       "&tailblame:feed +mget +pttl +ping +select +info +subscribe +client|tracking";
+  private static final String PROVING = LEAST + " +acl|getuser";
 
   @AutoClose private final ScratchRedis server = new ScratchRedis();
   @AutoClose private final Jedis admin = new Jedis("127.0.0.1", server.port());
@@ -40,6 +41,17 @@ class KeyRightsTest {
     "7.4.0,  ~s:*, resetkeys ~s: ~s:?, NOBODY",
     "7.4.0,  ~s:*, resetkeys %W~s:*, NOBODY",
     "7.4.0,  ~s:*, -mget, NOBODY",
+    "7.4.0,  ~s:*, -pttl, NOBODY",
+    "7.4.0,  ~s:*, resetkeys ~a* %R~s:*, ITS_OWN_USER",
+    "7.4.0,  ~*, resetkeys ~*[^x], NOBODY",
+    "7.4.0,  ~*, resetkeys ~*[^t] ~*[^e]t, NOBODY",
+    "7.4.0,  ~*, resetkeys ~s: ~s:[0-9a-f]*, NOBODY",
+    "7.4.0,  ~*, resetkeys ~s:\\* ~*[^x], NOBODY",
+    "7.4.0,  ~*, -mget (~*[^x] +mget), NOBODY",
+    "7.4.0,  ~*, resetkeys ~*[^x] -acl|getuser, NOBODY",
+    "8.10.0, ~*[^x], , ITS_OWN_USER",
+    "8.10.0, ~*[^t] ~*[^e]t, , ITS_OWN_USER",
+    "8.10.0, ~*, resetkeys ~*[^x], NOBODY",
     "8.10.0, ~s:*, , EVERY_USER",
     "8.10.0, ~s:1*, , ITS_OWN_USER",
     "8.10.0, ~s:*, >new, ITS_OWN_USER",
@@ -49,9 +61,9 @@ class KeyRightsTest {
   })
   void aRoundIsEnoughOnlyForThoseWhoseRightsAreProved(
       String version, String keys, String edits, Coverage expected) throws Exception {
-    edit("on >secret " + keys + " " + LEAST);
+    edit("on >secret " + keys + " " + PROVING);
     try (Subscriber redis = logIn()) {
-      KeyRights rights = new KeyRights(redis, PREFIX);
+      KeyRights rights = new KeyRights(redis, "cache", PREFIX);
       Statistics first = statistics(version);
       rights.judge(null, first);
       for (String rules : edits == null ? new String[0] : edits.split("; ", -1)) {
@@ -63,25 +75,33 @@ class KeyRightsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "two keys cannot show what a pattern excludes by its last character",
-      withExceptions = AssertionError.class)
   void aRightThatIsNarrowedByTheEndsOfKeysIsNoticed() throws Exception {
+    assertThat(coverageOfTheLeastUserAfter("resetkeys ~*[^x]")).isEqualTo(Coverage.NOBODY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a user that may not read its own rules cannot prove that it has kept its keys",
+      withExceptions = AssertionError.class)
+  void aNewPasswordCostsTheLeastUserNoEntry() throws Exception {
+    assertThat(coverageOfTheLeastUserAfter(">new")).isEqualTo(Coverage.ITS_OWN_USER);
+  }
+
+  private Coverage coverageOfTheLeastUserAfter(String rules) throws Exception {
     edit("on >secret ~* " + LEAST);
     try (Subscriber redis = logIn()) {
-      KeyRights rights = new KeyRights(redis, PREFIX);
+      KeyRights rights = new KeyRights(redis, "cache", PREFIX);
       Statistics first = statistics("7.4.0");
-      edit("resetkeys ~*[^x]");
-
-      assertThat(rights.judge(first, statistics("7.4.0"))).isEqualTo(Coverage.NOBODY);
+      edit(rules);
+      return rights.judge(first, statistics("7.4.0"));
     }
   }
 
   @Test
   void aRightThatCameJustAfterTheCountWasReadProvesNothingAboutTheTimeBefore() throws Exception {
-    edit("on >secret " + LEAST);
+    edit("on >secret " + PROVING);
     try (Subscriber redis = logIn()) {
-      KeyRights rights = new KeyRights(redis, PREFIX);
+      KeyRights rights = new KeyRights(redis, "cache", PREFIX);
       Statistics first = statistics("8.10.0");
       edit("~s:*");
       rights.judge(null, first);

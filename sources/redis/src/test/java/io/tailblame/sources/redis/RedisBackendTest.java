@@ -240,11 +240,27 @@ class RedisBackendTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"+@all", "+@all -@admin"})
+  void aKeyThatItsUserLosesByItsLastLetterIsNotServed(String commands) {
+    redis.set("s:x", "v");
+    run("ACL SETUSER cache on >hunter2 ~* &* " + commands);
+    try (OpenFeed feed = backend.user("cache").password("hunter2").openFeed();
+        OpenSource limited = backend.openSource();
+        TestCache cache = new TestCache(limited, feed)) {
+      cache.awaitCached(Map.of("x", "v"));
+      run("ACL SETUSER cache resetkeys ~*[^x]");
+      letTheBoundPass();
+      assertThat(cache.tryGet("x")).contains("NOPERM");
+    }
+  }
+
   /** Redis 8.10 names to a user only the keys that it may read. */
-  @Test
-  void aFeedWhoseUserMayReadNoKeyLeavesNoValueStale() {
+  @ParameterizedTest
+  @ValueSource(strings = {"resetkeys", "~s: ~*[^:]? ~*[^a]"})
+  void aFeedWhoseUserMayNotReadAKeyLeavesNoValueStale(String keys) {
     redis.set("s:a", "old");
-    run("ACL SETUSER relay on >hunter2 &* +@all");
+    run("ACL SETUSER relay on >hunter2 &* +@all " + keys);
     try (OpenFeed feed = backend.user("relay").password("hunter2").openFeed();
         TestCache cache = new TestCache(source, feed)) {
       FeedReader.caughtUp(feed);

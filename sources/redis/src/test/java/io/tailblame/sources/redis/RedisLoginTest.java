@@ -10,6 +10,7 @@ import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
@@ -75,10 +76,14 @@ class RedisLoginTest {
     }
   }
 
+  /** Only a Redis that may hide keys is asked for the user's rules as the feed connects. */
   @Test
-  void aUserWithTheLeastAclIsDeniedNothingAndItsConnectionsAreNamed() {
+  void aUserWithTheLeastAclIsDeniedNothingAndItsConnectionsAreNamed() throws Refusal {
     String rules = "~* &tailblame:feed +mget +pttl +ping +select +info +subscribe +client|tracking";
     admin.aclSetUser("cache", ("on >secret " + rules).split(" "));
+    if (Statistics.in(admin.info("all")).mayHideKeys()) {
+      admin.aclSetUser("cache", "+acl|getuser");
+    }
     RedisBackend backend = at(server.url()).user("cache").password("secret");
     try (OpenFeed feed = backend.openFeed()) {
       FeedReader.caughtUp(feed);
