@@ -6,7 +6,7 @@
 
 **Cause.** Headlines covered only the first kind, and a report's table of kinds covered only its last 5 s. A simulated controller was not told of the one kind that its servers had.
 
-**Fix.** Both headlines name another kind's breach, and a report's table has the whole run's scores. The blame chart still shows only the first kind.
+**Fix.** Both headlines name another kind's breach, and a report's table has the whole run's scores. The blame was [mended later](blame-ignores-other-kinds.md).
 
 **Cost.** None.
 

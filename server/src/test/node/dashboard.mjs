@@ -173,6 +173,12 @@ function live() {
     await shows(page, "#figures", /disk hits\/s\s*1,200/);
   });
 
+  check("a move says what it does, and then why", DESKTOP, async (page) => {
+    await row(page, "reviews").click();
+    await shows(page, "#moves span", /^reviews [\d.]+% → [\d.]+%: 1% more of the cache cuts/);
+    await shows(page, "#moves small", /^It .*ceiling; a miss costs .*\.$/);
+  });
+
   check("a refill is shown with its reason", DESKTOP, async (page) => {
     await pull("reset-ads");
     await shows(page, "#notices", /ads is refilling on 3 of 3 servers.*the database restarted/);
@@ -355,12 +361,24 @@ function kinds() {
     await shows(page, "#verdict.ALARM", /but checkout is OVER its goal, mostly because of stock/);
     assert(await page.locator('#kinds [data-key="checkout"] td').last().isVisible());
   });
+
+  check("the backend that only another kind waits for has the blame", DESKTOP, async (page) => {
+    assert.match(await row(page, "stock").textContent(), /^stock(9\d|100)\.\d%/);
+    assert.match(await row(page, "reviews").textContent(), /^reviews0\.0%/);
+    assert.match(await readout(page, "blame").textContent(), /for checkout · stock (9\d|100)/);
+    await shows(page, "#other-blame", "The blame is for checkout pages");
+  });
 }
 
 function kindsReport() {
   check("each kind is judged over the whole run", DESKTOP, async (page) => {
     await shows(page, "#verdict.ALARM", /^product: 0% of windows .*; checkout: 73% over its goal/);
     await shows(page, '#kinds .ALARM[data-key="checkout"]', /420 ms.*in 73% of windows/);
+  });
+
+  check("the blame covers another kind's breach, though it has ended", DESKTOP, async (page) => {
+    await shows(page, "#backends-when", "blame while over the goal");
+    assert.match(await row(page, "stock").textContent(), /^stock(9\d|100)\.\d%/);
   });
 }
 
@@ -437,6 +455,9 @@ function keys() {
 
       await row(page, "b").locator("td").first().click();
 
+      await assertInView(page, "#to-keys");
+      await page.getByRole("link", { name: "Slow pages and hot keys of b" }).click();
+      await assertInView(page, "#ask-again");
       await shows(page, "#slow tr", planted);
       await shows(page, "#by-fetches tr", planted);
       await shows(page, "#slow-note", "1 of 1 servers answered");
@@ -455,6 +476,8 @@ function keys() {
       await page.getByRole("button", { name: "Ask again" }).click();
       await shows(page, "#hot-note", "gave no answer");
       assert.equal(await page.locator("#by-reads tr").count(), 0);
+      await page.unroute("**/hot");
+      await shows(page, "#hot-note", "1 of 1 servers answered");
 
       await page.keyboard.press("Escape");
       await page.locator("#keys").waitFor({ state: "hidden" });

@@ -168,6 +168,10 @@ final class ControlLink implements AutoCloseable {
     try {
       if (!links.isEmpty() && !left) {
         send(nextReport(last), links);
+      } else {
+        synchronized (reporter) {
+          reporter.skip();
+        }
       }
     } catch (RuntimeException e) {
       LOG.error("A report failed", e);

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,7 @@ public final class ControllerNode implements AutoCloseable {
           new DefaultThreadFactory("tailblame-controller", true));
   private volatile Status status;
   private volatile GoalNotice goal;
+  private volatile Consumer<Status> watcher = unused -> {};
 
   /**
    * Starts to listen for servers.
@@ -114,6 +116,11 @@ public final class ControllerNode implements AutoCloseable {
     }
   }
 
+  /** Has the view after each later round passed to this, which must not block. */
+  public void watch(Consumer<Status> rounds) {
+    watcher = rounds;
+  }
+
   /** Returns the view after the latest round. Even an event loop may call this. */
   public Status status() {
     return status;
@@ -131,6 +138,9 @@ public final class ControllerNode implements AutoCloseable {
     unlinked.forgetOld(Clock.SYSTEM.nanos());
     missed.forgetOld(Clock.SYSTEM.nanos());
     log(before, status);
+    if (status.nanos() != before.nanos()) {
+      watcher.accept(status);
+    }
   }
 
   private void receive(Arrival arrival) {

@@ -1,8 +1,8 @@
 package io.tailblame.server;
 
 import io.tailblame.cluster.ControllerNode;
-import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerSettings;
+import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Identity;
 import io.tailblame.server.ask.FleetQuestions;
@@ -11,7 +11,6 @@ import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Sizing;
-import io.tailblame.time.Scheduler;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Instant;
@@ -20,7 +19,6 @@ import java.time.Instant;
 final class ControllerRole implements Role {
   private final String id;
   private final ControllerNode controller;
-  private final Scheduler scheduler;
   private final Dashboard dashboard;
   private final boolean hasDisks;
   private volatile ControllerSettings settings;
@@ -31,8 +29,8 @@ final class ControllerRole implements Role {
     this.settings = settings(node.fleet());
     this.controller = node.own(new ControllerNode(node.network(), listen, id, settings));
     this.hasDisks = node.fleet().disk() != null;
-    this.scheduler = node.scheduler();
     this.dashboard = Dashboard.live(id);
+    controller.watch(round -> node.scheduler().schedule(0, () -> record(round)));
   }
 
   private static ControllerSettings settings(Fleet fleet) {
@@ -61,7 +59,6 @@ final class ControllerRole implements Role {
             this::sizing)
         .route(http);
     controller.advertise(reachable(http.address()));
-    recordRoundAfter(controller.status().nanos());
   }
 
   private Sizing sizing() {
@@ -83,13 +80,9 @@ final class ControllerRole implements Role {
     }
   }
 
-  private void recordRoundAfter(long recordedNanos) {
-    var round = controller.status();
-    scheduler.schedule(Controller.TICK_NANOS, () -> recordRoundAfter(round.nanos()));
-    if (round.nanos() != recordedNanos) {
-      dashboard.add(
-          Instant.now().toEpochMilli() / 1e3, FleetStatus.of(id, settings, round, hasDisks));
-    }
+  private void record(Status round) {
+    dashboard.add(
+        Instant.now().toEpochMilli() / 1e3, FleetStatus.of(id, settings, round, hasDisks));
   }
 
   @Override

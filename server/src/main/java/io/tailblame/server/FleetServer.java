@@ -9,11 +9,13 @@ import io.tailblame.cluster.peer.Cell;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
+import io.tailblame.server.status.ConditionWatch;
 import io.tailblame.server.status.DiskWatch;
 import io.tailblame.server.status.FailureLog;
 import java.util.Map;
@@ -72,7 +74,10 @@ final class FleetServer {
     // Pages and peers wait, or they would fetch what is about to be a hit.
     waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
-    node.own(new DiskWatch(node.id(), engine, node.scheduler()));
+    watch(Condition.DISK_FAILING, new DiskWatch(engine));
+    if (fleet.disk() != null && options.pools(fleet) && engine.diskUsage().isEmpty()) {
+      watch(Condition.NO_DISK, () -> DiskWatch.MISSING);
+    }
     member = node.own(FleetMember.join(engine, node.network(), membership, memory.policyFile()));
     Cell cell = member.cell();
     ready = warmUp.follow(cell == null ? null : cell.warming(), member.ready());
@@ -88,6 +93,11 @@ final class FleetServer {
     while (condition.getAsBoolean()) {
       LockSupport.parkNanos(REPLAY_POLL_NANOS);
     }
+  }
+
+  /** Tells the controllers of a condition whenever the probe finds it. */
+  void watch(Condition condition, ConditionWatch.Probe probe) {
+    node.own(new ConditionWatch(engine, node.scheduler(), condition, probe));
   }
 
   Engine engine() {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.cluster.NameLock;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Inheritance;
 import io.tailblame.metrics.CacheMetrics;
@@ -19,6 +20,7 @@ import io.tailblame.server.sidecar.Clients;
 import io.tailblame.server.sidecar.Sidecar;
 import io.tailblame.server.sidecar.SidecarPort;
 import io.tailblame.server.status.ServerStatus;
+import io.tailblame.server.status.UnknownKindWatch;
 import io.tailblame.time.Scheduler;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -60,6 +62,9 @@ final class ServerRole implements Role {
             node.fleet().maxConnections(),
             Balancing.behind(balancer));
     sidecar.setGoalNanos(node.fleet().goalNanos());
+    server.watch(
+        Condition.UNKNOWN_KIND,
+        new UnknownKindWatch(sidecar.clients()::unknownKinds, node.scheduler()));
   }
 
   @Override

@@ -507,18 +507,24 @@ class QuestionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "servers do not report the pages that they refuse for their kind",
-      withExceptions = AssertionError.class)
   void aControllerShowsPagesThatNameAnUnknownKind() throws Exception {
     startFleet("");
     RawClient one = sidecar("one", "");
     awaitServers(1);
     one.call("MGET", "@misspelt", "a:1");
-    one.call("GET", "a:1");
-    eventually(() -> run("status", "--json").json().at("/pages_per_second").asDouble() > 0);
 
-    assertThat(run("status").text()).contains("naming a kind");
+    eventually(() -> run("status").text().matches("(?s).*WARNING: server one .*naming a kind.*"));
+  }
+
+  @Test
+  void aControllerNamesAServerThatHasNoDiskInAFleetWithDisks() throws Exception {
+    startFleet("disk: 8MB\n");
+    sidecar("one", "--state %1$s/one --disk %1$s/disk".formatted(directory));
+    sidecar("two", "--state %s/two".formatted(directory));
+    awaitServers(2);
+
+    eventually(() -> run("status").text().contains("WARNING: server two has no disk"));
+    assertThat(run("status").text()).contains("power cut").containsOnlyOnce("no disk");
   }
 
   private static double fetches(JsonNode plan, String when) {

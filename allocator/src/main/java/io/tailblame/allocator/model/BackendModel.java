@@ -5,12 +5,14 @@ import io.tailblame.allocator.observe.KindObservation;
 import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.internal.stats.Series;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that {@code TailBlame} has learned about one backend. */
@@ -112,6 +114,7 @@ public final class BackendModel implements Inheritable {
     skew = backend.skew(fleet.capacityBytes());
 
     speed.learn(backend, seconds, fleet.isMostlyHeard(), paced, ownDelay);
+    profiler.learnOfAnswers(backend.answeredFetches(), seconds, speed.provenPerSecond());
     slowdowns.learn(speed.slowdown(), seconds);
     double surge = lookupsPerSecond.get() / usualLookupsPerSecond.get();
     surges.learn(surge > CALM_TRAFFIC ? surge : 1, seconds);
@@ -126,7 +129,7 @@ public final class BackendModel implements Inheritable {
     outage = down && !failuresCount;
     if (rate > 0 && (!outage || homes.isBlank())) {
       learnCurves(wanted, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
-      learnOfMoreSpace(fleet, rate * heardSeconds, heardSeconds);
+      learnOfMoreSpace(fleet, avoidableFetches(wanted, paced) / rate, rate, heardSeconds);
       profiler.learn(backend, heardSeconds);
     } else {
       homes.fitIfInherited(backend);
@@ -292,7 +295,6 @@ public final class BackendModel implements Inheritable {
         Math.min(fresh, backend.perSecond(Counter.FRESH_READ_FETCHES)) / rate,
         rate * seconds,
         recent);
-    moreSpace.learnOfFetches(Math.max(0, fetches) / rate, rate * seconds);
     shared.learn(backend, Math.max(0, fetches), seconds, memorySeconds);
     curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);
     double hops = backend.perSecond(Counter.HOPS);
@@ -306,12 +308,25 @@ public final class BackendModel implements Inheritable {
    * most what the bare curve can cure. Idle space is its for the taking, so more would not help a
    * cache that is still filling.
    */
-  private void learnOfMoreSpace(Observation fleet, double lookups, double seconds) {
+  private void learnOfMoreSpace(
+      Observation fleet, double avoidableRatio, double rate, double seconds) {
     double now = fetchRatioAt(homeBytes);
     double saved = now - fetchRatioAt(2 * homeBytes + 0.01 * fleet.capacityBytes());
     double curable = homes.curableAt(homeBytes + fleet.idleBytes());
-    moreSpace.learn(now, Math.max(0, Math.min(saved, curable)), lookups, seconds);
+    moreSpace.learn(
+        now, avoidableRatio, Math.max(0, Math.min(saved, curable)), rate * seconds, seconds);
     moreSpace.learnOfKeys(homes.unseen(), homes.seenBytes(), homeBytes + fleet.idleBytes());
+  }
+
+  /** Returns the fetches a second that were wanted, less those that no space would have spared. */
+  private static double avoidableFetches(BackendObservation backend, boolean paced) {
+    double wanted = backend.perSecond(Counter.FETCHES) + (paced ? backend.heldBackPerSecond() : 0);
+    double unavoidable =
+        Stream.of(FetchCause.values())
+            .filter(cause -> cause != FetchCause.EVICTION && cause != FetchCause.FIRST_SIGHTING)
+            .mapToDouble(cause -> backend.perSecond(cause.counter()))
+            .sum();
+    return Math.max(0, wanted - unavoidable);
   }
 
   /** Returns how near it takes any other vital kind to a breach, where 1 is a breach. */

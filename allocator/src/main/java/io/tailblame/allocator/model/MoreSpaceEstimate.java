@@ -5,6 +5,10 @@ package io.tailblame.allocator.model;
  *
  * <p>A backend whose keys nearly fit makes a few fetches a second, so one step's forecast is mostly
  * chance. The estimate therefore covers a number of fetches, and not a length of time.
+ *
+ * <p>The forecast is of misses at a key's home. Once homes have moved, peers answer many of those,
+ * and no fetch is made. So the saving is at most the <i>avoidable</i> fetches that servers count:
+ * those of keys for which they had no entry.
  */
 public final class MoreSpaceEstimate {
   private static final double REMEMBERED_FETCHES = 200;
@@ -27,22 +31,25 @@ public final class MoreSpaceEstimate {
 
   private final Average fetched = new Average();
   private final Average saved = new Average();
-  private final Average latest = new Average();
+  private final Average avoidable = new Average();
+  private final Average latestAvoidable = new Average();
   private boolean matters;
   private boolean early;
 
-  /** Takes the fetches for each lookup that servers have counted. */
-  void learnOfFetches(double fetchRatio, double lookups) {
-    latest.add(fetchRatio, lookups, Math.exp(-fetched.get() * lookups / LATEST_FETCHES));
-  }
-
   /** Returns whether the fetches that it was learned from have mostly stopped. */
   private boolean isOutdated() {
-    return latest.get() < LEAST_OF_EXPECTED * fetched.get();
+    return latestAvoidable.get() < LEAST_OF_EXPECTED * avoidable.get();
   }
 
-  /** Takes the fetches for each lookup, and those that twice the space would save. */
-  void learn(double fetchRatio, double savedRatio, double lookups, double seconds) {
+  /**
+   * Takes the fetches for each lookup, the avoidable ones among them, and those that twice the
+   * space is forecast to save.
+   */
+  void learn(
+      double fetchRatio, double avoidableRatio, double savedRatio, double lookups, double seconds) {
+    double expected =
+        Math.max(LEAST_GAIN, Math.max(avoidable.get(), latestAvoidable.get())) * lookups;
+    latestAvoidable.add(avoidableRatio, lookups, Math.exp(-expected / LATEST_FETCHES));
     double kept =
         isOutdated()
             ? 0
@@ -51,7 +58,16 @@ public final class MoreSpaceEstimate {
                 Average.kept(seconds, LONGEST_MEMORY_SECONDS));
     fetched.add(fetchRatio, lookups, kept);
     saved.add(savedRatio, lookups, kept);
-    matters = !isOutdated() && saved.get() >= (matters ? LEAST_GAIN / 2 : LEAST_GAIN);
+    avoidable.add(avoidableRatio, lookups, kept);
+    matters =
+        !isOutdated()
+            && (matters
+                ? gain() >= LEAST_GAIN / 2
+                : Math.min(gain(), latestAvoidable.get()) >= LEAST_GAIN);
+  }
+
+  private double gain() {
+    return Math.min(saved.get(), avoidable.get());
   }
 
   /**
@@ -68,12 +84,12 @@ public final class MoreSpaceEstimate {
    * whether they will be read again.
    */
   public boolean isEarly() {
-    return early && latest.get() >= LEAST_GAIN;
+    return early && !isOutdated() && Math.min(avoidable.get(), latestAvoidable.get()) >= LEAST_GAIN;
   }
 
   /** Returns a part from 0 to 1. */
   public double cut() {
-    return fetched.get() > 0 ? saved.get() / fetched.get() : 0;
+    return fetched.get() > 0 ? gain() / fetched.get() : 0;
   }
 
   /** Returns false if the cut, however large a part, is of next to no fetches. */

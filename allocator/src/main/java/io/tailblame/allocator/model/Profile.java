@@ -7,7 +7,8 @@ import java.util.List;
  * are the whole fleet's, and sizes are the mean server's. Immutable.
  *
  * @param fetchSeconds the mean time that a fetch takes
- * @param provenPerSecond the most fetches that it is known to manage
+ * @param servedPerSecond the most fetches that it has been seen to answer, over about 10 s
+ * @param provenPerSecond the most that it is reckoned to manage when well, which may be more
  * @param queuesThere whether it has queued at about that rate, and so can do no more
  * @param bands its keys that are at home on a server, the hottest first
  */
@@ -15,6 +16,7 @@ public record Profile(
     double lookupsPerSecond,
     double fetchesPerSecond,
     double fetchSeconds,
+    double servedPerSecond,
     double provenPerSecond,
     boolean queuesThere,
     double homeBytes,

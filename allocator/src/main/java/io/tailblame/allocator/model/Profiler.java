@@ -9,10 +9,26 @@ final class Profiler {
   private static final double MEMORY_SECONDS = 20;
   private static final double LEAST_SECONDS = 10;
 
+  /** A backend has not borne a load that lasted for much less than this. */
+  private static final double BORNE_SECONDS = 10;
+
   private final Average lookups = new Average();
   private final Average fetches = new Average();
   private final Average fetchSeconds = new Average();
+  private final Average answers = new Average();
+  private double servedPerSecond;
   private double watchedSeconds;
+
+  /**
+   * Takes the answers that were counted in a stretch. The proof is a limit, since it is taken back
+   * when a spell of unusually cheap answers ends.
+   */
+  void learnOfAnswers(double answered, double seconds, double provenPerSecond) {
+    answers.add(answered / seconds, seconds, Average.kept(seconds, BORNE_SECONDS));
+    if (watchedSeconds >= BORNE_SECONDS / 2) {
+      servedPerSecond = Math.min(provenPerSecond, Math.max(servedPerSecond, answers.get()));
+    }
+  }
 
   void learn(BackendObservation backend, double seconds) {
     double kept = Average.kept(seconds, MEMORY_SECONDS);
@@ -35,6 +51,7 @@ final class Profiler {
             lookups.get(),
             fetches.get(),
             fetchSeconds.get(),
+            servedPerSecond,
             model.speed.provenPerSecond(),
             model.speed.hasKnownCeiling(),
             model.homeBytes,

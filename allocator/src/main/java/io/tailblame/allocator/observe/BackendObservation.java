@@ -8,12 +8,27 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One backend's part of an {@link Observation}. Immutable once that is made. */
 public final class BackendObservation {
-  /** How many servers report a condition, and the reason that one of them gives. */
-  public record Reported(int servers, String reason) {}
+  /**
+   * How many servers report a condition, and the reason that one of them gives.
+   *
+   * @param byServer the first few servers' reasons, if the condition {@linkplain
+   *     Condition#isOfServer is theirs}. A controller of 0.9.0 gives none.
+   */
+  public record Reported(int servers, String reason, Map<String, String> byServer) {
+    private static final int MAX_NAMED = 10;
+
+    public Reported(int servers, String reason, @Nullable Map<String, String> byServer) {
+      this.servers = servers;
+      this.reason = reason;
+      this.byServer = byServer == null ? Map.of() : byServer;
+    }
+  }
 
   /** Failures count from the part that would reach the p99. */
   public static final double FAILING_RATIO = 0.01;
@@ -35,6 +50,7 @@ public final class BackendObservation {
   /** The most fetches a second that any one server makes. */
   double greatestFetches;
 
+  double answeredFetches;
   double fetchesInFlight;
   long feedAgeNanos = -1;
 
@@ -104,6 +120,14 @@ public final class BackendObservation {
 
   public Latencies fetchLatency() {
     return new Latencies(get(Series.FETCH_LATENCY));
+  }
+
+  /**
+   * Returns how many answers servers have reported since the last observation. Unlike the rates, it
+   * makes no guess at a server that has not reported.
+   */
+  public double answeredFetches() {
+    return answeredFetches;
   }
 
   /** Returns the fetches a second that the backend shed, or never answered. */
@@ -189,9 +213,14 @@ public final class BackendObservation {
     return Collections.unmodifiableMap(conditions);
   }
 
-  void report(Condition condition, String reason) {
-    Reported before = conditions.getOrDefault(condition, new Reported(0, reason));
-    conditions.put(condition, new Reported(before.servers() + 1, before.reason()));
+  void report(String server, Condition condition, String reason) {
+    Reported before = conditions.getOrDefault(condition, new Reported(0, reason, Map.of()));
+    Map<String, String> byServer = before.byServer();
+    if (condition.isOfServer() && byServer.size() < Reported.MAX_NAMED) {
+      byServer = new TreeMap<>(byServer);
+      byServer.put(server, reason);
+    }
+    conditions.put(condition, new Reported(before.servers() + 1, before.reason(), byServer));
   }
 
   public double[] get(Series which) {

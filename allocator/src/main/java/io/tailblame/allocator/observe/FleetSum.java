@@ -37,8 +37,12 @@ final class FleetSum {
   private double ageSeconds;
   private double capacityBytes;
 
-  /** Adds what one server did between two reports, and returns its pages a second. */
-  double add(String server, Measurements from, Measurements to, long ageNanos) {
+  /**
+   * Adds what one server did between two reports, and returns its pages a second.
+   *
+   * @param newNanos how much of that stretch is news, and not a stand-in for news
+   */
+  double add(String server, Measurements from, Measurements to, long ageNanos, long newNanos) {
     double perSecond = 1e9 / (to.nanos() - from.nanos());
     heard++;
     ageSeconds += ageNanos / 1e9;
@@ -61,6 +65,7 @@ final class FleetSum {
                     from.backends().get(name),
                     now,
                     perSecond,
+                    perSecond * newNanos / 1e9,
                     itsPages / perSecond,
                     to.capacityBytes()));
     heardPages += itsPages;
@@ -127,6 +132,7 @@ final class FleetSum {
       @Nullable BackendMeasurements from,
       BackendMeasurements to,
       double perSecond,
+      double newPart,
       double itsPages,
       long itsCapacityBytes) {
     BackendObservation sum = backends.computeIfAbsent(name, unused -> new BackendObservation());
@@ -145,9 +151,12 @@ final class FleetSum {
 
     sum.greatestFetches =
         Math.max(sum.greatestFetches, perSecond * growth(base, to, Counter.FETCHES));
+    sum.answeredFetches +=
+        newPart
+            * (growth(base, to, Counter.FETCHES_ENDED) - growth(base, to, Counter.FETCH_FAILURES));
     sum.fetchesInFlight += (double) to.fetchesInFlight();
     sum.feedAgeNanos = Math.max(sum.feedAgeNanos, to.feedAgeNanos());
-    to.conditions().forEach(sum::report);
+    to.conditions().forEach((condition, reason) -> sum.report(server, condition, reason));
     if (to.feedAgeNanos() >= BackendObservation.SILENT_FEED_NANOS) {
       sum.feedSilentOn.add(server);
     }

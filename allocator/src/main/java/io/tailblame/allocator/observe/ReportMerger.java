@@ -159,8 +159,11 @@ public final class ReportMerger {
         server.to = server.newest;
       }
       if (server.from != null && (isNew || !server.isSilent(nowNanos))) {
+        long newNanos =
+            isNew ? Math.min(CARRIED_NANOS, server.to.nanos() - server.from.nanos()) : 0;
         server.pagesPerSecond =
-            sum.add(entry.getKey(), server.from, server.to, nowNanos - server.measuredNanos);
+            sum.add(
+                entry.getKey(), server.from, server.to, nowNanos - server.measuredNanos, newNanos);
       } else if (server.isSilent(nowNanos)) {
         silent.add(new Silent(entry.getKey(), server.receivedNanos, server.pagesPerSecond));
       } else {

@@ -214,7 +214,7 @@ public final class ToyFleet {
 
   /** Returns the same observation, with a server that has a price for the backend. */
   public static BackendObservation priced(BackendObservation seen) {
-    seen.conditions.put(Condition.OVERLOADED, new BackendObservation.Reported(1, ""));
+    seen.conditions.put(Condition.OVERLOADED, new BackendObservation.Reported(1, "", Map.of()));
     return seen;
   }
 }

@@ -16,7 +16,8 @@ class SizerTest {
   /** Its 1,000 lookups a second are spread evenly over 200 MB on each server, and it holds 50. */
   private static Demand demand(BackendRule rule, boolean pooled) {
     var bands = List.of(new Profile.Band(200 * MB, 1 / (200 * MB)));
-    return new Demand(new Profile(1000, 750, 0.01, 0, false, 50 * MB, 0, bands), rule, 1, pooled);
+    return new Demand(
+        new Profile(1000, 750, 0.01, 0, 0, false, 50 * MB, 0, bands), rule, 1, pooled);
   }
 
   private static final Demand USUAL = demand(BackendRule.FREE, true);

@@ -53,7 +53,7 @@ public final class Controller {
   private final Outbox outbox;
   private final int roundsPerDecision;
   private final Rollout rollout = new Rollout();
-  private final Roster roster = new Roster(rollout);
+  private final Roster roster;
   private final ReportMerger merger = new ReportMerger();
   private final RecentObservations recent = new RecentObservations();
   private final Election election;
@@ -94,6 +94,7 @@ public final class Controller {
     this.roundsPerDecision = roundsPerDecision;
     this.self = self;
     this.outbox = outbox;
+    this.roster = new Roster(rollout, nowNanos);
     this.election = new Election(self, nowNanos);
     this.learner = new Learner(settings);
     this.roundNanos = nowNanos;
@@ -342,7 +343,6 @@ public final class Controller {
   }
 
   private Status status(Observation observation, Decision decision, long nowNanos) {
-    Map<String, Status.Change> changes = roster.takeChanges();
     return new Status(
         nowNanos,
         election.role(),
@@ -353,7 +353,6 @@ public final class Controller {
         recent.add(observation, nowNanos),
         decision,
         roster.status(server -> merger.hears(server, nowNanos), nowNanos),
-        // To a controller that has just started, every server is new.
-        election.role() == Role.LISTENING ? Map.of() : changes);
+        roster.takeChanges());
   }
 }

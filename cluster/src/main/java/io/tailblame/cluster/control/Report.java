@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a server tells every controller. Any report may be lost, late or out of order.
  *
- * @param sequence grows with each report of one incarnation
+ * @param sequence grows with each report of one incarnation, from 1, even one that is not sent
  * @param applied the policy that the server runs
  * @param appliedForNanos for at least how long it has
  * @param echoes one for each controller that it has heard lately
@@ -32,6 +32,11 @@ public record Report(
     @Nullable Learned learned,
     boolean leaving,
     List<Applied> earlier) {
+
+  /** Returns about how long its server had run, or less if the fleet reports seldom. */
+  long leastUptimeNanos() {
+    return (long) ((sequence - 1.0) * Reporter.REPORT_EVERY_NANOS);
+  }
 
   Report withMeasurements(Measurements next) {
     return new Report(

@@ -107,6 +107,11 @@ public final class Reporter {
     }
   }
 
+  /** Says that a report was due with nobody to take it. Its number shows the server's age. */
+  public void skip() {
+    sequence++;
+  }
+
   /** Says that the link to a controller closed, so that a standby need not wait for it. */
   public void lost(String controller) {
     controllers.keySet().removeIf(id -> id.name().equals(controller));

@@ -66,10 +66,12 @@ final class Roster {
   private final Set<String> shared = new HashSet<>();
   private Map<String, Status.Change> changes = new TreeMap<>();
   private final Rollout rollout;
+  private final long startedNanos;
   private long newestNanos;
 
-  Roster(Rollout rollout) {
+  Roster(Rollout rollout, long nowNanos) {
     this.rollout = rollout;
+    this.startedNanos = nowNanos;
   }
 
   /** Returns whether a report is from a known run of a server, and not after its last. */
@@ -94,9 +96,11 @@ final class Roster {
       noteReplaced(before.id(), report.server());
     }
     ServerId known = before == null ? absentees.arrived(report.server().name()) : before.id();
-    if (!report.server().equals(known)) {
-      changes.put(
-          report.server().name(), known == null ? Status.Change.STARTED : Status.Change.RESTARTED);
+    if (known != null && !known.equals(report.server())) {
+      changes.put(report.server().name(), Status.Change.RESTARTED);
+    } else if (known == null && madeNanos - report.leastUptimeNanos() >= startedNanos) {
+      // A server that was running before the controller is new to it too, but has not started.
+      changes.put(report.server().name(), Status.Change.STARTED);
     }
     entries.put(
         report.server().name(),

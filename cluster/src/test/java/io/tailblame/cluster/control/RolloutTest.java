@@ -16,7 +16,7 @@ class RolloutTest {
   private static final PolicyVersion SECOND = new PolicyVersion(2, "c", 1);
 
   private final Rollout rollout = new Rollout();
-  private final Roster roster = new Roster(rollout);
+  private final Roster roster = new Roster(rollout, 0);
   private final Reporter reporter = new Reporter(new ServerId("s", 1, "", null));
 
   @BeforeEach

@@ -48,7 +48,13 @@ public enum Condition {
   OVERLOADED("seems overloaded"),
 
   /** Its server's disk is slow, damaged or cannot be written. */
-  DISK_FAILING("loses hits to a failing disk");
+  DISK_FAILING("loses hits to a failing disk"),
+
+  /** Its server has peers and no disk, though the fleet file gives one. */
+  NO_DISK("has no disk"),
+
+  /** Its server has lately refused pages that name a kind which its fleet file lacks. */
+  UNKNOWN_KIND("refuses pages");
 
   /** Those that raise a notice in their own words. */
   public static final List<Condition> NOTICED =
@@ -63,7 +69,15 @@ public enum Condition {
     this.phrase = phrase;
   }
 
-  /** Returns the words that follow a backend's name in a sentence. */
+  /** Returns whether it is the state of a whole server, which marks all its backends with it. */
+  public boolean isOfServer() {
+    return switch (this) {
+      case PEERS_UNREACHED, DISK_FAILING, NO_DISK, UNKNOWN_KIND -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the words that follow the backend's or the server's name in a sentence. */
   public String phrase() {
     return phrase;
   }

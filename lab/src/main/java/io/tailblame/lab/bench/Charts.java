@@ -1,6 +1,6 @@
 package io.tailblame.lab.bench;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
@@ -19,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills in a run's report, if one was asked for, from the leading controller. Thread-safe. */
 final class Charts implements AutoCloseable {
+  /** Well within a round, since only one round's status tells of a server's start. */
+  private static final long POLL_MILLIS = 400;
+
   private final Layout layout;
   private final Run run;
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+  private @Nullable FleetStatus last;
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
   Charts(Layout layout, ProcessFleet fleet, Run run, @Nullable Dashboard report) {
@@ -29,7 +33,7 @@ final class Charts implements AutoCloseable {
     this.run = run;
     if (report != null) {
       StatusClient client = new StatusClient(Fleet.read(fleet.fleetFile()));
-      thread.scheduleWithFixedDelay(() -> poll(client, report), 1, 1, SECONDS);
+      thread.scheduleWithFixedDelay(() -> poll(client, report), 1000, POLL_MILLIS, MILLISECONDS);
     }
   }
 
@@ -45,7 +49,10 @@ final class Charts implements AutoCloseable {
       try {
         if (Json.read(client.fetch(layout.admin(controller))) instanceof FleetStatus status
             && status.leads()) {
-          into.add(run.elapsedNanos() / 1e9, status);
+          if (!status.equals(last)) {
+            into.add(run.elapsedNanos() / 1e9, status);
+          }
+          last = status;
           return;
         }
       } catch (IOException deadOrPaused) {

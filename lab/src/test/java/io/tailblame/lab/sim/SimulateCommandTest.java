@@ -98,6 +98,40 @@ class SimulateCommandTest {
     assertThat(data.get("measured").findValues("p99_ms")).anyMatch(p99 -> p99.asDouble() > 3000);
   }
 
+  @Test
+  void aReportDoesNotAskForSpaceAfterAFaultIfPeersHoldEveryKey() throws IOException {
+    yaml =
+        """
+        name: lost-server
+        seed: 1
+        servers: 4
+        zones: 2
+        cache: 16MB
+        goal: 150ms
+        deadline: 500ms
+        window: 5s
+        warmup: 25s
+        duration: 105s
+        pages_per_second: [[0s, 300]]
+        products: {count: 20000, zipf: 0.9}
+        backends:
+          - {name: reviews, lookups: 3, keys: 4000, zipf: 0.6, value: 4KB, value_sigma: 0.3,
+             writes_per_second: 1, workers: 48, service: 18ms}
+          - {name: small, lookups: 3, keys: 3000, zipf: 0.9, value: 1KB, value_sigma: 0.3,
+             writes_per_second: 1, workers: 48, service: 18ms}
+        events:
+          - {at: 70s, for: 80s, restart_servers: 1}
+          - {at: 72s, for: 8s, pause_servers: 1}
+        """;
+    assertThat(run("simulate", "--html @out.html")).isZero();
+    String html = Files.readString(folder.resolve("out.html"));
+    JsonNode data = new ObjectMapper().readTree(html.substring(html.indexOf("{\"title\"")));
+    JsonNode reviews = data.at("/status/backends/reviews");
+
+    assertThat(reviews.get("fetches_per_second").asDouble()).isPositive();
+    assertThat(reviews.get("more_space").asText()).isEqualTo("no");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--html", "--json"})
   @Timeout(60)

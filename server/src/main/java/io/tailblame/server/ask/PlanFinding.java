@@ -30,14 +30,16 @@ public record PlanFinding(
   /**
    * One backend.
    *
-   * @param provenPerSecond the most fetches that it is known to manage
-   * @param queuesThere whether it has queued at about that rate
+   * @param provenPerSecond the most fetches that it has been seen to answer
+   * @param ceilingPerSecond the most that it is reckoned to manage, which may be more
+   * @param queuesThere whether it has queued at about that ceiling
    */
   public record Row(
       Load now,
       Load planned,
       @Nullable Load zoneLost,
       double provenPerSecond,
+      double ceilingPerSecond,
       boolean queuesThere) {
     String verdict() {
       double most =
@@ -45,10 +47,10 @@ public record PlanFinding(
       if (most <= provenPerSecond) {
         return "has borne that";
       }
-      if (!queuesThere) {
+      if (!queuesThere || most <= ceilingPerSecond) {
         return "untried";
       }
-      return planned.fetchesPerSecond() > provenPerSecond
+      return planned.fetchesPerSecond() > Math.max(provenPerSecond, ceilingPerSecond)
           ? "OVERLOADED"
           : "OVERLOADED if a zone is lost";
     }
@@ -76,6 +78,7 @@ public record PlanFinding(
                       load(its, its.fetchesPerSecond()),
                       load(its, requireNonNull(whole.get(name))),
                       zoneLost == null ? null : load(its, zoneLost),
+                      its.servedPerSecond(),
                       its.provenPerSecond(),
                       its.queuesThere()));
             });

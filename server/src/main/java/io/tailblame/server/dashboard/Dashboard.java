@@ -117,6 +117,7 @@ public final class Dashboard {
     }
     latest = status;
     latestSeconds = seconds;
+    status.noticesOfChanges().forEach(notice -> timeline.addEvent(seconds, notice.text()));
     if (status.role() == Role.LISTENING && seconds < settledSeconds) {
       return;
     }

@@ -1,11 +1,14 @@
 package io.tailblame.server.dashboard;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailblame.server.status.BackendStatus;
+import io.tailblame.server.status.Blame;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Verdict;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param afterGap whether the time before it is not covered
  * @param p99Ms null with no pages, or if the p99 is a failed page
  * @param heard the part of the known servers
+ * @param blamedKind the kind that the blame is for, or null for the first kind
  * @param backends for each: its share, blame, hit ratio and failure ratio, then its feed's age in
  *     milliseconds
  */
@@ -27,17 +31,24 @@ record Frame(
     @Nullable Double p99Ms,
     long pagesPerSecond,
     long heard,
+    @JsonInclude(NON_NULL) @Nullable String blamedKind,
     @JsonInclude(NON_DEFAULT) long blameOnPeers,
     @JsonInclude(NON_DEFAULT) long blameOutside,
     Map<String, long[]> backends) {
   private static final long NO_DATA = -1;
 
+  /** The first kind's breach is worse than another's, and that is worse than any calm. */
+  private static final Comparator<Frame> BADNESS =
+      Comparator.<Frame, Boolean>comparing(frame -> frame.verdict.isAlarm())
+          .thenComparing(frame -> frame.blamedKind != null)
+          .thenComparingDouble(Frame::badness);
+
   static Frame of(double seconds, boolean afterGap, FleetStatus status) {
     Verdict verdict = status.verdict();
     Double p99Seconds = verdict == Verdict.FAILING ? null : status.p99Seconds();
-    boolean hasPages = status.pagesPerSecond() > 0;
+    Blame blame = status.shownBlame();
     Map<String, long[]> backends = new TreeMap<>();
-    status.backends().forEach((name, backend) -> backends.put(name, figures(backend, hasPages)));
+    status.backends().forEach((name, backend) -> backends.put(name, figures(name, backend, blame)));
     return new Frame(
         seconds,
         afterGap,
@@ -45,15 +56,16 @@ record Frame(
         p99Seconds == null ? null : Math.round(p99Seconds * 10_000) / 10.0,
         verdict == Verdict.NO_SERVERS ? NO_DATA : Math.round(status.pagesPerSecond()),
         thousandths((double) status.serversHeard() / Math.max(1, status.serversKnown()), true),
-        thousandths(status.blameOnPeers(), hasPages),
-        thousandths(status.blameOutside(), hasPages),
+        blame.kind(),
+        thousandths(blame.peers(), blame.known()),
+        thousandths(blame.outside(), blame.known()),
         backends);
   }
 
-  private static long[] figures(BackendStatus backend, boolean hasPages) {
+  private static long[] figures(String name, BackendStatus backend, Blame blame) {
     return new long[] {
       thousandths(backend.share(), true),
-      thousandths(backend.blame(), hasPages),
+      thousandths(blame.on(name), blame.known()),
       thousandths(backend.hitRatio(), backend.lookupsPerSecond() > 0),
       thousandths(backend.failureRatio(), backend.fetchesPerSecond() > 0),
       thousandths(backend.feedAgeSeconds(), backend.feedAgeSeconds() >= 0)
@@ -66,7 +78,7 @@ record Frame(
 
   /** Returns the worse of this frame and a later one, so that no breach or gap is hidden. */
   Frame worseOf(Frame later) {
-    Frame worse = later.badness() > badness() ? later : this;
+    Frame worse = BADNESS.compare(later, this) > 0 ? later : this;
     return new Frame(
         worse.seconds,
         afterGap || later.afterGap,
@@ -74,6 +86,7 @@ record Frame(
         worse.p99Ms,
         worse.pagesPerSecond,
         worse.heard,
+        worse.blamedKind,
         worse.blameOnPeers,
         worse.blameOutside,
         worse.backends);

@@ -1,5 +1,7 @@
 package io.tailblame.server.dashboard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Notice;
 import io.tailblame.server.status.Notice.Level;
@@ -68,8 +70,10 @@ final class Timeline {
     return id.startsWith("controller") ? id : "controller " + id;
   }
 
+  /** Adds what happened in a moment. If it happens again, that is another entry. */
   void addEvent(double seconds, String text) {
     add(seconds, new Notice(text, Level.EVENT, null, 0, text));
+    end(requireNonNull(open.get(text)));
   }
 
   private void add(double seconds, Notice notice) {

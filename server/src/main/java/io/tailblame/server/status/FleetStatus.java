@@ -18,6 +18,7 @@ import io.tailblame.policy.PolicyVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -181,17 +182,27 @@ public record FleetStatus(
           Text.percent(failedPagesPerSecond / pagesPerSecond)
               + " of pages FAIL, so the p99 is OVER"
               + goal;
-      case NO_PAGES -> "no pages, so no p99";
+      case NO_PAGES -> "no pages, so no p99" + butOtherKind();
       case NO_SERVERS -> "NO SERVER IS HEARD, so the p99 is unknown";
     };
   }
 
   private String butOtherKind() {
-    return kinds.stream()
-        .filter(kind -> !kind.minor() && kind.verdict().isAlarm())
-        .findFirst()
+    return otherKindInBreach()
         .map(kind -> ", but " + kind.name() + " is " + kind.standing() + kind.mostlyBecauseOf())
         .orElse("");
+  }
+
+  private Optional<KindStatus> otherKindInBreach() {
+    return kinds.stream()
+        .filter(kind -> !verdict().isAlarm() && !kind.minor() && kind.verdict().isAlarm())
+        .findFirst();
+  }
+
+  /** Returns the blame to show: the first kind's, unless only another kind raises an alarm. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public Blame shownBlame() {
+    return otherKindInBreach().map(Blame::of).orElseGet(() -> Blame.ofFirstKind(this));
   }
 
   private String butUnheard() {
@@ -219,9 +230,17 @@ public record FleetStatus(
     return Notices.of(this, /* byServer= */ false);
   }
 
-  /** Returns the same, but each of a few troubled servers has its own, which can be timed. */
+  /**
+   * Returns those of them that can last. Each of a few troubled servers has its own, which can be
+   * timed.
+   */
   public List<Notice> noticesByServer() {
     return Notices.of(this, /* byServer= */ true);
+  }
+
+  /** Returns the rest, which tell of the servers that came or went in this round. */
+  public List<Notice> noticesOfChanges() {
+    return Notices.ofChanges(this);
   }
 
   /** A figure that is not known is NaN, and never 0. */

@@ -85,6 +85,7 @@ final class FleetText {
   }
 
   private static void addBackends(Text text, FleetStatus fleet) {
+    Blame blame = fleet.shownBlame();
     text.line("")
         .row(
             "backend",
@@ -109,7 +110,7 @@ final class FleetText {
                     Text.percent(each.share()),
                     (each.pinned() ? "pinned at " : "") + Text.percent(each.idealShare()),
                     Units.formatSize(each.heldBytes()),
-                    fleet.pagesPerSecond() > 0 ? Text.percent(each.blame()) : Text.NO_DATA,
+                    blame.known() ? Text.percent(blame.on(name)) : Text.NO_DATA,
                     each.fetchesPerSecond() > 0 ? Text.percent(each.failureRatio()) : Text.NO_DATA,
                     Text.count(each.lookupsPerSecond()),
                     each.lookupsPerSecond() > 0 ? Text.percent(each.hitRatio()) : Text.NO_DATA,
@@ -133,10 +134,13 @@ final class FleetText {
           "Disks answer %s misses a second, and take %s values."
               .formatted(Text.count(diskHits), Text.count(diskWrites)));
     }
-    if (fleet.blameOnPeers() + fleet.blameOutside() > 0) {
+    if (blame.kind() != null) {
+      text.line("The blame is for %s pages, which miss their goal.".formatted(blame.kind()));
+    }
+    if (blame.peers() + blame.outside() > 0) {
       text.line(
           "Peers have %s of the blame, and time outside the cache, optional parts or shed pages %s."
-              .formatted(Text.percent(fleet.blameOnPeers()), Text.percent(fleet.blameOutside())));
+              .formatted(Text.percent(blame.peers()), Text.percent(blame.outside())));
     }
     fleet
         .backends()

@@ -2,6 +2,7 @@ package io.tailblame.server.status;
 
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -22,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Notice notices} of a fleet's status. */
@@ -52,9 +54,18 @@ final class Notices {
     fleet.backends().forEach(all::addIfOverloaded);
     fleet.zoneRisks().forEach(all::addZoneRisk);
     Condition.NOTICED.forEach(all::addCondition);
-    List.of(Change.values()).forEach(all::addChange);
+    if (!byServer) {
+      all.notices.addAll(ofChanges(fleet));
+    }
     List.of(Counter.values()).forEach(all::addIfUnusual);
     return all.notices.stream().sorted(comparing(Notice::level)).toList();
+  }
+
+  /** Returns a notice for each way in which servers came or went. */
+  static List<Notice> ofChanges(FleetStatus fleet) {
+    var all = new Notices(fleet, /* byServer= */ false);
+    List.of(Change.values()).forEach(all::addChange);
+    return all.notices;
   }
 
   private void addServers() {
@@ -275,7 +286,7 @@ final class Notices {
 
   private void addZoneRisk(ZoneRisk risk) {
     String text =
-        "%s could not bear the loss of zone %s: it would get about %s fetches a second, and has queued at %s"
+        "%s could not bear the loss of zone %s: it would get about %s fetches a second, and can serve at most about %s"
             .formatted(
                 risk.backend(),
                 risk.zone(),
@@ -284,8 +295,51 @@ final class Notices {
     add("zone risk", Level.WARNING, risk.backend(), risk.fetchesPerSecond(), text);
   }
 
-  /** Backends that give one reason share a notice, or a deploy would raise one for each. */
   private void addCondition(Condition condition) {
+    if (condition.isOfServer()) {
+      fleet.backends().values().stream()
+          .flatMap(backend -> Stream.ofNullable(backend.conditions().get(condition.label())))
+          .max(comparingInt(Reported::servers))
+          .ifPresent(by -> addServersCondition(condition, by));
+    } else {
+      addBackendsCondition(condition);
+    }
+  }
+
+  /** Each server and reason is a topic, so that no passing trouble takes the place of a fault. */
+  private void addServersCondition(Condition condition, Reported by) {
+    if (by.servers() > by.byServer().size()) {
+      String text =
+          "the cache %s on %d of %d servers%s: %s"
+              .formatted(
+                  condition.phrase(),
+                  by.servers(),
+                  fleet.serversHeard(),
+                  by.byServer().isEmpty() ? "" : ", such as " + list(by.byServer().keySet()),
+                  by.reason());
+      add(condition.label(), Level.WARNING, null, by.servers(), text);
+      return;
+    }
+    Map<String, List<String>> byReason = new TreeMap<>();
+    by.byServer()
+        .forEach(
+            (name, why) -> byReason.computeIfAbsent(why, unused -> new ArrayList<>()).add(name));
+    byReason.forEach(
+        (why, names) ->
+            warnOf(
+                condition.label() + " " + why,
+                names,
+                who ->
+                    "%s%s %s: %s"
+                        .formatted(
+                            names.size() == 1 || byServer ? "" : "each of ",
+                            who,
+                            condition.phrase(),
+                            why)));
+  }
+
+  /** Backends that give one reason share a notice, or a deploy would raise one for each. */
+  private void addBackendsCondition(Condition condition) {
     Map<Reported, List<String>> groups = new LinkedHashMap<>();
     fleet
         .backends()

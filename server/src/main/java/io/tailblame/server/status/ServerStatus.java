@@ -11,6 +11,7 @@ import io.tailblame.server.config.Units;
 import io.tailblame.server.sidecar.Clients;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A server. Counts are since it started, and all targets and bytes held are from one instant. */
@@ -192,6 +193,7 @@ public record ServerStatus(
           "WARNING: %s pages were refused, for naming a kind that the fleet file lacks"
               .formatted(Text.count(clients.unknownKinds())));
     }
+    addOwnConditions(text);
     text.line("").row("backend", "target", "held", "lookups", "local hits", "failed", "feed age");
     backends.forEach(
         (name, each) ->
@@ -220,6 +222,18 @@ public record ServerStatus(
     return text.toString();
   }
 
+  /** Refusals for an unknown kind have a line already, which counts them. */
+  private void addOwnConditions(Text text) {
+    for (Condition condition : Condition.NOTICED) {
+      if (condition.isOfServer() && condition != Condition.UNKNOWN_KIND) {
+        backends.values().stream()
+            .flatMap(each -> Stream.ofNullable(each.conditions().get(condition.label())))
+            .findFirst()
+            .ifPresent(why -> text.line("WARNING: this server " + condition.phrase() + ": " + why));
+      }
+    }
+  }
+
   private static void addNotes(Text text, String name, BackendTotals backend) {
     if (backend.feedAgeSeconds() < 0
         && !backend.conditions().containsKey(Condition.LONGER_BOUND.label())) {
@@ -230,7 +244,7 @@ public record ServerStatus(
     }
     for (Condition condition : Condition.NOTICED) {
       String reason = backend.conditions().get(condition.label());
-      if (reason != null) {
+      if (reason != null && !condition.isOfServer()) {
         text.line("WARNING: " + name + " " + condition.phrase() + ": " + reason);
       }
     }

@@ -103,10 +103,10 @@ export function unseenBreaches(data) {
 export const blameInBreaches = (data, name) =>
   meanInBreaches(data, (frame) => frame.backends[name]?.[BLAME]);
 
-/** Returns the mean of a frame's part over a report's scored breaches, or null if it has none. */
+/** Returns the mean of a frame's part over a report's scored breaches of any kind, or null. */
 export function meanInBreaches({ frames, scores }, read) {
   const breaches = frames.filter(
-    (frame) => frame.seconds > scores?.warmup_seconds && isBreach(frame),
+    (frame) => frame.seconds > scores?.warmup_seconds && (isBreach(frame) || frame.blamed_kind),
   );
   const parts = breaches.map((frame) => Math.max(0, read(frame) ?? 0) / 1000);
   return parts.length ? mean(parts) : null;
@@ -181,6 +181,10 @@ export function drawCharts(data, colours) {
   // Blame among the pages that a controller heard of says nothing of a breach that it missed.
   const unseen = unseenBreaches(data);
   const isUnseen = ({ seconds }) => unseen.some(([from, to]) => seconds > from && seconds <= to);
+  const blamed = points.map((point, i) => ({
+    ...point,
+    kind: periods[i].find((frame) => frame.blamed_kind)?.blamed_kind,
+  }));
   const blame = [
     ...backends(BLAME),
     series("(peers)", "#7d8799", (frame) => frame.blame_on_peers ?? 0),
@@ -191,7 +195,7 @@ export function drawCharts(data, colours) {
   }));
   return [
     p99Chart,
-    chart("blame", points, parts).shade(unseen, "gap", "no data").stack(blame),
+    chart("blame", blamed, parts).shade(unseen, "gap", "no data").stack(blame),
     chart("share", points, parts).stack(backends(SHARE)),
     chart("hits", points, { ...parts, lowIsBad: true }).lines(backends(HITS)),
     chart("failures", points, parts).lines(backends(FAILURES, highest)),
@@ -213,5 +217,6 @@ export function readout(chart, seconds, picked) {
     .slice(0, NAMED_IN_A_READOUT)
     .map(({ name, values }) => `${name} ${chart.axes.format(values[i])}`.trim());
   const without = chart.points[i]?.verdict === "FAILING" ? "pages fail" : "no data";
-  return `${time} · ${values.join(" · ") || without}`;
+  const kind = chart.points[i]?.kind ? ` · for ${chart.points[i].kind}` : "";
+  return `${time}${kind} · ${values.join(" · ") || without}`;
 }

@@ -10,7 +10,7 @@ const SILENCES = {
 };
 const NAMES_SHOWN = 8;
 
-const inquiry = { backend: "", number: 0, timer: 0, failed: false };
+const inquiry = { backend: "", number: 0, timer: 0, unanswered: false };
 
 export function showKeysOf(backend) {
   if (backend === inquiry.backend) return;
@@ -18,6 +18,8 @@ export function showKeysOf(backend) {
   inquiry.number++;
   clearTimeout(inquiry.timer);
   byId("keys").hidden = backend === "";
+  byId("to-keys").hidden = backend === "";
+  byId("to-keys").textContent = `Slow pages and hot keys of ${backend}`;
   byId("keys-backend").textContent = backend;
   forgetKeys();
   if (backend !== "") inquiry.timer = setTimeout(askAboutKeys, SETTLE_MILLIS);
@@ -28,12 +30,13 @@ function forgetKeys() {
   for (const note of document.querySelectorAll("#keys p")) note.textContent = "Asking the servers…";
 }
 
-export function askAgainIfFailed() {
-  if (inquiry.failed && inquiry.backend !== "") askAboutKeys();
+/** Call it when the controller is known to be up. An error that it gave itself stands. */
+export function askAgainIfUnanswered() {
+  if (inquiry.unanswered && inquiry.backend !== "") askAboutKeys();
 }
 
 export function askAboutKeys() {
-  inquiry.failed = false;
+  inquiry.unanswered = false;
   inquiry.number++;
   forgetKeys();
   inquire("slow", drawSlowPages);
@@ -44,8 +47,9 @@ export function askAboutKeys() {
 async function inquire(path, draw) {
   const { backend, number } = inquiry;
   let note;
+  let response;
   try {
-    const response = await fetch(new URL(path, location.origin + location.pathname), {
+    response = await fetch(new URL(path, location.origin + location.pathname), {
       method: "POST",
       headers: { "Content-Type": "application/json" },
       body: JSON.stringify({ backend, limit: 10 }),
@@ -55,7 +59,7 @@ async function inquire(path, draw) {
     const finding = await response.json();
     if (number === inquiry.number) note = `${draw(finding)} ${describeTurnout(finding.servers)}`;
   } catch (failure) {
-    inquiry.failed = true;
+    if (number === inquiry.number) inquiry.unanswered ||= response === undefined;
     note = `The controller gave no answer: ${failure.message}`;
   }
   if (number === inquiry.number) byId(`${path}-note`).textContent = note.trim();

@@ -197,7 +197,7 @@ async function update() {
     timeline: joined(data.timeline, latest.timeline),
     moves: joined(data.moves, latest.moves),
   });
-  if (!byId("stale").hidden) askAgainIfFailed();
+  askAgainIfUnanswered();
   view.freshAt = performance.now();
   warnIfStale();
   draw();

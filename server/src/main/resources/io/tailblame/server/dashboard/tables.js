@@ -33,9 +33,11 @@ export function drawBackends(data, colours, picked) {
 function figuresOf(data, name) {
   const { status } = data;
   const backend = status.backends[name];
+  const { known, backends: blames } = status.shown_blame;
+  const blame = blameInBreaches(data, name) ?? (known ? (blames[name] ?? 0) : null);
   const shared = backend.shared_fetches_per_second;
   return [
-    ifAny(status.pages_per_second, percent(blameInBreaches(data, name) ?? backend.blame)),
+    blame === null ? NO_DATA : percent(blame),
     ifAny(backend.fetches_per_second, percent(backend.failure_ratio)),
     ifAny(backend.lookups_per_second, percent(backend.hit_ratio)),
     backend.more_space,
@@ -57,12 +59,13 @@ function feedOf({ conditions, feed_age_seconds: age }) {
 
 /** Accounts for the blame that no row has. */
 export function drawOtherBlame(data) {
-  const [peers, outside] = ["blame_on_peers", "blame_outside"].map(
-    (field) => meanInBreaches(data, (frame) => frame[field]) ?? data.status?.[field] ?? 0,
-  );
+  const blame = data.status?.shown_blame ?? { peers: 0, outside: 0 };
+  const peers = meanInBreaches(data, (frame) => frame.blame_on_peers) ?? blame.peers;
+  const outside = meanInBreaches(data, (frame) => frame.blame_outside) ?? blame.outside;
   const breaches = measuredBreaches(data);
   const unseen = breaches.filter((breach) => !breach.seen).length / breaches.length;
   const sentences = [
+    data.live && blame.kind && `The blame is for ${blame.kind} pages, which miss their goal.`,
     peers + outside > 0 &&
       `Peers have ${percent(peers)} of the blame, and time outside the cache, such as a server's pause, ${percent(outside)}.`,
     unseen > 0 &&
@@ -193,7 +196,7 @@ function drawLog(id, data, entries, describe) {
     const lasted = Math.round(entry.end_seconds - entry.start_seconds);
     const when = formatTime(data, entry.start_seconds) + (lasted ? ` for ${lasted} s` : "");
     item.className = entry.notice?.level ?? "";
-    fillCells(item.children, [when, describe(entry)]);
+    fillCells(item.children, [when, ...describe(entry)]);
   });
 }
 
@@ -202,12 +205,17 @@ export function drawLogs(data, picked) {
   const timeline = [...data.timeline, ...unseenEntries(data)].filter((entry) =>
     concerns(entry.notice.backend),
   );
-  drawLog("timeline", data, timeline, (entry) => entry.notice.text);
+  drawLog("timeline", data, timeline, (entry) => [entry.notice.text]);
   const moves = data.moves.filter((move) => concerns(move.backend) && isWorthARow(move, picked));
-  drawLog(
-    "moves",
-    data,
-    moves,
-    (move) => `${move.backend} ${percent(move.from)} → ${percent(move.to)}: ${move.reason}`,
-  );
+  drawLog("moves", data, moves, describeMove);
+}
+
+/** A reason ends with what the move does. That goes first, and the evidence goes under it. */
+function describeMove({ backend, from, to, reason }) {
+  const evidence = reason.split("; ");
+  const effect = evidence.pop();
+  return [
+    `${backend} ${percent(from)} → ${percent(to)}: ${effect}`,
+    evidence.length ? `It ${evidence.join("; ")}.` : "",
+  ];
 }

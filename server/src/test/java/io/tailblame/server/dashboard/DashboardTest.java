@@ -214,9 +214,10 @@ class DashboardTest {
 
     checkSaved("kinds");
 
-    fleet.backend("stock").millis = 5;
     dashboard = Dashboard.report("calm at its end");
-    dashboard.add(1, fleet.run(30));
+    dashboard.add(1, fleet.run(1));
+    fleet.backend("stock").millis = 5;
+    dashboard.add(2, fleet.run(30));
     var kinds =
         List.of(
             new Dashboard.KindScores("product", 0, 60, 0, 0),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Json;
 import io.tailblame.server.status.VirtualFleet;
@@ -31,6 +32,86 @@ class LogsTest {
         .allMatch(pages -> pages.asInt() > 250);
     assertThat(data().get("timeline").findValuesAsText("text"))
         .containsExactlyInAnyOrder("controller c1 started", "controller c1 took the lead");
+  }
+
+  @Test
+  void serversThatStartWithTheirControllerAreOnTheTimeline() throws IOException {
+    record(10);
+
+    assertThat(timeline()).contains("servers s1, s2, s3 started");
+  }
+
+  @Test
+  void aServerThatStartsWhileNoOtherRunsIsOnTheTimeline() throws IOException {
+    record(10);
+    List.of("s1", "s2", "s3").forEach(fleet::stop);
+    record(10);
+    fleet.start("s2");
+    record(10);
+
+    assertThat(timeline()).contains("servers s1, s2, s3 stopped", "server s2 started");
+  }
+
+  @Test
+  void aControllerThatHasJustStartedTellsANewServerFromTheOldOnes() throws IOException {
+    fleet.run(20);
+    fleet.restartController();
+    fleet.start("s4");
+    record(10);
+
+    assertThat(timeline())
+        .filteredOn(it -> it.startsWith("server"))
+        .containsOnly("server s4 started");
+  }
+
+  @Test
+  void eachRestartOfAServerThatKeepsCrashingIsOnTheTimeline() throws IOException {
+    record(10);
+    for (int crash = 0; crash < 3; crash++) {
+      fleet.start("s2");
+      record(4);
+    }
+
+    assertThat(timeline()).filteredOn("server s2 restarted"::equals).hasSize(3);
+  }
+
+  @Test
+  void aDisksFaultNamesItsServerAndIsNotReplacedByOtherTrouble() throws IOException {
+    record(10);
+    fleet.note("s2", Condition.DISK_FAILING, "it cannot be written");
+    record(6);
+    fleet.note("s1", Condition.DISK_FAILING, "it is slow");
+    fleet.note("s3", Condition.DISK_FAILING, "it is slow");
+    record(2);
+
+    assertThat(fleet.run(0).describe())
+        .contains(
+            "WARNING: server s2 loses hits to a failing disk: it cannot be written",
+            "WARNING: each of servers s1, s3 loses hits to a failing disk: it is slow");
+    fleet.note("s2", Condition.DISK_FAILING, "it is slow");
+    record(2);
+    assertThat(timeline())
+        .filteredOn(it -> it.contains("disk"))
+        .containsExactlyInAnyOrder(
+            "server s2 loses hits to a failing disk: it cannot be written",
+            "server s1 loses hits to a failing disk: it is slow",
+            "server s2 loses hits to a failing disk: it is slow",
+            "server s3 loses hits to a failing disk: it is slow");
+  }
+
+  @Test
+  void aTroubleOfManyServersIsOneEntry() throws IOException {
+    for (int i = 10; i < 22; i++) {
+      fleet.start("t" + i);
+      fleet.note("t" + i, Condition.NO_DISK, "give it one");
+    }
+    record(10);
+
+    assertThat(timeline())
+        .filteredOn(it -> it.contains("disk"))
+        .singleElement()
+        .asString()
+        .startsWith("the cache has no disk on 12 of 15 servers, such as t10, t11");
   }
 
   @Test
@@ -71,6 +152,17 @@ class LogsTest {
     }
 
     assertThat(data().get("moves").findValuesAsText("reason")).containsOnly("jitter");
+  }
+
+  private void record(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      FleetStatus status = fleet.run(1);
+      dashboard.add(fleet.nanos() / 1e9, status);
+    }
+  }
+
+  private List<String> timeline() throws IOException {
+    return data().get("timeline").findValuesAsText("text");
   }
 
   private static FleetStatus moved(FleetStatus status, double from, double to, String reason)

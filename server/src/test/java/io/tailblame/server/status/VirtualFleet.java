@@ -20,6 +20,7 @@ import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.policy.PageKind;
 import io.tailblame.policy.PageKinds;
@@ -327,6 +328,16 @@ public final class VirtualFleet implements Scheduler {
   public void pause(String name, int millis) {
     resumeNanos.put(name, nanos + MS * millis);
     onceRunning(name, () -> report(servers.get(name)));
+  }
+
+  /** Marks every backend of one server, as that server does when it has a trouble. */
+  public void note(String server, Condition condition, String reason) {
+    engine(server).backends().forEach(backend -> backend.note(condition, reason));
+  }
+
+  /** Returns what {@code plan} goes by. */
+  Sizing sizing() {
+    return new Sizing(settings, controller.status());
   }
 
   Engine engine(String server) {
