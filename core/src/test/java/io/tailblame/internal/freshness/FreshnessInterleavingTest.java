@@ -102,14 +102,17 @@ class FreshnessInterleavingTest {
         });
   }
 
+  /** Classes are initialised first, since Lincheck would trace that, and may take it for a hang. */
   private static void check(Consumer<Cache> scenario) {
-    Lincheck.runConcurrentTest(
-        SCHEDULES,
+    Runnable once =
         () -> {
           Cache cache = new Cache();
           scenario.accept(cache);
           cache.read();
-        });
+        };
+    var unused = WildcardHashes.of(KEY);
+    once.run();
+    Lincheck.runConcurrentTest(SCHEDULES, once);
   }
 
   private static final Chores CHORES = new Chores(() -> false);
