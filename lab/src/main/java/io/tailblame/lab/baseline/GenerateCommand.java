@@ -44,6 +44,15 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Adds zones, and large failures of them, of servers, of relays and of feeds.")
   private boolean failures;
 
+  @Option(names = "--kinds", description = "Adds kinds of page, fresh reads and optional parts.")
+  private boolean kinds;
+
+  @Option(names = "--zones", description = "Adds zones, and no memory for their copies.")
+  private boolean zones;
+
+  @Option(names = "--disks", description = "Replaces most of the memory with a disk.")
+  private boolean disks;
+
   @Override
   public Integer call() {
     if (count < 1 || count > MAX_COUNT) {
@@ -72,7 +81,13 @@ public final class GenerateCommand implements Callable<Integer> {
             Trait.LEAN,
             lean,
             Trait.FAILURES,
-            failures);
+            failures,
+            Trait.KINDS,
+            kinds,
+            Trait.ZONES,
+            zones,
+            Trait.DISKS,
+            disks);
     return chosen.keySet().stream().filter(chosen::get).collect(Collectors.toSet());
   }
 }

@@ -33,7 +33,13 @@ final class ScenarioGenerator {
     /**
      * Its servers are in zones, and it suffers large failures, which no cache may be able to bear.
      */
-    FAILURES
+    FAILURES,
+    /** It has kinds of page, with optional parts, fresh reads and a crawler. */
+    KINDS,
+    /** Its servers are in two to four zones, and have no more memory for that. */
+    ZONES,
+    /** Its servers have a half to an eighth of the memory, and a disk for the rest or more. */
+    DISKS
   }
 
   private static final double MIN_CACHE_BYTES = 16 << 20;
@@ -67,6 +73,11 @@ final class ScenarioGenerator {
     double missRatio;
 
     double leastMissRatio;
+
+    /** The parts of its lookups that are fresh reads, and that ask for every key alike. */
+    double freshPart;
+
+    double crawledPart;
 
     Draft(Kind kind, String name, double onPages, int lookups, Demand demand) {
       this.kind = kind;
@@ -126,10 +137,12 @@ final class ScenarioGenerator {
     double heldBytes = backends.stream().mapToDouble(b -> b.demand.heldBytes(keptSeconds)).sum();
     double cacheBytes = pooled ? heldBytes / servers : heldBytes;
     double valueScale = Math.max(1, MIN_CACHE_BYTES / cacheBytes);
+    List<String> names = backends.stream().map(backend -> backend.name).toList();
+    KindGenerator kinds = traits.contains(Trait.KINDS) ? new KindGenerator(seed, names) : null;
     double peak = random.nextBoolean() ? 1 : between(1.3, 2.2);
     int peakAt = warmupSeconds + random.nextInt(durationSeconds - 150);
     line("name: %s%nseed: 1%nservers: %d", name(seed, traits), servers);
-    line("cache: %.0fKB", cacheBytes * valueScale / 1024);
+    writeSpace(cacheBytes * valueScale / 1024);
     line("goal: %dms%ndeadline: %dms%nwindow: 5s", goalMs, Math.min(1000, goalMs * 10 / 3));
     line("warmup: %ds%nduration: %ds", warmupSeconds, durationSeconds);
     line(
@@ -138,20 +151,40 @@ final class ScenarioGenerator {
         pagesPerSecond, pagesPerSecond * peak, peakAt, peakAt + 30, peakAt + 120, peakAt + 150);
     line("products: {count: %d, zipf: %.2f}", backends.get(0).demand.keys(), between(0.8, 1.2));
     line("server_skew: %.2f", random.nextInt(4) == 0 ? between(0.2, 0.8) : 0);
+    if (kinds != null) {
+      line("pages:");
+      kinds.kinds(goalMs).forEach(kind -> line("  - {%s}", kind));
+      for (Draft backend : backends) {
+        backend.freshPart = kinds.freshPart(backend.name);
+        backend.crawledPart = kinds.crawledPart();
+      }
+    }
     line("backends:");
     for (Draft backend : backends) {
       writeBackend(backend, heldBytes / backends.size(), valueScale, peak);
     }
     line("events:");
     writeEvents(backends, peak);
+    FailureGenerator failures = new FailureGenerator(seed, servers, names);
     if (traits.contains(Trait.FAILURES)) {
-      FailureGenerator failures =
-          new FailureGenerator(
-              seed, servers, backends.stream().map(backend -> backend.name).toList());
       failures.events(warmupSeconds, durationSeconds).forEach(event -> line("  - {%s}", event));
+    }
+    if (traits.contains(Trait.FAILURES) || traits.contains(Trait.ZONES)) {
       line("zones: %d", failures.zones());
     }
     return yaml.toString();
+  }
+
+  private void writeSpace(double kilobytes) {
+    if (!traits.contains(Trait.DISKS)) {
+      line("cache: %.0fKB", kilobytes);
+      return;
+    }
+    SplittableRandom disks = Seeds.random(seed, "disks", 0);
+    double diskKilobytes = kilobytes * disks.nextDouble(1, 4);
+    line("cache: %.0fKB", kilobytes / disks.nextInt(2, 9));
+    line("disk: %.0fKB", diskKilobytes);
+    line("disk_writes: %.0fKB", diskKilobytes / disks.nextInt(30, 300));
   }
 
   private Draft draft(int index, int count) {
@@ -180,7 +213,9 @@ final class ScenarioGenerator {
     Demand demand = backend.demand;
     double writes = random.nextInt(5) == 0 ? between(0.005, 0.03) : between(0.0002, 0.003);
     double ifEqual = demand.missRatio(demand.secondsKeptIn(equalBytes, warmupSeconds));
-    double missRatio = Math.min(ifEqual, demand.missRatio(keptSeconds)) + writes;
+    double incurable = writes + backend.freshPart;
+    double missRatio =
+        Math.min(ifEqual, demand.missRatio(keptSeconds)) + incurable + backend.crawledPart;
     double serviceMs =
         goalMs * (backend.kind == Kind.SLOW ? between(0.1, 0.3) : between(0.02, 0.08));
     double serviceSigma = between(0.3, backend.kind == Kind.SLOW ? 0.6 : 0.8);
@@ -194,7 +229,7 @@ final class ScenarioGenerator {
     backend.serviceMs = serviceMs;
     backend.serviceSigma = serviceSigma;
     backend.missRatio = missRatio;
-    backend.leastMissRatio = demand.missRatio(warmupSeconds) + writes;
+    backend.leastMissRatio = demand.missRatio(warmupSeconds) + incurable;
     backend.utilisation = busy / workers;
     double valueSigma = between(0.2, 1);
     double medianBytes =

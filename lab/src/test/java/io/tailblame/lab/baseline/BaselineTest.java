@@ -1,5 +1,6 @@
 package io.tailblame.lab.baseline;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -10,14 +11,17 @@ import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
 import io.tailblame.lab.baseline.ScenarioGenerator.Trait;
+import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.Event.Effect;
+import io.tailblame.lab.scenario.PageKind;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Scenarios;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Allocation.Mode;
 import io.tailblame.policy.Share;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -214,6 +218,26 @@ class BaselineTest {
             Effect.RELAYS_HUNG,
             Effect.FEED_DOWN,
             Effect.FEED_RESET);
+  }
+
+  @Test
+  void kindsZonesAndDisksAreAddedToTheSameKeys() {
+    List<PageKind> kinds = new ArrayList<>();
+    for (int seed = 0; seed < 100; seed++) {
+      Scenario plain = Scenarios.parse(ScenarioGenerator.generate(seed, Set.of(Trait.POOLED)));
+      Set<Trait> traits = Set.of(Trait.POOLED, Trait.KINDS, Trait.ZONES, Trait.DISKS);
+      Scenario mixed = Scenarios.parse(ScenarioGenerator.generate(seed, traits));
+
+      assertThat(mixed.backends().stream().map(BackendSpec::keys))
+          .isEqualTo(plain.backends().stream().map(BackendSpec::keys).toList());
+      assertThat(mixed.zones()).isGreaterThan(1);
+      assertThat(mixed.cacheBytes()).isLessThan(plain.cacheBytes());
+      assertThat(requireNonNull(mixed.disk()).bytes()).isGreaterThanOrEqualTo(plain.cacheBytes());
+      assertThat(mixed.pages().kinds()).hasSizeBetween(2, 3);
+      kinds.addAll(mixed.pages().kinds());
+    }
+
+    assertThat(kinds).anyMatch(PageKind::fresh).anyMatch(kind -> !kind.optional().isEmpty());
   }
 
   private static int firstWorkers(int seed, Set<Trait> traits) {
