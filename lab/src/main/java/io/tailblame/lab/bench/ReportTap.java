@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
+import io.tailblame.cluster.link.Identity;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
@@ -46,6 +47,9 @@ final class ReportTap implements Router, AutoCloseable {
     this.needed =
         scenario.events().stream()
             .anyMatch(e -> e.effect() == Effect.REPORT_LOSS || e.effect() == Effect.REPORT_DELAY);
+    // Each server lists its own inlets. So servers take each other for peers only if they have
+    // reached the same controller, and their handshakes end here.
+    network.identify(Identity.ofController(List.of()));
   }
 
   /** Until this is called, every report passes at once. */
