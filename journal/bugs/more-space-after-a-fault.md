@@ -8,7 +8,7 @@
 
 **Fix.** Servers count each fetch by its cause. The saving is now at most the fetches for evictions and first sightings, and it starts afresh when those stop.
 
-These are the seconds of "yes" in the 85 s after the fault, summed over both backends of that test's scenario. Evictions caused under 0.3 fetches a second, of 900 lookups.
+These are the seconds of "yes" in the 85 s after the fault, summed over both backends of that test's scenario. In those seconds, evictions caused a mean of 0.3 fetches a second or fewer, of 900 lookups.
 
 | seed | before | after |
 | --- | --- | --- |

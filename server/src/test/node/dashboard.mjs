@@ -264,7 +264,7 @@ function report() {
   check("it is headed by the run's scores", DESKTOP, async (page) => {
     await shows(page, "#verdict.ALARM", "70% of windows were over the goal of 150 ms");
     await shows(page, "#facts", "5% of pages slow");
-    assert.doesNotMatch(await page.innerText("body"), /within the goal/);
+    assert.doesNotMatch(await page.innerText("body"), /within (the|its) goal/);
   });
 
   check(

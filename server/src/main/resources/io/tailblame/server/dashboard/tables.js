@@ -100,9 +100,13 @@ export function drawZones(data) {
   });
 }
 
-/** A minor kind is meant to give way, so its row raises no alarm. */
+/**
+ * A minor kind is meant to give way, so its row raises no alarm. A run of one kind has no row,
+ * since its scores head the report.
+ */
 export function drawKinds(data) {
-  const kinds = new Map((data.status?.kinds ?? []).map((kind) => [kind.name, kind]));
+  const listed = data.scores?.kinds.length === 0 ? [] : (data.status?.kinds ?? []);
+  const kinds = new Map(listed.map((kind) => [kind.name, kind]));
   byId("kinds-of-page").hidden = kinds.size === 0;
   setChildren(byId("kinds"), "kind", kinds, (row, kind, name) => {
     const scores = data.scores?.kinds.find((each) => each.name === name);

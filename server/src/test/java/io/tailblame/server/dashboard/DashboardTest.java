@@ -137,6 +137,7 @@ class DashboardTest {
   @Test
   void aReport() throws Exception {
     fleet = new VirtualFleet("reviews", PLANTED);
+    fleet.setKinds(PageKind.of("page", 150_000_000));
     dashboard = Dashboard.report(PLANTED);
     for (int second = 1; second < 19; second++) {
       FleetStatus calm = edited(fleet.run(1), json -> json.putArray("moves"));
