@@ -8,14 +8,11 @@
 
 **Fix.** It is considered for any plan with a grouping, a window, a set operation or a limit, unless indexes narrow each of those to the key. No lookup failed, and a page took about 55 ms.
 
-**Second fix.** PostgreSQL can make no join of a query that groups, sorts or limits its own rows, has a `WITH` clause, or takes its keys by a subquery. Running such a query once for all keys would let [a value depend on its batch](../postgres-proof.md). So it still runs for each key, but `SharedViews` puts `WITH ranked AS MATERIALIZED (TABLE ranked)` around it, which takes the view's name. In the tests, a batch of 40 keys works the view out once, and not 40 times.
+**Open.** Such a view is still worked out for each key if the query around it groups, sorts or limits its own rows, has a `WITH` clause, or takes its keys by a subquery, since PostgreSQL cannot make a join of that. Running the query once for all keys would let [a value depend on its batch](../postgres-proof.md). By the code, the same holds for a batch that is [planned key by key](partitions-fill-lock-table.md), which was not run.
 
-That is tried only if some grouping in the plan has nothing to do with the key, and kept for each view that saves a fifth of the planner's cost. A wrong guess: the planner's cost was taken to show whether it had made a join. With keys from a subquery it expects a loop to reuse its sort, so the plan's shape is now read too.
-
-Each key still searches the view's rows. Every column of the view is worked out, and if an unread one raises an error, the batch runs again key by key. Choosing takes up to two more round trips on each connection every 10 s.
-
-**Open.** A view that is named with its schema, or a ranking that is written in the query itself, has no name to take. By the code, a batch that is [planned key by key](partitions-fill-lock-table.md) is not helped either, which was not run.
+**Tried and undone.** [The patch](../shared-views.patch) puts `WITH ranked AS MATERIALIZED (TABLE ranked)` around such a query, so that a batch of 40 keys works the view out once. A model-run test then found that it gave wrong values. A query that calls `set_config` for each key, over a view with row security, gave every key the first key's total, and `pg_typeof` of a row changed.
+It also works out every column of every row, so a ranking with a costly column that the query never reads went from 60 ms to a timeout on every page.
 
 **Cost.** For such queries, one more round trip for each batch that is joined, and otherwise on each connection every 10 s.
 
-**Test.** `PlanTest.aViewThatNoKeyNarrowsIsWorkedOutOnceForALargeBatch`. The second fix has the tests from `aViewIsWorkedOutOnceInAQueryThatGroups` to `sharingAViewChangesNoValue`. `aViewThatIsNamedWithItsSchemaIsWorkedOutOnceInAQueryThatSorts` is expected to fail.
+**Test.** `PlanTest.aViewThatNoKeyNarrowsIsWorkedOutOnceForALargeBatch`. The open part is `aViewIsWorkedOutOnceInAQueryThatGroups`, `aViewIsWorkedOutOnceInAQueryThatSorts` and `aViewIsWorkedOutOnceInAQueryThatHasAWithClause`, expected to fail.

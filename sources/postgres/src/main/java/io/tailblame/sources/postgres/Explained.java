@@ -48,30 +48,16 @@ record Explained(List<String> lines) {
         .filter(at -> GATHERS.matcher(lines.get(at)).lookingAt());
   }
 
-  /** Returns whether all the rest is run anew for each row of a function, as no true join is. */
-  boolean loopsOverAFunction() {
-    return lines.get(0).startsWith("Nested Loop ") && lines.get(1).contains("->  Function Scan ");
-  }
-
   boolean showsASubquery() {
     return lines.stream().anyMatch(line -> line.contains("->  Subquery Scan "));
   }
 
-  /** Returns whether some such part has nothing to do with this column. */
-  boolean gathersWithout(String column) {
-    return gatheringSteps()
-        .anyMatch(step -> below(step).stream().noneMatch(line -> line.contains(column)));
-  }
-
-  private List<String> below(int step) {
-    return lines.stream()
-        .skip(step + 1L)
-        .takeWhile(line -> indent(line) > indent(lines.get(step)))
-        .toList();
-  }
-
   private boolean looksUp(int step, String column) {
-    List<String> below = below(step);
+    List<String> below =
+        lines.stream()
+            .skip(step + 1L)
+            .takeWhile(line -> indent(line) > indent(lines.get(step)))
+            .toList();
     List<String> lookUps = below.stream().filter(line -> line.contains("Index Cond: ")).toList();
     long reads = below.stream().filter(line -> READS.matcher(line).lookingAt()).count();
     return lookUps.size() == reads && lookUps.stream().anyMatch(line -> line.contains(column));

@@ -113,11 +113,7 @@ final class FetchStatement {
 
   // The first batch that needs each of these settles it.
   private QueryShape.@Nullable Plan plan;
-  private boolean staysFenced;
-  private boolean soughtViews;
-
-  /** The clause of the {@link SharedViews}, if a batch is not joined and has some. */
-  private String sharedViews = "";
+  private boolean keyNarrows;
 
   /** Whether a {@link Sieve} has failed, as it does for a user who may not use PL/pgSQL. */
   private boolean cannotSift;
@@ -198,8 +194,7 @@ final class FetchStatement {
       if (keys.size() == 1 || rows.equals(joined) || cannotSift) {
         throw failure;
       }
-      // The error may be in a part of a shared view that the query itself never reads.
-      return sift(keys, rows.endsWith(fenced), maxValueBytes, limit);
+      return sift(keys, rows.equals(fenced), maxValueBytes, limit);
     }
   }
 
@@ -284,29 +279,20 @@ final class FetchStatement {
    * <p>Each join is decided afresh, since one suits any table that has yet to be filled.
    */
   private String cheaper(String key, TimeLimit limit) throws SQLException, Refusal, Unanswered {
-    if (!staysFenced) {
+    if (!keyNarrows) {
       String[] keys = Collections.nCopies(KEYS_WEIGHED, key).toArray(String[]::new);
       String both = "EXPLAIN " + fenced + "; EXPLAIN " + joined;
-      Explained forEach;
-      Explained join;
       try (Transaction plans = transactions.run(both, List.of(keys, keys), limit)) {
-        forEach = Explained.read(plans.results().next());
-        join = Explained.read(plans.results().next());
+        Explained forEach = Explained.read(plans.results().next());
+        double joinsCost = Explained.read(plans.results().next()).cost();
+        // A lookup by an index's later column reads all of it, and only the costs show that.
+        boolean plainlyIndexed = !forEach.showsASubquery() && forEach.isNarrowedBy(KEY);
+        keyNarrows = plainlyIndexed || 2 * forEach.cost() / keys.length < joinsCost;
       } catch (SQLException e) {
         throw unanswered(e);
       }
-      // A lookup by an index's later column reads all of it, and only the costs show that.
-      boolean plainlyIndexed = !forEach.showsASubquery() && forEach.isNarrowedBy(KEY);
-      staysFenced = plainlyIndexed || 2 * forEach.cost() / keys.length < join.cost();
-      if (!soughtViews
-          && (staysFenced || join.loopsOverAFunction())
-          && forEach.gathersWithout(KEY)) {
-        sharedViews = SharedViews.clauseFor(transactions, fenced, keys, limit);
-        soughtViews = true;
-        staysFenced |= !sharedViews.isEmpty();
-      }
     }
-    return staysFenced ? sharedViews + fenced : joined;
+    return keyNarrows ? fenced : joined;
   }
 
   private Unanswered unanswered(SQLException error) throws SQLException {
