@@ -6,6 +6,8 @@
 
 **Cause.** B deleted A's file, and then ran with no file and no lock. So C made a new file and kept it, and nothing showed that B had outlived C.
 
-**Fix.** A process that cannot use its file holds a shared lock on an empty file beside it, and then deletes the cache's file. A start takes the cache's file first, and then looks for that lock. So one of the two always sees the other. It costs a start one look at the directory.
+**Fix.** Every process holds a shared lock on an empty file beside the cache's, for its whole life. A start keeps a cache only if it can first take that lock alone. Otherwise it shares the lock, and then deletes the cache's file. It costs one empty file.
 
-**Test.** `CacheMemoryTest.nothingIsKeptWhileAnEarlierProcessRunsWithNoFile`.
+**A first fix that was not enough.** At first only a process with no file took the lock. A model-run test then had B and C each start and stop beside A. B deleted A's file, and C made a new one, which missed A's invalidations.
+
+**Tests.** `CacheMemoryTest.nothingIsKeptWhileAnEarlierProcessRunsWithNoFile` and `nothingIsKeptWhileAnEarlierProcessRunsWhoseFileWasDeleted`.

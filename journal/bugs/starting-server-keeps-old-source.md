@@ -9,6 +9,8 @@
 **Fix.** A sidecar watches the file from when it joins its fleet, and every process applies what it has missed before it serves. An edit that is first seen after a start, or after 2 s with no look at the file, may follow others. So it opens changed backends anew, as a restart would.
 A start during an edit takes 0.5 s longer. A process that is paused during an ordinary change of source takes it early, and starts that backend empty.
 
+**A bug in the fix.** A model-run test found that a file which was missing for over 2 s counted as a pause, so every server took an edit that was waiting for its restart. A look that fails now counts as a look: `FleetWatcherTest.aFileThatIsMissingForAWhileIsNoPause`.
+
 **Left.** A process cannot see an edit that never reaches its disk, as when Kubernetes delivers two at once. So the manual says to wait for each process's log between them.
 
 **Test.** `OperationsTest.aSourceThatChangesWhileAServerStartsIsReadFromItsFirstLookup` and `FleetWatcherTest.anEditThatIsFirstSeenAfterAPauseMayFollowOthers`.

@@ -10,6 +10,10 @@
 
 **What no run can know.** A container that has lost every volume leaves nothing that a later run could read. The same holds for [shared memory](skipped-cache-file-revives-drops.md). Peers then tell the returning server of the drops, unless they all missed that run too.
 
+The shipped systemd unit has a private `/var/tmp`, so the copy does not help there.
+
+**A bug in the fix.** A model-run test found that a full `/var/tmp` left an empty copy, which emptied the disk at every start. An empty copy now counts for nothing: `MachineMarkTest`.
+
 **Cost.** A file of 17 bytes, and two more syncs at a start. A volume that moves to another machine and back is emptied as it returns.
 
 **Tests.** `DiskOptionsTest.aDropInARunWithBothTheDiskAndTheStateUnmountedOutlivesAReboot`. `QuarantineTest.aDropHoldsThoughItsRunHadNoVolumeAndNoPeer` is expected to fail.

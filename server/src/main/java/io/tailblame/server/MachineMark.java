@@ -37,12 +37,14 @@ final class MachineMark {
   }
 
   /**
-   * Returns whether the last run here left another mark. Another user's file counts for nothing.
+   * Returns whether the last run here left another mark. Another user's file counts for nothing,
+   * and nor does the empty one that a full file system leaves.
    */
   boolean contradicts(long mark) {
     try {
       return exists()
           && Files.isWritable(file)
+          && Files.size(file) > 0
           && !Files.readString(file, ISO_8859_1).equals(lineOf(mark));
     } catch (IOException e) {
       LOG.debug("Cannot read {}", file, e);

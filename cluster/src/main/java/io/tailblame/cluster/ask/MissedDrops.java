@@ -27,6 +27,9 @@ public final class MissedDrops {
   /** Of earlier drops only the backend is remembered, and all its keys are dropped. */
   static final int MOST_REMEMBERED = 256;
 
+  /** They are repeated all at once, so they must be far less than a link may hold. */
+  private static final int MOST_BYTES = 1 << 20;
+
   /** A report may be this old, and a drop that was sent as it left may have gone unread. */
   private static final long SLACK_NANOS = SECONDS.toNanos(5);
 
@@ -35,7 +38,11 @@ public final class MissedDrops {
 
   private static final long FORGOTTEN_NANOS = HOURS.toNanos(1);
 
-  private record Made(DropQuestion drop, long nanos) {}
+  private record Made(DropQuestion drop, long nanos) {
+    long bytes() {
+      return drop.keys().stream().mapToLong(key -> Integer.BYTES + key.length()).sum();
+    }
+  }
 
   /** The process at the other end of a link, and when its first and its latest report came. */
   private record Run(Link link, ServerId server, long firstNanos, long lastNanos) {
@@ -56,8 +63,10 @@ public final class MissedDrops {
   private final Map<String, Made> earlier = new HashMap<>();
   private final Map<String, Map<Link, Run>> linked = new HashMap<>();
 
-  /** When each server with no peers last reported, on a link that has closed. */
-  private final Map<String, Long> leftNanos = new HashMap<>();
+  /** When each server with no peers last reported, having read what was repeated to it. */
+  private final Map<String, Long> caughtUpNanos = new HashMap<>();
+
+  private long recentBytes;
 
   public MissedDrops(Asker asker) {
     this.asker = asker;
@@ -66,8 +75,10 @@ public final class MissedDrops {
   /** Takes a drop that the linked servers are about to be asked to make. */
   public synchronized void add(DropQuestion drop, long nowNanos) {
     recent.add(new Made(drop, nowNanos));
-    if (recent.size() > MOST_REMEMBERED) {
+    recentBytes += recent.getLast().bytes();
+    while (recent.size() > MOST_REMEMBERED || recentBytes > MOST_BYTES) {
       Made oldest = recent.remove();
+      recentBytes -= oldest.bytes();
       var whole = new DropQuestion(oldest.drop.backend(), List.of(Wildcards.EVERYTHING));
       earlier.put(whole.backend(), new Made(whole, oldest.nanos));
     }
@@ -83,8 +94,11 @@ public final class MissedDrops {
     Run run = new Run(link, server, before == null ? nowNanos : before.firstNanos, nowNanos);
     runs.put(link, run);
     if (before == null && run.hasNoPeers()) {
-      Long left = leftNanos.remove(link.remoteName());
-      repeatSince(left == null ? Long.MIN_VALUE : left - SLACK_NANOS, link);
+      boolean isOnlyProcess = runs.values().stream().allMatch(each -> each.server.equals(server));
+      Long since = isOnlyProcess ? caughtUpNanos.get(link.remoteName()) : null;
+      repeatSince(since == null ? Long.MIN_VALUE : since - SLACK_NANOS, link);
+    } else if (run.hasNoPeers() && nowNanos - run.firstNanos >= SLACK_NANOS) {
+      caughtUpNanos.put(link.remoteName(), nowNanos);
     }
     if (runs.size() > 1 && runs.values().stream().anyMatch(run::overlaps)) {
       asker.tell(new NamesakeNotice(), link);
@@ -99,17 +113,12 @@ public final class MissedDrops {
 
   public synchronized void closed(Link link) {
     Map<Link, Run> runs = linked.get(link.remoteName());
-    Run run = runs == null ? null : runs.remove(link);
-    if (runs != null && runs.isEmpty()) {
+    if (runs != null && runs.remove(link) != null && runs.isEmpty()) {
       linked.remove(link.remoteName());
-      // One that was not here for long may not have read what was repeated.
-      if (run != null && run.hasNoPeers() && run.lastNanos - run.firstNanos >= SLACK_NANOS) {
-        leftNanos.put(link.remoteName(), run.lastNanos);
-      }
     }
   }
 
   public synchronized void forgetOld(long nowNanos) {
-    leftNanos.values().removeIf(nanos -> nowNanos - nanos > FORGOTTEN_NANOS);
+    caughtUpNanos.values().removeIf(nanos -> nowNanos - nanos > FORGOTTEN_NANOS);
   }
 }

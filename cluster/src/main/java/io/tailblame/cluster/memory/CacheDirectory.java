@@ -30,7 +30,7 @@ final class CacheDirectory {
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
   private static final String SUFFIX = ".cache";
-  private static final String BAR_SUFFIX = ".barring";
+  private static final String PRESENCE_SUFFIX = ".running";
   private static final String POLICY_MARK = ".policy-";
   private static final Duration POLICY_LIFE = Duration.ofDays(30);
 
@@ -141,26 +141,37 @@ final class CacheDirectory {
 
   private SharedFile lock(CacheMemory.Owner server, Path path) throws IOException {
     SharedFile file = patiently(() -> SharedFile.tryLock(path));
-    if (file != null && !runsWithoutFile(server)) {
-      return file;
+    if (file == null) {
+      throw isRunning(server);
     }
-    try (file) {
-      throw new IOException("another process with the id " + server.id() + " is running");
-    }
+    return file;
   }
 
   /**
-   * Ends a server's file, whose entries would not hear of the drops of a process that runs without
-   * it. No other can be made until the result is closed. That is null if the file is another
-   * fleet's.
+   * Shows that no other process of a server is running, whose drops its file would not hear of. The
+   * result is this process's <em>presence</em>, which fails every later claim until it is closed.
+   * Lock the server's file first.
    */
-  @Nullable SharedFile bar(CacheMemory.Owner server) throws IOException {
+  SharedFile claimPresence(CacheMemory.Owner server) throws IOException {
+    SharedFile presence = patiently(() -> SharedFile.tryLock(presenceOf(server)));
+    if (presence == null) {
+      throw isRunning(server);
+    }
+    presence.share();
+    return presence;
+  }
+
+  /**
+   * Gives a presence to a process that runs without its file, and ends that file. It does neither,
+   * and returns null, if the file is another fleet's.
+   */
+  @Nullable SharedFile sharePresence(CacheMemory.Owner server) throws IOException {
     Path path = directory.resolve(fileNameOf(server.id()));
     if (Signposts.showAnotherFleet(server, this, path)) {
       return null;
     }
     try {
-      return patiently(() -> SharedFile.tryShare(barOf(server)));
+      return patiently(() -> SharedFile.tryShare(presenceOf(server)));
     } catch (LinkageError e) {
       throw new IOException("its native library cannot be loaded: " + e, e);
     } finally {
@@ -168,18 +179,25 @@ final class CacheDirectory {
     }
   }
 
-  /** Also clears away a bar that nobody holds. */
-  private boolean runsWithoutFile(CacheMemory.Owner server) throws IOException {
-    if (Files.notExists(barOf(server))) {
-      return false;
-    }
-    try (SharedFile idle = SharedFile.tryLock(barOf(server))) {
-      return idle == null || !Files.deleteIfExists(idle.path);
-    }
+  private Path presenceOf(CacheMemory.Owner server) {
+    return directory.resolve(fileNameOf(server.id()) + PRESENCE_SUFFIX);
   }
 
-  private Path barOf(CacheMemory.Owner server) {
-    return directory.resolve(fileNameOf(server.id()) + BAR_SUFFIX);
+  private static IOException isRunning(CacheMemory.Owner server) {
+    return new IOException("another process with the id " + server.id() + " is running");
+  }
+
+  /** Deletes the empty files that crashed processes have left. */
+  private void sweepPresences() throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + PRESENCE_SUFFIX)) {
+      for (Path path : paths) {
+        try (SharedFile idle = SharedFile.tryLock(path)) {
+          if (idle != null) {
+            Files.deleteIfExists(path);
+          }
+        }
+      }
+    }
   }
 
   @FunctionalInterface
@@ -204,6 +222,7 @@ final class CacheDirectory {
    */
   void sweep(long neededBytes) throws IOException {
     sweepPolicies();
+    sweepPresences();
     long idleBytes = sweep(Seal::waitedTooLong, "its server is long gone");
     boolean canFit = neededBytes <= freeBytes() + idleBytes;
     var unused =

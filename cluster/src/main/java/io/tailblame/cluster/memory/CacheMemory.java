@@ -43,8 +43,8 @@ public final class CacheMemory implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Tasks.daemons("tailblame-seal"));
   private @Nullable Attachment attachment;
 
-  /** See {@link CacheDirectory#bar}. */
-  private @Nullable SharedFile bar;
+  /** See {@link CacheDirectory#claimPresence}. */
+  private @Nullable SharedFile presence;
 
   /**
    * The server that a cache belongs to.
@@ -75,7 +75,11 @@ public final class CacheMemory implements AutoCloseable {
   private record Attachment(SharedFile file, Seal seal) {}
 
   private CacheMemory(
-      ArenaStore store, @Nullable Attachment attachment, @Nullable Path policyFile) {
+      ArenaStore store,
+      @Nullable Attachment attachment,
+      @Nullable SharedFile presence,
+      @Nullable Path policyFile) {
+    this.presence = presence;
     this.policyFile = policyFile;
     this.store = store;
     this.attachment = attachment;
@@ -115,17 +119,15 @@ public final class CacheMemory implements AutoCloseable {
             e.getClass() == IOException.class ? e.getMessage() : e.toString());
       }
     }
-    SharedFile bar = directory == null ? null : bar(directory, owner);
-    CacheMemory own = new CacheMemory(new ArenaStore(capacityBytes), null, policyFile);
-    own.bar = bar;
-    return own;
+    SharedFile presence = directory == null ? null : sharePresence(directory, owner);
+    return new CacheMemory(new ArenaStore(capacityBytes), null, presence, policyFile);
   }
 
-  private static @Nullable SharedFile bar(CacheDirectory directory, Owner owner) {
+  private static @Nullable SharedFile sharePresence(CacheDirectory directory, Owner owner) {
     try {
-      return directory.bar(owner);
+      return directory.sharePresence(owner);
     } catch (IOException e) {
-      LOG.debug("Other processes of {} are not barred: {}", owner.id(), e.toString());
+      LOG.debug("Other processes of {} cannot see this one: {}", owner.id(), e.toString());
       return null;
     }
   }
@@ -146,7 +148,9 @@ public final class CacheMemory implements AutoCloseable {
       CacheDirectory directory, Owner owner, long wantedBytes, boolean hasDisk, Path policyFile)
       throws IOException {
     SharedFile file = directory.lock(owner);
+    SharedFile presence = null;
     try {
+      presence = directory.claimPresence(owner);
       Signposts.put(owner, directory, file.path);
       long roomBytes =
           SharedFile.inHugePages(ArenaStore.annexBytes(wantedBytes) + POLICY_ROOM_BYTES);
@@ -176,10 +180,12 @@ public final class CacheMemory implements AutoCloseable {
       if (inherits) {
         log(store.inheritance(), file);
       }
-      return new CacheMemory(store, new Attachment(file, seal), policyFile);
+      return new CacheMemory(store, new Attachment(file, seal), presence, policyFile);
     } catch (IOException | RuntimeException e) {
       try (file) {
         Files.deleteIfExists(file.path);
+      } finally {
+        leave(presence);
       }
       throw e;
     }
@@ -265,10 +271,14 @@ public final class CacheMemory implements AutoCloseable {
     sealer.shutdown();
     Attachment attached = attachment;
     attachment = null;
-    if (attached == null) {
-      liftBar();
-      return;
+    if (attached != null) {
+      keepOrDelete(attached);
     }
+    leave(presence);
+    presence = null;
+  }
+
+  private void keepOrDelete(Attachment attached) {
     try (SharedFile file = attached.file()) {
       if (!store.close()) {
         Files.deleteIfExists(file.path);
@@ -284,14 +294,13 @@ public final class CacheMemory implements AutoCloseable {
     }
   }
 
-  private void liftBar() {
-    try (SharedFile held = bar) {
-      bar = null;
-      if (held != null) {
-        held.deleteUnlessShared();
+  private static void leave(@Nullable SharedFile presence) {
+    try (presence) {
+      if (presence != null) {
+        presence.deleteUnlessShared();
       }
     } catch (IOException e) {
-      LOG.debug("A bar did not close cleanly: {}", e.toString());
+      LOG.debug("A presence did not close cleanly: {}", e.toString());
     }
   }
 }

@@ -77,7 +77,12 @@ final class SharedFile implements AutoCloseable {
     }
   }
 
-  /** Deletes a file from {@link #tryShare} if nobody else has it locked. Only close it next. */
+  /** Lets others {@linkplain #tryShare share} its lock from now on. */
+  void share() throws IOException {
+    check("flock", Libc.flock(fd, Libc.LOCK_SH));
+  }
+
+  /** Deletes it if nobody else has it locked. Only close it next. */
   void deleteUnlessShared() throws IOException {
     if (Libc.flock(fd, Libc.LOCK_EX | Libc.LOCK_NB) == 0 && isAt(path, fd)) {
       Files.delete(path);

@@ -10,6 +10,7 @@ import io.tailblame.cluster.link.Link;
 import io.tailblame.data.Key;
 import io.tailblame.source.Wildcards;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,11 @@ class MissedDropsTest {
             });
 
     Run(@Nullable Address peerPort) {
-      id = new ServerId("s", ++runs, "", peerPort);
+      this(++runs, peerPort);
+    }
+
+    Run(long incarnation, @Nullable Address peerPort) {
+      id = new ServerId("s", incarnation, "", peerPort);
       asker.opened(link);
       missed.reported(id, link, nanos);
     }
@@ -67,6 +72,32 @@ class MissedDropsTest {
     }
 
     assertThat(new Run(null).told).contains(new DropQuestion("a", List.of(Wildcards.EVERYTHING)));
+  }
+
+  @Test
+  void whatIsRepeatedFitsInALinkHoweverLargeTheDropsWere() {
+    List<Key> keys = Collections.nCopies(DropQuestion.MAX_KEYS, Key.of("k".repeat(100)));
+    for (int drops = 0; drops < 200; drops++) {
+      missed.add(new DropQuestion("a", keys), nanos);
+    }
+
+    assertThat(new Run(null).told)
+        .hasSizeLessThan(20)
+        .contains(new DropQuestion("a", List.of(Wildcards.EVERYTHING)));
+  }
+
+  @Test
+  void aServerIsNotToldEverythingAgainAfterARedialOrAShortRun() {
+    drop("1");
+    Run first = new Run(null);
+    reportFor(20, first);
+
+    Run redialled = new Run(first.id.incarnation(), null);
+    first.close();
+    redialled.close();
+
+    assertThat(redialled.told).isEmpty();
+    assertThat(new Run(null).told).isEmpty();
   }
 
   @Test

@@ -289,6 +289,17 @@ class CacheMemoryTest {
   }
 
   @Test
+  void nothingIsKeptWhileAnEarlierProcessRunsWhoseFileWasDeleted() {
+    try (CacheMemory first = open("a")) {
+      stopCleanly("a");
+      stopCleanly("a");
+      fillAndKeep(first.store());
+    }
+
+    assertThat(inheritedBy("a")).as("it would miss the first process's drops").isZero();
+  }
+
+  @Test
   void anotherServersFileIsLeftForItAndNotUsedInItsPlace() throws IOException {
     Path other = stopCleanly("b");
     rot(stopCleanly("a"), Files.readAllBytes(other));

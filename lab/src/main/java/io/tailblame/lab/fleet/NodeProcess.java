@@ -118,7 +118,7 @@ final class NodeProcess {
       return Optional.empty();
     }
     try (Stream<Path> files = Files.walk(memory.directory)) {
-      return files.filter(Files::isRegularFile).findAny();
+      return files.filter(file -> file.toString().endsWith(".cache")).findAny();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -126,11 +126,11 @@ public final class FleetWatcher implements AutoCloseable {
   }
 
   void poll(long nowNanos, Consumer<Fleet> apply, Consumer<Fleet> checkStart) {
+    boolean followsGap = polledNanos == null || nowNanos - polledNanos > GAP_NANOS;
+    polledNanos = nowNanos;
     try {
       byte[] before = seen;
       seen = Yaml.load(file);
-      boolean followsGap = polledNanos == null || nowNanos - polledNanos > GAP_NANOS;
-      polledNanos = nowNanos;
       missedEdits = !Arrays.equals(seen, tried) && (missedEdits || followsGap);
       Writers.Activity activity = writers.look();
       unfinishedPolls = activity == Writers.Activity.UNFINISHED ? unfinishedPolls + 1 : 0;

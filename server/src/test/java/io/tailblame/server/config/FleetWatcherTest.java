@@ -38,6 +38,25 @@ class FleetWatcherTest {
 
   @TempDir Path directory;
 
+  /** Every process sees that, so they would all take an edit that waits for a restart. */
+  @Test
+  void aFileThatIsMissingForAWhileIsNoPause() throws IOException {
+    Path file = directory.resolve("fleet.yaml");
+    List<Boolean> missed = new ArrayList<>();
+    try (FleetWatcher watcher = watcher(true)) {
+      Consumer<Fleet> apply = fleet -> missed.add(watcher.mayHaveMissedEdits());
+      Files.delete(file);
+      for (int poll = 0; poll < 14; poll++) {
+        if (poll == 10) {
+          Files.writeString(file, FILE);
+        }
+        watcher.poll(MILLISECONDS.toNanos(500L * poll), apply, fleet -> {});
+      }
+    }
+
+    assertThat(missed).containsExactly(false);
+  }
+
   @ParameterizedTest
   @CsvSource({"500, false", "5000, true"})
   void anEditThatIsFirstSeenAfterAPauseMayFollowOthers(long gapMillis, boolean mayHaveMissed)
