@@ -8,7 +8,7 @@
 
 **Fix.** For 5 s after a wait has run out, that pool's other waiters for stages are refused at once.
 
-**It left two bugs,** since fixed: [waits with short limits](timed-get-stalls-full-pool.md) still took turns, and [a lookup that had a callback](stuck-pool-refuses-plain-lookups.md) could be refused.
+**Open.** [Waits with short limits](timed-get-stalls-full-pool.md) still take turns. The fix also [refused a lookup that had a callback](stuck-pool-refuses-plain-lookups.md), which is mended.
 
 **Cost.** Such a pool stalls for 5 s, where the JDK would refuse at once.
 

@@ -6,10 +6,9 @@
 
 **Cause.** Only a wait of over 5 s [marks a pool as stuck](full-pool-stalls-for-minutes.md), so its last thread sits out one limit after another.
 
-**Fix.** `Patience` adds up the waits that run out with no success between them. Once they come to 5 s, the pool counts as stuck.
+**Open.** It comes from [letting a stage's waiter go on](java25-stage-join-refused.md). That stays, since without it every fan-out of over 256 plain stages is refused.
 
-**Cost.** In a pool with no spare thread, a caller that does nothing but time out for 5 s is then refused for 5 s, as the JDK would refuse it at once.
+**Tried and undone.** [The patch](../short-waits.patch) adds up the waits that run out with no success between them, and takes the pool for stuck at 5 s.
+A model-run test then filled a pool with waits of 200 ms at a backend that takes 600 ms, with no stage stuck. 1,262 of the next 2,000 joins at a healthy backend were refused, against none before. A wait would have to count only once its lookup has ended.
 
-**Test.** `StuckPoolTest.waitsWithShortLimitsDoNotEachTakeTheirTurn`. Its limit went from 12 s to 40 s, to suit a busy machine. It takes 8 s, and at least 50 s without the fix.
-
-Its backend used to answer nothing. Later misses then failed at once, and their stages blocked the pool's own threads, which failed 6 runs of 6 on busy cores. The backend now answers after 200 ms, and 12 runs of 12 passed on two cores.
+**Test.** `StuckPoolTest.waitsWithShortLimitsDoNotEachTakeTheirTurn` is expected to fail.

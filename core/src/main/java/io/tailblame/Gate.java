@@ -41,18 +41,13 @@ final class Gate {
       return opensWithSpareThread(nanos);
     } catch (RejectedExecutionException poolIsFull) {
       ForkJoinPool pool = ForkJoinTask.getPool();
-      long beganNanos = System.nanoTime();
-      if (!opensByItself.getAsBoolean() || patience.isUsedUp(pool, beganNanos)) {
+      if (!opensByItself.getAsBoolean() || patience.isUsedUp(pool, System.nanoTime())) {
         throw poolIsFull;
       }
       boolean open = latch.await(Math.min(nanos, Patience.NANOS), NANOSECONDS);
-      if (open) {
-        patience.waitSucceeded(pool, System.nanoTime());
-      } else {
-        patience.waitedInVain(pool, beganNanos, System.nanoTime());
-        if (nanos > Patience.NANOS) {
-          throw poolIsFull;
-        }
+      if (!open && nanos > Patience.NANOS) {
+        patience.useUp(pool, System.nanoTime());
+        throw poolIsFull;
       }
       return open;
     }

@@ -168,6 +168,26 @@ class QuestionsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A new controller does not know which servers stopped before it started",
+      withExceptions = AssertionError.class)
+  void aDropFailsWhileAServerWithNoPeersIsAwayThoughTheControllerHasRestarted() throws Exception {
+    startFleet("pool: false\n");
+    sidecar("one", "");
+    Running two = start(new ServerCommand(), "fleet.yaml", "two", "");
+    awaitServers(2);
+    two.close();
+    awaitServers(1);
+    int port = controller.address().port();
+    controller.close();
+    controller = start(new ControllerCommand(), "controller.yaml", "controller", port, "--http 0");
+    awaitServers(1);
+    eventually(() -> run("drop", "a:1").text().contains("heard the drop"));
+
+    assertThat(run("drop", "a:1").code()).isOne();
+  }
+
+  @Test
   void aServerWithNoPeersHearsOfADropThatWasMadeBeforeItsControllerKnewOfIt() throws Exception {
     Engine away = dropWhileAnUnknownServerIsAway();
 
