@@ -41,6 +41,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [hops and ticks](hops-and-ticks.md) | What sets the median page on real machines? |
 | | [hedged asks](hedged-asks.md) | Should a late ask be repeated at another server? |
 | | [full links](full-links.md) | What should a server do when its link to its peers is full? |
+| | [one-way delays](one-way-delays.md) | How does a server tell on which way a round trip is held up? |
 | | [Spring's overload](spring-overload.md) | Can a Spring app shed its oldest requests by default? |
 | | [processor gate](processor-gate.md) | How does a server keep serving past its capacity? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |
@@ -115,6 +116,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [page cost](page-cost.md) | What does it add to a page with misses? |
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [refusals](refusals.md) | What does a fleet serve at five times its capacity, and why not more? |
+| | [one limit](one-limit.md) | Can one baseline, one limit and one price judge an overload? |
 | | [loops](loops.md) | Which work runs on which event loop? |
 | | [chores](chores.md) | Who should do the work that no page waits for? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |

@@ -7,6 +7,7 @@
 | [a-hit-asked-no-peer](a-hit-asked-no-peer.md) | A simulation took hits for a peer that was never asked again |
 | [abandoned-handshakes-flood-log](abandoned-handshakes-flood-log.md) | Abandoned TLS handshakes each logged a warning |
 | [abandoned-page-counts-as-served](abandoned-page-counts-as-served.md) | A page whose client had closed its socket counted as served |
+| [aborted-overlap-revives-drops](aborted-overlap-revives-drops.md) | After overlapping deploys, a lone app reattaches a cache that missed its invalidations |
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
 | [active-primary-of-pair-is-refused](active-primary-of-pair-is-refused.md) | A MySQL primary with an idle applier failed every lookup |
 | [actuator-cannot-clear-cache](actuator-cannot-clear-cache.md) | The actuator could not clear a cache by name |
@@ -56,6 +57,7 @@
 | [bigint-migration-fails-new-keys](bigint-migration-fails-new-keys.md) | A widened key column failed every large key |
 | [binlog-position-outlives-snapshot](binlog-position-outlives-snapshot.md) | A position in the binary log outlives a machine's snapshot |
 | [binlog-replay-aborts](binlog-replay-aborts.md) | A running reader broke point-in-time recovery |
+| [blame-ignores-other-kinds](blame-ignores-other-kinds.md) | The backend that slowed a second kind of page had 0% of the blame |
 | [blind-link-outlives-failover](blind-link-outlives-failover.md) | One hung connection kept a Redis user without INFO on the old primary |
 | [blind-redis-fresh-read](blind-redis-fresh-read.md) | A Redis user without `+info` made a fresh read of the old primary |
 | [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
@@ -69,6 +71,7 @@
 | [boots-redis-prefix-merges-tenants](boots-redis-prefix-merges-tenants.md) | Tenants that Spring Boot's Redis settings kept apart shared their values |
 | [broker-fault-lets-probes-through](broker-fault-lets-probes-through.md) | A broker's crash let first probes reach other consumers |
 | [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
+| [budget-ignores-kinds](budget-ignores-kinds.md) | A budget knew nothing of kinds of page |
 | [budget-outlasts-short-outage](budget-outlasts-short-outage.md) | A short outage started a budget as it ended |
 | [budget-outlasts-stall](budget-outlasts-stall.md) | Lookups went on failing after a slow backend's stall |
 | [budget-outlasts-surge](budget-outlasts-surge.md) | A budget stuck far below a slow backend's capacity |
@@ -119,6 +122,7 @@
 | [client-certificates-share-values](client-certificates-share-values.md) | A source with another client certificate kept the old tenant's values |
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
 | [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
+| [close-gives-up-on-absent-peers](close-gives-up-on-absent-peers.md) | A job that closed with no peer in reach lost its invalidations |
 | [close-loses-last-invalidations](close-loses-last-invalidations.md) | A job that closed its cache lost its last invalidations |
 | [closed-handshakes-held-in-queue](closed-handshakes-held-in-queue.md) | Closed connections held their TLS state in the handshake queue |
 | [closed-link-fails-next-miss](closed-link-fails-next-miss.md) | The first miss after Redis closes a busy connection fails |
@@ -146,6 +150,7 @@
 | [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
 | [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
 | [damaged-disk-stops-start](damaged-disk-stops-start.md) | A damaged inode stopped every start |
+| [dashboard-hides-slow-pages](dashboard-hides-slow-pages.md) | The dashboard hid slow pages, kept an old error, and buried what a move did |
 | [dashboard-outlasts-its-figures](dashboard-outlasts-its-figures.md) | The dashboard said things that its own tables contradicted |
 | [dashboard-says-false-things](dashboard-says-false-things.md) | The dashboard, `status` and reports said false things |
 | [data-only-restore-fails](data-only-restore-fails.md) | A dump of rows alone failed over our tables |
@@ -179,6 +184,7 @@
 | [default-ids-clash](default-ids-clash.md) | Servers with one default id lost each other's drops |
 | [default-tables-scan-other-schemas](default-tables-scan-other-schemas.md) | A Kafka feed on one MySQL table surveyed every schema of the server |
 | [delayed-drop-outlives-bound](delayed-drop-outlives-bound.md) | A drop's time on the wire was added to its 2 s |
+| [delays-taken-for-queues](delays-taken-for-queues.md) | Delays were taken for queues, and some queues were missed |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
 | [departed-kind-keeps-its-space](departed-kind-keeps-its-space.md) | One page of a major kind moved most of the cache, for good |
 | [departed-peers-delay-every-redial](departed-peers-delay-every-redial.md) | Dead peers delayed the redial of a live one |
@@ -356,6 +362,7 @@
 | [healed-zone-owned-nothing](healed-zone-owned-nothing.md) | A zone that had only been cut off owned no keys for a minute |
 | [heartbeat-makes-recovery-skip-writes](heartbeat-makes-recovery-skip-writes.md) | The replicas' heartbeat made a recovery skip the user's transactions |
 | [heartbeat-stops-subscriber](heartbeat-stops-subscriber.md) | The replicas' heartbeat stopped subscribers to a publication of all tables |
+| [held-up-drop-of-old-server](held-up-drop-of-old-server.md) | A long page missed a drop that was held up on its way from 0.9.0 |
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
 | [hidden-activity-fails-direct-fetches](hidden-activity-fails-direct-fetches.md) | A database that hides its activity failed every lookup |
 | [hit-copies-a-constant](hit-copies-a-constant.md) | A hit copied a constant |
@@ -464,6 +471,7 @@
 | [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged could pass the bound while its page waited |
 | [lagging-feed-is-never-caught](lagging-feed-is-never-caught.md) | A feed that always lagged was never caught omitting changes |
 | [lagging-source-served](lagging-source-served.md) | A source that said it lagged was served anyway |
+| [lane-is-taken-for-a-link](lane-is-taken-for-a-link.md) | A lane for drops is taken for an ordinary link, and closed |
 | [large-annotated-value-never-hits](large-annotated-value-never-hits.md) | An annotated value of over 2 MB was never cached |
 | [large-fleet-never-settles](large-fleet-never-settles.md) | A fleet of 500 servers or more never settled |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
@@ -473,6 +481,7 @@
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
 | [large-values-with-groups-exhaust-heap](large-values-with-groups-exhaust-heap.md) | Values of just over 4 MB took twice the heap that they were charged |
 | [last-insert-id-becomes-zero](last-insert-id-becomes-zero.md) | On a watched table, LAST_INSERT_ID(expr) gives the driver 0 |
+| [last-report-is-lost](last-report-is-lost.md) | A server's last report was now and then lost |
 | [last-server-standing-revives-drops](last-server-standing-revives-drops.md) | Servers with no disks forgot the peers that later took a drop |
 | [last-unsent-write-is-missed](last-unsent-write-is-missed.md) | A writer that could not insert its evictions left stale values when it crashed |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
@@ -529,6 +538,7 @@
 | [lost-secret-file-passes-check](lost-secret-file-passes-check.md) | An edit that named a missing secret file passed its check |
 | [lost-zone-sets-off-dials](lost-zone-sets-off-dials.md) | A lost zone set off a storm of dials |
 | [low-ceiling-is-never-reached](low-ceiling-is-never-reached.md) | A very low `ceiling` was never reached |
+| [low-priorities-refused-by-idle-server](low-priorities-refused-by-idle-server.md) | An idle server refused pages of a low priority |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
 | [many-backends-flood-database-with-logins](many-backends-flood-database-with-logins.md) | Twenty backends' Kafka feeds made 68 logins a second |
@@ -549,11 +559,13 @@
 | [markers-stop-users-debezium](markers-stop-users-debezium.md) | A relay's markers stopped the user's own Debezium connector |
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
+| [minor-pages-misjudged](minor-pages-misjudged.md) | Minor pages were refused at idle backends, and slowed other pages at busy ones |
 | [miss-fetches-what-has-just-arrived](miss-fetches-what-has-just-arrived.md) | A miss that had waited for a silent peer fetched a value that had just arrived |
 | [missed-drops-void-the-fill](missed-drops-void-the-fill.md) | A server that had missed too many drops lost what it then pulled from its peers |
 | [mistyped-failure-mark-is-ignored](mistyped-failure-mark-is-ignored.md) | A pasted condition was accepted, and never held |
 | [mixed-fleet-repeats-old-drops](mixed-fleet-repeats-old-drops.md) | A restart repeats old drops on servers of 0.7.0 |
 | [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
+| [more-space-after-a-fault](more-space-after-a-fault.md) | "More space helps" said yes after a fault, for a backend that evicted nothing |
 | [more-space-at-no-fetches](more-space-at-no-fetches.md) | "More space helps" said yes where it could not |
 | [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
@@ -589,11 +601,13 @@
 | [new-descriptors-keep-old-json](new-descriptors-keep-old-json.md) | A new descriptor set kept the JSON that the old one had printed |
 | [new-mtime-blocks-edit](new-mtime-blocks-edit.md) | Setting the fleet file's time holds an edit back |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
+| [new-redis-hears-no-knock](new-redis-hears-no-knock.md) | A new Redis did not hear the knock after its password changed |
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
 | [new-relay-ignores-draining-process](new-relay-ignores-draining-process.md) | A relay that started during a deploy ignored the old process's writes |
 | [new-server-confirms-drop-alone](new-server-confirms-drop-alone.md) | A server that no peer would wait for confirmed a drop |
 | [new-server-never-tells-returning-zone](new-server-never-tells-returning-zone.md) | A returning zone never heard a newer server's drops |
 | [new-server-reports-false-feed-reset](new-server-reports-false-feed-reset.md) | A new server reported a reset for drops from before it started |
+| [new-stand-ins-reset-feed](new-stand-ins-reset-feed.md) | Servers that joined while no relay ran reset a feed |
 | [new-tenants-schema-stays-stale](new-tenants-schema-stays-stale.md) | A schema that is made while the app runs was not noticed |
 | [new-type-and-variable-block-edit](new-type-and-variable-block-edit.md) | An edit was refused if a backend got a new type and a new variable |
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
@@ -610,6 +624,7 @@
 | [not-found-outlasts-long-fault](not-found-outlasts-long-fault.md) | "Not found" outlasted a fault of over two minutes |
 | [not-supported-job-floods-feed](not-supported-job-floods-feed.md) | A job with no transaction had its writes repeated until the feed reset |
 | [not-supported-job-keeps-every-write](not-supported-job-keeps-every-write.md) | A job with no transaction replayed every write at its end |
+| [notices-omit-the-server](notices-omit-the-server.md) | A server's own trouble was put down to backends, or not shown |
 | [null-list-fails-whole-batch](null-list-fails-whole-batch.md) | One bad key failed its whole batch if the list was null |
 | [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
 | [old-drops-void-newcomers-fill](old-drops-void-newcomers-fill.md) | Old drops void the fill of a new server that is read before it is ready |
@@ -690,6 +705,7 @@
 | [pg-snapshot-keeps-epoch](pg-snapshot-keeps-epoch.md) | A machine that went back to a snapshot kept its epoch |
 | [pg-stuck-logins-outlast-fault](pg-stuck-logins-outlast-fault.md) | A short hang at PostgreSQL's balancer failed misses for 15 s |
 | [plain-caches-had-three-gaps](plain-caches-had-three-gaps.md) | Three ways past the rule of plain caches |
+| [plan-overstates-most-served](plan-overstates-most-served.md) | `plan` said that a backend had borne a load that it cannot bear |
 | [plugin-pooled-without-dataset](plugin-pooled-without-dataset.md) | A plugged-in source was pooled with no dataset |
 | [pool-edit-needs-a-leader](pool-edit-needs-a-leader.md) | `pool: true` did nothing while no controller led |
 | [pool-edit-revives-drops](pool-edit-revives-drops.md) | Turning pooling on brings back values that a server dropped |
@@ -737,8 +753,10 @@
 | [redis-bulk-load-resets](redis-bulk-load-resets.md) | A Redis bulk load made healthy relays drop every entry |
 | [redis-cache-manager-gets-not-found](redis-cache-manager-gets-not-found.md) | Spring's `RedisCacheManager` gets nil from the sidecar |
 | [redis-clock-step](redis-clock-step.md) | A step of Redis's clock left expired values served |
+| [redis-count-splits-a-round](redis-count-splits-a-round.md) | A count of the feeds could put a change in too early a round |
 | [redis-error-shows-password](redis-error-shows-password.md) | A Redis with no `HELLO` showed its password to clients |
 | [redis-expiry-own-loader](redis-expiry-own-loader.md) | A loader on a Redis feed served expired keys |
+| [redis-hides-keys-from-feed](redis-hides-keys-from-feed.md) | Redis 8.10 hides keys from a feed whose user may not read them |
 | [redis-hot-keys-backlog-drops-all](redis-hot-keys-backlog-drops-all.md) | A very large Redis backlog of the same keys drops every entry |
 | [redis-invalidate-deletes-later-put](redis-invalidate-deletes-later-put.md) | invalidate() on Redis deleted a later put |
 | [redis-keeps-value-after-get-and-put](redis-keeps-value-after-get-and-put.md) | A put after a get left the old value in the app's Redis cache |
@@ -786,6 +804,7 @@
 | [replaced-function-stays-cached](replaced-function-stays-cached.md) | Values stayed cached after their function was replaced |
 | [replaced-view-key-fails-until-restart](replaced-view-key-fails-until-restart.md) | After a view is replaced by one whose key joins numbers, lookups fail until a restart |
 | [replacement-ignores-missed-verdict](replacement-ignores-missed-verdict.md) | A new server kept and spread values from a peer that missed a verdict |
+| [replay-of-drops-never-arrives](replay-of-drops-never-arrives.md) | A controller's repeat of its drops never arrived, or emptied a cache that had heard them |
 | [replay-of-untidy-traces](replay-of-untidy-traces.md) | Replay of untidy traces |
 | [replayed-rows-fire-no-trigger](replayed-rows-fire-no-trigger.md) | Rows that were replayed from a binary log stayed stale |
 | [replica-undoes-missed-drops](replica-undoes-missed-drops.md) | A lagging replica gave dropped values to a server that had missed the drops |
@@ -794,6 +813,7 @@
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-hides-other-kinds-breach](report-hides-other-kinds-breach.md) | The dashboard and reports hid a breach by a second kind of page |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
+| [report-tap-stops-pooling](report-tap-stops-pooling.md) | In `bench`, lost or late reports stopped all pooling |
 | [report-view-empties-backend](report-view-empties-backend.md) | Refreshing a materialized view that a report joined to a watched table dropped every entry |
 | [reseal-undoes-damage](reseal-undoes-damage.md) | The lab counted a healthy cache file as damaged |
 | [reset-caches-misses-other-instances](reset-caches-misses-other-instances.md) | A reset missed the caches that its instance had not used |
@@ -802,6 +822,7 @@
 | [resolver-tenants-share-cache](resolver-tenants-share-cache.md) | One tenant got another's cached values |
 | [restart-admits-new-servers](restart-admits-new-servers.md) | A restart let two new servers confirm drops while their fleet was off |
 | [restart-empties-older-peer](restart-empties-older-peer.md) | A clean restart empties a backend on a peer of 0.7.0 |
+| [restart-fetches-key-twice](restart-fetches-key-twice.md) | A restarted server fetched keys that its backend was still at work on |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
 | [restart-in-a-cut-fetches-twice](restart-in-a-cut-fetches-twice.md) | A server that restarted while two zones were cut fetched the far zone's keys itself |
@@ -819,6 +840,7 @@
 | [restarted-sidecar-serves-dropped-values](restarted-sidecar-serves-dropped-values.md) | A restarted sidecar served dropped values until it met a peer |
 | [restarted-zone-tells-no-other-zone](restarted-zone-tells-no-other-zone.md) | A zone that restarted with no controller told no other zone of its drops |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
+| [restore-without-triggers-fails-over-heartbeat](restore-without-triggers-fails-over-heartbeat.md) | A restore that disables triggers failed over the heartbeat and the probe |
 | [restored-backup-is-refused](restored-backup-is-refused.md) | A process that started after a failover refuses a backup from before it |
 | [restored-cache-file-revives-drops](restored-cache-file-revives-drops.md) | A cache file that was restored from a copy was reattached |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
@@ -837,6 +859,7 @@
 | [rollback-leaves-head-unlogged](rollback-leaves-head-unlogged.md) | After a rollback to 0.7.0, a crash of PostgreSQL stopped the feed for good |
 | [rollback-leaves-trigger-that-empties-cache](rollback-leaves-trigger-that-empties-cache.md) | After a rollback, a leftover trigger emptied the cache |
 | [rollback-resets-debezium-feed](rollback-resets-debezium-feed.md) | A write that was rolled back reset a Debezium feed |
+| [rollback-waits-for-lost-server](rollback-waits-for-lost-server.md) | After a rollback, 0.9.0 waits for a server that was lost |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
 | [rotated-password-blocks-writes](rotated-password-blocks-writes.md) | After a password rotation, evicting writes hung and failed |
 | [rotating-broker-name-stalls-feed](rotating-broker-name-stalls-feed.md) | A name that rotated among one cluster's brokers stalled Kafka feeds |
@@ -848,7 +871,9 @@
 | [saved-drops-overflow-tmpfs](saved-drops-overflow-tmpfs.md) | Saved drops outgrew their room in the tmpfs, and a clean stop lost the whole cache |
 | [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
 | [scan-of-absent-keys-blinds-allocator](scan-of-absent-keys-blinds-allocator.md) | After a scan of millions of absent keys, a backend with few real keys loses all its space |
+| [search-of-large-fleet-is-slow](search-of-large-fleet-is-slow.md) | A server of a large fleet took up to 4 s to find its one peer |
 | [search-path-switch-stays-stale](search-path-switch-stays-stale.md) | A change table followed the old table after the search path changed |
+| [second-fetch-in-one-audit](second-fetch-in-one-audit.md) | An audit saw eleven second fetches in one burst |
 | [second-gtid-domain-stale-replica](second-gtid-domain-stale-replica.md) | The first write in a second GTID domain left a replica stale |
 | [second-gtid-domain-stops-replication](second-gtid-domain-stops-replication.md) | A write in a second GTID domain stopped a parallel replica |
 | [second-manager-merges-tenants](second-manager-merges-tenants.md) | Beside a fallback manager, the tenants' manager was not asked |
@@ -916,6 +941,7 @@
 | [spring-app-on-mysql-driver-stops](spring-app-on-mysql-driver-stops.md) | An app on MySQL's own driver could not start where TLS is required |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
+| [spring-start-holds-invalidations](spring-start-holds-invalidations.md) | A Spring app holds back what it invalidates as it starts |
 | [spring-stop-drops-handover](spring-stop-drops-handover.md) | A Spring app's stop silenced its feeds before its handover |
 | [spring-stop-loses-invalidations](spring-stop-loses-invalidations.md) | What a Spring bean invalidated as the app stopped reached no peer |
 | [sql-mixes-two-dialects](sql-mixes-two-dialects.md) | `tailblame sql` printed several databases' SQL as one script |
@@ -929,6 +955,7 @@
 | [stalled-loaders-pass-fetch-cap](stalled-loaders-pass-fetch-cap.md) | A stalled database got many times `maxFetches` from an app's loaders |
 | [stalled-small-replies-fill-heap](stalled-small-replies-fill-heap.md) | Small replies that stalled ran a server out of memory |
 | [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md) | A loop that kept stalling left pages to wait through two stalls |
+| [stalling-path-is-used-between-stalls](stalling-path-is-used-between-stalls.md) | A path that kept stalling was used again between its stalls |
 | [stand-in-breaks-native-cast](stand-in-breaks-native-cast.md) | A cast of a stand-in's native cache rolled a write back |
 | [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
 | [stand-ins-feeds-wait-behind-values](stand-ins-feeds-wait-behind-values.md) | Stand-ins' feeds waited behind values |
@@ -938,11 +965,13 @@
 | [standby-replaces-leaders-learning](standby-replaces-leaders-learning.md) | A standby that heard one server could replace what the leader had learned |
 | [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
 | [start-deletes-other-fleets-live-cache](start-deletes-other-fleets-live-cache.md) | A start deleted the live cache of another fleet's server |
+| [starting-server-keeps-old-source](starting-server-keeps-old-source.md) | A server that is starting misses a backend's move, and reads the old source for good |
 | [starting-server-takes-dropped-value](starting-server-takes-dropped-value.md) | A server that starts as 0.7.0 hears another zone's drops late |
 | [startup-write-loses-generated-key](startup-write-loses-generated-key.md) | A write at start-up evicts nothing under the app's own KeyGenerator |
 | [startup-write-never-evicts](startup-write-never-evicts.md) | A write during start-up evicted nothing |
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
+| [state-on-missing-disk](state-on-missing-disk.md) | A disk that missed a run with its state directory brought dropped values back |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
 | [status-beside-own-status-is-cached](status-beside-own-status-is-cached.md) | A gRPC item's error was ignored if it had a status of its own |
 | [status-counts-refusals-as-savings](status-counts-refusals-as-savings.md) | `status` counted refused lookups as hits and savings |
@@ -961,10 +990,13 @@
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
 | [stop-in-another-cell-goes-unheard](stop-in-another-cell-goes-unheard.md) | A server that stopped cleanly in another cell was shown as unheard |
 | [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |
+| [stop-resets-queued-connections](stop-resets-queued-connections.md) | A clean stop reset connections that the kernel had queued |
 | [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
 | [stopped-server-misses-confirmed-drop](stopped-server-misses-confirmed-drop.md) | `drop` overlooked a stopped server that had no peers |
 | [stopping-gateway-swallows-drops](stopping-gateway-swallows-drops.md) | A gateway that was stopping swallowed another zone's drops |
+| [stops-log-rejected-tasks](stops-log-rejected-tasks.md) | Stops and warm-ups logged `RejectedExecutionException` |
 | [straight-asks-hid-a-poor-hop](straight-asks-hid-a-poor-hop.md) | Asks that went straight hid a poor hop from the controller |
+| [stranded-head-splits-tree](stranded-head-splits-tree.md) | A head that reached only its own cell made that cell's drops late |
 | [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
 | [stream-poisons-cache](stream-poisons-cache.md) | An asynchronous request cached its session's old entity |
 | [streams-move-together-and-drop-entries](streams-move-together-and-drop-entries.md) | A relay's feeds all took a spare sender at once |
@@ -991,6 +1023,7 @@
 | [term-during-start](term-during-start.md) | SIGTERM during a start destroyed the kept cache |
 | [third-relay-never-asked](third-relay-never-asked.md) | A server did not ask a third relay while two were silent |
 | [timed-get-stalls-full-pool](timed-get-stalls-full-pool.md) | Waits with short limits stall a full pool whose stages are stuck |
+| [timeline-omits-starts](timeline-omits-starts.md) | The dashboard's timeline omitted some servers' starts |
 | [tls-close-hangs](tls-close-hangs.md) | Over TLS, closing a redis-py asyncio client hung |
 | [tls-eviction-keeps-memory](tls-eviction-keeps-memory.md) | With TLS, clients held 3.4 GB against a limit of 256 MB |
 | [tls-half-close-loses-replies](tls-half-close-loses-replies.md) | A TLS client that closed its own side got no reply |
@@ -1005,6 +1038,7 @@
 | [two-empty-scopes-are-watched](two-empty-scopes-are-watched.md) | Two nested empty scopes of templates are taken for a transaction |
 | [two-lanes-double-every-drop](two-lanes-double-every-drop.md) | Two servers used different lanes, and sent every drop twice |
 | [two-renames-reopen-backend](two-renames-reopen-backend.md) | Two edits by rename were taken for a write in place |
+| [two-servers-share-an-id](two-servers-share-an-id.md) | Two servers with one id missed drops |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
 | [unanswered-rpc-call-is-not-found](unanswered-rpc-call-is-not-found.md) | A JSON-RPC call with no response was "not found" |
 | [uncached-instance-drops-its-evictions](uncached-instance-drops-its-evictions.md) | An instance with caching off dropped its evictions |
@@ -1079,6 +1113,7 @@
 | [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
 | [woken-peer-revives-dropped-group](woken-peer-revives-dropped-group.md) | A peer that woke revived a dropped group |
 | [woken-peer-undoes-verdict](woken-peer-undoes-verdict.md) | A server that had caught a feed took old values from a peer that woke |
+| [woken-server-outruns-its-feed](woken-server-outruns-its-feed.md) | A woken server takes up a longer bound before its feed is back |
 | [woken-server-serves-dropped-keys](woken-server-serves-dropped-keys.md) | A server that woke renewed dropped entries before its links were back |
 | [woken-zone-undoes-verdict](woken-zone-undoes-verdict.md) | A returning zone handed old values to a server that had caught the feed |
 | [word-in-a-key-fails-absent-keys](word-in-a-key-fails-absent-keys.md) | A word in a key failed a batch's absent keys |
