@@ -17,7 +17,7 @@ Release 0.9.0 frees the note's bytes but leaves its word. So a note of fetches t
 
 **Cost.** Two short writes to shared memory for each fetch. On a server with no peer, the keys that were in flight fail until their lifetimes end. With the default lifetime, that is mostly over before the server is back.
 
-**Left.** A server that lost its shared memory cannot know. Nor is the note kept while the notes have no room, for the old source's fetches in the one deadline after an edit, or across a wall clock that is set forward.
+**Left.** A server that lost its shared memory cannot know. Nor is the note kept while the notes have no room, for the old source's fetches in the one deadline after an edit, or across a wall clock that is set forward. [The last two have tests](edits-and-clocks-lose-outstanding-fetches.md).
 
 **A slow request has no fix.** The same test held each first request for 0.8 s, and the service then used its whole time. A request that is held up and one that is lost send the same nothing, for as long as the network likes. So any finite allowance, now 250 ms, can be passed, and with none the key would fail for ever. An absolute deadline in the request would help only a service that read it and shared our clock.
 

@@ -6,4 +6,4 @@
 
 **Not fixed.** The note has no spare field, and 0.9.0 takes anything added to it for one more server. It does ignore entries with its own name, so the minutes could be packed into those. But the roll is also a part of each proof, and would be written again at every peer's restart. That was too much to change in the proof of drops for ten minutes of refusals in a rollback.
 
-**Test.** None, since it needs the program of 0.9.0.
+**Test.** `RollTest.theLastReleaseCanTellThatAPeerLivedOnAndSoWaitsForNoLostServer` is expected to fail. It reads the note as 0.9.0 does, and does not run that program.

@@ -13,6 +13,10 @@ final class Host implements Scheduler {
   private final double speed;
   private final List<Runnable> backlog = new ArrayList<>();
   boolean noticesSuspends = true;
+
+  /** How far its wall clock has been set forward. */
+  long wallAheadMillis;
+
   private boolean paused;
   private boolean dead;
   private long busyUntilNanos;
@@ -98,7 +102,7 @@ final class Host implements Scheduler {
 
   @Override
   public long wallMillis() {
-    return time.now() / Time.MS;
+    return time.now() / Time.MS + wallAheadMillis;
   }
 
   void kill() {

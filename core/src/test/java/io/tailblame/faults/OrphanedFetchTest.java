@@ -4,11 +4,13 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.store.ArenaStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backend is still at work on a key when its server needs that key again. */
 class OrphanedFetchTest {
@@ -110,5 +112,78 @@ class OrphanedFetchTest {
     cell.time.pass(400 * MS);
 
     assertThat(second.fetches).isEqualTo(2);
+  }
+
+  @Test
+  void aCrashOnceAnEditedSourceHasClosedMakesNoSecondFetch() {
+    assertNoSecondFetchAfterAnEditAndACrash(600 * MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the note lacks the keys that are held for the old source",
+      withExceptions = AssertionError.class)
+  void aCrashJustAfterAnEditMakesNoSecondFetch() {
+    assertNoSecondFetchAfterAnEditAndACrash(10 * MS);
+  }
+
+  private void assertNoSecondFetchAfterAnEditAndACrash(long apartNanos) {
+    first.engine.replaceBackend(first.backend(origin).settings(), () -> {});
+    cell.time.pass(apartNanos);
+    Server second = restartOn(first.crash());
+
+    needTheKeyAgain(second);
+
+    assertThat(second.fetches).as("second fetches").isZero();
+  }
+
+  @Test
+  void aBackendThatIsRemovedAndAddedAgainGetsNoSecondFetch() {
+    assertNoSecondFetchOnceAddedAgain(first.backend(origin).settings());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removed backend's remains lack the keys that are held for the old source",
+      withExceptions = AssertionError.class)
+  void aBackendThatIsEditedRemovedAndAddedAgainGetsNoSecondFetch() {
+    BackendSettings settings = first.backend(origin).settings();
+    first.engine.replaceBackend(settings, () -> {});
+
+    assertNoSecondFetchOnceAddedAgain(settings);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removed backend's remains go only to one with the same dataset",
+      withExceptions = AssertionError.class)
+  void aBackendThatIsAddedAgainWithAnotherUrlGetsNoSecondFetch() {
+    BackendSettings settings = first.backend(origin).settings();
+
+    assertNoSecondFetchOnceAddedAgain(
+        settings.withSource(settings.source().withDatasetPart("another URL")));
+  }
+
+  private void assertNoSecondFetchOnceAddedAgain(BackendSettings settings) {
+    first.engine.removeBackend(origin.name);
+    first.engine.addBackend(settings);
+
+    needTheKeyAgain(first);
+
+    assertThat(first.fetches).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the wall clock tells how long the server was down",
+      withExceptions = AssertionError.class)
+  void aWallClockThatIsSetForwardDuringARestartMakesNoSecondFetch() {
+    Host host = new Host(cell.time, 1);
+    host.wallAheadMillis = 30_000;
+    Server second = cell.start("s", host, first.crash(), null, same -> same);
+
+    needTheKeyAgain(second);
+
+    assertThat(second.fetches).as("second fetches").isZero();
   }
 }

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.data.Key;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.Position;
+import io.tailblame.source.Source;
 import io.tailblame.sources.redis.KeyRights.Coverage;
+import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.ScratchRedis;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +142,41 @@ class KeyRightsTest {
 
     assertThat(UserMark.of("default").guard(feed).changesSince(from).join()).isEqualTo(changes);
     assertThat(UserMark.of("cache").guard(feed).changesSince(from).join().from()).isNull();
+  }
+
+  @Test
+  void aSourceResetsAtAnotherUsersMark() {
+    assertResetsAtAnotherUsersMark(source -> source);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a paired source does not ask its inner one how to follow the feed",
+      withExceptions = AssertionError.class)
+  void aPairedSourceResetsAtAnotherUsersMark() {
+    String feedDataset = RedisBackend.at(server.url()).feedDataset();
+
+    assertResetsAtAnotherUsersMark(source -> source.pairedWith(feedDataset));
+  }
+
+  private void assertResetsAtAnotherUsersMark(UnaryOperator<Source> wrap) {
+    Position from = new Position(1, 1);
+    List<Key> keys = List.of(UserMark.of("relay").key());
+    Changes changes = new Changes(from, new Position(1, 2), keys, 0, false);
+    ChangeFeed feed = since -> CompletableFuture.completedFuture(changes);
+    try (OpenSource redis = RedisBackend.at(server.url()).openSource()) {
+      Source withNoCheckOfFailovers =
+          new ForwardingSource(redis) {
+            @Override
+            public String serverRun() {
+              return "";
+            }
+          };
+
+      Changes taken = wrap.apply(withNoCheckOfFailovers).follow(feed).changesSince(from).join();
+
+      assertThat(taken.from()).as("where the round began, which a reset lacks").isNull();
+    }
   }
 
   private void edit(String rules) {
