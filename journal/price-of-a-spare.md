@@ -49,6 +49,32 @@ Spares still cost fetches, most of all those that came free while the cache was 
 
 With 12 servers, we also replaced three, renewed 30% of the keys and slowed the backend twofold, all at once. Fetches fell from 12.6 to 8.5, and slow pages from 25.5 to 23.5%. Failed pages rose from 8.8 to 9.9%.
 
+## Spares that came while the cache filled
+
+A later look found why those spares stay. A spare is credited with one in eight of its key's uses. While counts are small, a spare with one use looks just like a cold key's only entry, so the store evicts either.
+
+These runs have 24 servers of 2 MB in three zones, and the keys above. They are scored from 60 to 100 s, with one seed.
+
+| | fetches for each 100 lookups | slow pages |
+| --- | --- | --- |
+| As it is | 5.44 | 1.84% |
+| The store guesses that an unused entry is worth an eighth of an entry with one use, not a half | 5.49 | 1.73% |
+| A spare is credited only once its key has had 8 uses | 4.37 | 1.43% |
+| [Only once its key has had 32](price-of-a-spare.patch) | 2.88 | 0.84% |
+| Never | 2.83 | 0.83% |
+| No spares | 2.51 | 0.66% |
+
+The patch nearly cures the fetches, but the spares that it lets go are needed when a zone is lost. These are `lean-zone-loss`, with seed 1 alone:
+
+| windows over, of 8; slow pages; fetches for each 100 lookups | as it is | with the patch |
+| --- | --- | --- |
+| It loses a zone | 0; 0; 8.51 | 1; 0.49%; 8.26 |
+| As one cell, it loses a third of its servers | 2; 1.26%; 8.17 | 2; 1.33%; 8.15 |
+
+A lost zone's window matters more than fetches that pass in some minutes, so the patch does not ship. We did not try the lost zone with 8 uses.
+A cure must let the store learn spares' rates apart from other entries' rates, as it does for copies. That needs a third tier, and so a new format of the arena.
+`ScarceSpaceTest.sparesThatCameWhileTheCacheFilledGoBeforeAKeysOnlyCopy` shows the bug, and is expected to fail. Its fleet makes 7.8 fetches, and 3.2 with the patch.
+
 ## What it costs
 
 Whole scenarios that the change was not tuned on, as 0.9.0 and now. They also have the fixes to claims, fresh reads and [bursts](bursts.md).

@@ -68,6 +68,31 @@ The last two rows are a little worse, by about twenty pages in a run, and miss t
 
 The likely reason is that the disks hold nearly all that repeats, so that no split of memory makes a backend miss.
 
+### Where the extra fetches go
+
+We traced each backend in `worst-friday` with a twentieth of its keys, pages, memory, disk and writes, on 12 servers, with a twelfth of its workers. The allocator makes 4% more fetches at that size, and they all go to one backend.
+
+| part of memory; fetches a second | `tail-blame` | `shared-lru` |
+| --- | --- | --- |
+| `ads`, which takes 3 ms and is at most 13% busy | 4%; 535 | 16%; 490 |
+| `reviews`, `recommendations` and `facets`, which are slow at times | 32%; 6.3 | 23%; 6.8 |
+| The other sixteen | 51%; 605 | 49%; 604 |
+
+So the guess was right. Memory is priced as if each miss were a fetch, but the disks answer the dear backends' misses. The memory that those backends win saves disk reads, and `ads` pays with fetches. No slow page waited for `ads`.
+
+| whose misses have their own costs, with seed 1 | fetches for each 100 lookups | slow pages |
+| --- | --- | --- |
+| Memory's and the disk's, as it is | 3.93 | 0.0051% |
+| Both, but each cost is replaced by its square root | 3.90 | 0.0028% |
+| Only memory's | 3.89 | 0.0045% |
+| Only the disk's | 3.83 | 0.0039% |
+| `shared-lru` | 3.78 | 0.0045% |
+
+The slow pages differ by a few pages in a run, which is chance. There is no tail here for any split to win.
+
+**Nothing was changed.** Equal costs in memory would save three fifths of the extra fetches. But they would also switch the allocator off where a disk is too small, too slow or lost, and with disks it [gains on other workloads](forty-workloads.md). We did not run those with equal costs.
+The right cure is to discount a backend's cost in memory by the part of its misses that the disk answers. A policy has one cost for both tiers, so servers would have to work that out. It was not built.
+
 In the first run on [forty machines](disks-at-scale.md), no lookup of `facets` failed at the crash, and that window went from 13 to 26% slow pages to 2.8%. It is still over the goal there, [for want of processor time](where-the-time-goes.md), and later runs on busier hosts were worse.
 
 ## What it does not do

@@ -15,3 +15,5 @@
 Neither changed the slow pages of generated workloads: the ratios were 1.00 over 22 runs, and 1.01 over 12.
 
 `TailBlameTest.holdsHeadroomForAPastOffender` shows the bug, and is expected to fail. `aSuccessorKeepsTheHeadroomOnlyIfItInheritsWhatWasLearned` still needs two spells.
+
+The real store keeps more headroom than the toy does, but it fades. We simulated three servers with four equal backends, one of which was five times slower for a minute. That backend held 2.0 times another's space two minutes later, and 1.17 times after five.

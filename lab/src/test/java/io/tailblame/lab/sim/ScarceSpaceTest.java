@@ -9,6 +9,7 @@ import io.tailblame.lab.score.Summary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pooled fleets whose memory has room for the keys that pages need, and for little else. */
 class ScarceSpaceTest {
@@ -43,6 +44,22 @@ class ScarceSpaceTest {
                 .formatted(servers, zones, cache));
 
     assertThat(summary.missRatio()).isLessThan(0.015);
+  }
+
+  @Test
+  @ExpectedToFail("a store takes a spare that has had a use or two for a cold key's only entry")
+  void sparesThatCameWhileTheCacheFilledGoBeforeAKeysOnlyCopy() {
+    Summary summary =
+        run(
+            """
+            servers: 24
+            zones: 3
+            cache: 1MB
+            backends:
+              - {name: dear, lookups: 5, keys: 4200, zipf: 0.6, value: 4KB, workers: 200, service: 70ms}
+            """);
+
+    assertThat(summary.missRatio()).isLessThan(0.06);
   }
 
   @Test
