@@ -7,7 +7,7 @@ one baseline of latency on each server, one count of unmet demand, one limit tha
 
 **The baseline and the count are kept. The provisional limit lost, and is in [a patch](one-limit.patch).** So the code is longer, not shorter: 2,090 lines against 1,837.
 
-All figures are simulated, with seed 1 unless they say otherwise.
+All figures are simulated, with seed 1 unless they say otherwise. They are from before two later mends: [the window for minor pages](bugs/minor-window-floods-and-splits.md), and [the discount for large pages](bugs/large-pages-crowd-out-small-ones.md).
 
 ## The yardstick
 
@@ -60,7 +60,7 @@ The window for minor pages also stays. A price starts only once the wait is 90 m
 | A threefold leap to a plateau is a delay. | 1,261 refusals at a backend that slowed in a surge, and 8% of a crawl's pages. |
 | The wait for a connection has a price. | With 40 workers for 64 connections, 18% of the capacity went to whole pages, and now over 60%. |
 | The controller cuts when `max_fetches` holds the queue. | One fleet had served 4% of its capacity in time, with no budget. |
-| Past five keys of a backend, a page pays little more. | The least price, a sixty-fourth, had refused every page of over 64 misses. |
+| Past five keys of a backend, a page pays little more. | The least price, a sixty-fourth, had refused every page of over 64 misses. It now applies only where such pages are usual. |
 | No budget starts before lookups fail. | A delay that raced to the deadline had failed 17% of misses. It cost 0.1 to 0.5 points of failures in three kinds of `RandomTrouble`. |
 | Minor fetches pass their window one by one, and are refused only at a queue. | [Five bugs](bugs/minor-pages-misjudged.md). |
 

@@ -23,4 +23,6 @@ A second rise of the calm latency in one spell needs a trial of 6 s.
 
 **What is left.** A backend with room that slows by 2.5 times refuses 12 to 22% of a crawl in the next 5 s, against 6 to 14% before. Only a threefold leap is known at once for a delay.
 
+This fix caused [four more bugs](minor-window-floods-and-splits.md).
+
 **Tests.** `KindsUnderLoadTest`, `MisjudgedLoadTest` and `RandomLoadTest.aBackendWithRoomRefusesNothing`.

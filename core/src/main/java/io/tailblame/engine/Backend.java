@@ -61,6 +61,7 @@ public final class Backend {
   final Scheduler scheduler;
 
   final Refetcher refetcher;
+  final BulkDiscount discount = new BulkDiscount();
 
   /** The feed's latest evidence, which its own state forgets at a reset. */
   private final AtomicLong vouchedNanos;

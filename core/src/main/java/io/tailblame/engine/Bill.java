@@ -13,6 +13,7 @@ import io.tailblame.internal.lookup.MissRouter;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -28,10 +29,6 @@ final class Bill {
 
   /** An optional part is fetched only if it costs at most this much of the purse. */
   private static final double OPTIONAL_PART = 1 / 8.0;
-
-  // Past so many fetches from one backend, their cost grows only by this power of their number.
-  private static final double FULL_PRICE_KEYS = 5;
-  private static final double POWER_BEYOND = 0.1;
 
   private static final Failure TOO_DEAR =
       new Failure(
@@ -125,19 +122,21 @@ final class Bill {
     settle(unpaid, affordable ? miss -> true : worthFetchingAnyway());
   }
 
-  /** Dozens of fetches from one backend cost little more than a few, or no price would fit them. */
   private double total() {
-    return unpaid.stream()
-        .filter(miss -> Quote.charges(miss.price))
-        .collect(groupingBy(miss -> miss.backend.name(), summarizingDouble(miss -> miss.price)))
-        .values()
-        .stream()
-        .mapToDouble(prices -> prices.getSum() * discount(prices.getCount()))
-        .sum();
-  }
-
-  private static double discount(long keys) {
-    return Math.min(1, Math.pow(FULL_PRICE_KEYS / keys, 1 - POWER_BEYOND));
+    double total = 0;
+    var byBackend =
+        unpaid.stream()
+            .filter(miss -> Quote.charges(miss.price))
+            .collect(
+                groupingBy(
+                    miss -> miss.backend,
+                    LinkedHashMap::new,
+                    summarizingDouble(miss -> miss.price)));
+    for (var prices : byBackend.entrySet()) {
+      double part = prices.getKey().discount.partPaid(prices.getValue().getCount());
+      total += part * prices.getValue().getSum();
+    }
+    return total;
   }
 
   /** A refused page still fills the cache with hot keys, and from backends that have room. */

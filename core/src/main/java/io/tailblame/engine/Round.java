@@ -295,6 +295,11 @@ public final class Round {
     this.allAnswered = allAnswered;
     atGate = shed ? null : gate.enter(Standing.isMinor(standing));
     unanswered.set(misses.size());
+    if (Standing.rankOf(standing) == 0) {
+      // Only pages of one rank compete by size. Any miss will do, if each backend gets its turn.
+      int any = Math.floorMod(Long.hashCode(misses.get(0).key.hash()), misses.size());
+      misses.get(any).backend.discount.sawRound(misses.size());
+    }
   }
 
   /** Is the second half of {@link #send}, which may wait for the locks of the pool and backends. */

@@ -72,6 +72,18 @@ class PacingTest {
   @Test
   void aKeyThatASecondPageWantsGoesAhead() {
     limit(0.1f);
+    pagesFor(400 * MS, 1);
+    Read first = server.send(origin, "hot").get(0);
+    pagesFor(200 * MS, 1);
+    assertThat(first.content).isEqualTo(Read.WAITING);
+
+    assertThat(server.read(origin, "hot")).matches(PacingTest::isQuick);
+    assertThat(first.content).isEqualTo("v0");
+  }
+
+  @Test
+  void aKeyThatWasRefusedIsFetchedForTheNextPageThatWantsIt() {
+    limit(0.1f);
     pagesFor(SECOND, 1);
     Read first = server.send(origin, "hot").get(0);
     time.pass(100 * MS);

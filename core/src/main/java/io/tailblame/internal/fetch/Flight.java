@@ -44,6 +44,9 @@ final class Flight {
   /** Whether it counts against the {@link MinorQueue}'s window. */
   boolean isInMinorWindow;
 
+  /** Whether it has a place of its own there, and does not ride in another's batch. */
+  boolean hasMinorPlace;
+
   /** Whether it stands for its burst in the {@link Baseline}. */
   boolean isTimed;
 

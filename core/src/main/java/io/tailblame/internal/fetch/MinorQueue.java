@@ -13,10 +13,12 @@ import java.util.List;
  *
  * <p>They have a window of their own, as a background transfer has under LEDBAT. It grows while the
  * wait is within a small allowance of the {@link Baseline}, and shrinks while the wait is longer. A
- * window under 1 is a rest after each fetch.
+ * window under 1 is a rest after each fetch. It counts requests: where the backend answers each
+ * batch whole, a page's keys leave together, and take one place.
  *
  * <p>The window alone only delays a flight. A page is refused only if a queue has lately been seen.
- * With no queue, a flight passes the window while it still has time. See journal/one-limit.md.
+ * With no queue, flights that are running out of time pass the window, a page at a time. See
+ * journal/one-limit.md.
  */
 final class MinorQueue {
   private static final double LEAST_WINDOW = 0.05;
@@ -24,6 +26,12 @@ final class MinorQueue {
 
   /** The window grows only to this many times the fetches in flight, and one more. */
   private static final double MOST_OF_USED = 1.25;
+
+  /** A page may pass the window while under this many times as many fetches are in flight. */
+  private static final double PAST_WINDOW = 1.3;
+
+  /** A backend is taken to have room for one fetch in this time, however slow it is. */
+  private static final double SAFE_GAP_NANOS = (double) MILLISECONDS.toNanos(15);
 
   /** What each tick keeps of a window that is not used. */
   private static final double UNUSED_KEPT = 0.98;
@@ -48,6 +56,13 @@ final class MinorQueue {
 
   private static final long TOGETHER_NANOS = MILLISECONDS.toNanos(1);
 
+  // A batch was answered whole if so many values came within this part of its time.
+  private static final int KEYS_OF_A_WHOLE = 4;
+  private static final double SPREAD_OF_A_WHOLE = 1 / 32.0;
+
+  /** Reading one large answer can take this long. */
+  private static final long READING_NANOS = MILLISECONDS.toNanos(5);
+
   private final FlightTable flights;
   private final BackendLimit limit;
   private final Overload overload;
@@ -56,8 +71,15 @@ final class MinorQueue {
   /** By standing, with the highest last. */
   private final List<Flight> waiting = new ArrayList<>();
 
+  /** Whether a batch is one piece of work to the backend, which splitting would only multiply. */
+  private boolean answersBatchesWhole = true;
+
   private double window = 1;
+
+  // The places of the window that are taken, and the keys in them.
   private int inFlight;
+  private int keysInFlight;
+
   private long lastEndedNanos = Long.MIN_VALUE;
   private long pressingUntilNanos = Long.MIN_VALUE;
   private long queueUntilNanos = Long.MIN_VALUE;
@@ -97,10 +119,31 @@ final class MinorQueue {
     asked = samePage ? asked + 1 : 0;
     askerStanding = waiter.standing();
     askedNanos = nowNanos;
-    double waitNanos = (waiting.size() + asked) * baseline.meanNanos() / window;
-    boolean full = nowNanos < queueUntilNanos && 2 * waitNanos > waiter.expiresNanos - nowNanos;
+    // An open window that is empty would grow for this page, so its size says little.
+    boolean isIdle = window >= 1 && inFlight == 0 && waiting.isEmpty();
+    boolean full =
+        !isIdle
+            && nowNanos < queueUntilNanos
+            && 2 * requestsAhead() * baseline.meanNanos() / window > waiter.expiresNanos - nowNanos;
     pressingUntilNanos = full ? nowNanos + LATELY_NANOS : pressingUntilNanos;
     return full || waiting.size() >= Turns.MAX_QUEUED;
+  }
+
+  /** Returns how many requests would leave before that of the key that was last asked for. */
+  private int requestsAhead() {
+    int requests = asked / keysPerPlace();
+    int ofPage = 0;
+    for (int place = 0; place < waiting.size(); place++) {
+      boolean samePage =
+          place > 0 && waiting.get(place).standing == waiting.get(place - 1).standing;
+      ofPage = samePage ? ofPage + 1 : 0;
+      requests += ofPage % keysPerPlace() == 0 ? 1 : 0;
+    }
+    return requests;
+  }
+
+  private int keysPerPlace() {
+    return answersBatchesWhole ? limit.keysPerBatch() : 1;
   }
 
   void add(Flight flight) {
@@ -125,26 +168,53 @@ final class MinorQueue {
     List<Flight> going = new ArrayList<>();
     boolean hasQueue = nowNanos < queueUntilNanos;
     double slowestNanos = SLOWEST * (baseline.meanNanos() + baseline.jitterNanos());
+    // The page of the last request, whether that passed the window, and the keys it has room for.
+    int leaving = 0;
+    boolean isPassing = false;
+    int seats = 0;
     for (int place = waiting.size() - 1; place >= 0; place--) {
       Flight flight = waiting.get(place);
       long waitedNanos = nowNanos - flight.queuedNanos;
       long leftNanos = flight.expiresNanos() - nowNanos;
-      boolean fits = inFlight < window && nowNanos >= restEndsNanos();
+      boolean rides = seats > 0 && flight.standing == leaving;
+      boolean fits = rides || (inFlight < window && nowNanos >= restEndsNanos());
       boolean due = !hasQueue && leftNanos < Math.max((double) waitedNanos, slowestNanos);
+      boolean passes = due && ((isPassing && flight.standing == leaving) || hasRoomPastWindow());
       boolean wanted = flight.stillWanted(nowNanos);
-      if (wanted && going.size() < room && (fits || due)) {
+      if (wanted && going.size() < room && (fits || passes)) {
         waiting.remove(place).stage = Stage.NEW;
-        flight.isInMinorWindow = true;
-        inFlight++;
         going.add(flight);
+        seats = (rides ? seats : keysPerPlace()) - 1;
+        flight.isInMinorWindow = true;
+        keysInFlight++;
+        if (!rides) {
+          flight.hasMinorPlace = true;
+          inFlight++;
+          leaving = flight.standing;
+          isPassing = !fits;
+        }
       } else if (!wanted || 3 * leftNanos <= waitedNanos) {
         waiting.remove(place).stage = Stage.NEW;
         flight.failWaiters(Failure.GIVES_WAY, running);
         flights.forget(flight, running);
+        // The queue is here, so the next pages had better be refused at once.
+        queueUntilNanos = wanted && !hasQueue ? nowNanos + LATELY_NANOS : queueUntilNanos;
       }
       pressingUntilNanos = fits ? pressingUntilNanos : nowNanos + LATELY_NANOS;
     }
     return going;
+  }
+
+  /**
+   * Returns whether one more page may pass the window. With no such limit, a sudden crawl would
+   * reach the backend whole, before the first late values could show its queue.
+   */
+  private boolean hasRoomPastWindow() {
+    return inFlight < PAST_WINDOW * window || keysInFlight < safeKeys();
+  }
+
+  private double safeKeys() {
+    return baseline.calmNanos() / SAFE_GAP_NANOS;
   }
 
   /** A rest follows the window and the latency as they recover, and a stall cannot prolong it. */
@@ -174,6 +244,19 @@ final class MinorQueue {
     }
   }
 
+  /** Takes how long the first and the last value of any page's batch took. */
+  void batchAnswered(int keys, long firstNanos, long lastNanos) {
+    long spreadNanos = lastNanos - firstNanos;
+    if (spreadNanos > firstNanos / 2 + READING_NANOS) {
+      answersBatchesWhole = false;
+    } else if (!answersBatchesWhole
+        && keys >= KEYS_OF_A_WHOLE
+        && spreadNanos < SPREAD_OF_A_WHOLE * lastNanos) {
+      answersBatchesWhole = true;
+      window = Math.min(window, 1);
+    }
+  }
+
   /**
    * Returns the wait that minor pages may add. It is shorter at a slow backend, which leaves less
    * of the goal, but never too short to be told from chance.
@@ -188,7 +271,9 @@ final class MinorQueue {
   void ended(Flight flight, long nowNanos) {
     if (flight.isInMinorWindow) {
       flight.isInMinorWindow = false;
-      inFlight--;
+      keysInFlight--;
+      inFlight -= flight.hasMinorPlace ? 1 : 0;
+      flight.hasMinorPlace = false;
       lastEndedNanos = nowNanos;
     }
   }
@@ -215,6 +300,8 @@ final class MinorQueue {
       baseline.setCalm(baseline.meanNanos() - allowedNanos() / 2);
       queueUntilNanos = nowNanos;
       ticksInVain = 0;
+      window = hasTried ? window : Math.max(1, safeKeys());
+      lateInARow = 0;
       hasTried = true;
     } else if (isInUse(nowNanos)) {
       baseline.setCalm(baseline.calmNanos() + creepNanos);

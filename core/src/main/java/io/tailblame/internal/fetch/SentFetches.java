@@ -114,6 +114,10 @@ final class SentFetches {
       if (flight.isTimed) {
         turns.minors.answered(tookNanos, nowNanos);
       }
+      batch.firstTookNanos = batch.values == 0 ? tookNanos : batch.firstTookNanos;
+      if (++batch.values == batch.keys().size()) {
+        turns.minors.batchAnswered(batch.values, batch.firstTookNanos, tookNanos);
+      }
       health.answered(tookNanos, limit.inFlight() > 1, limit.deadlineNanos(), nowNanos);
       List<Waiter> waiters = flight.waiters;
       for (int i = waiters.size() - 1; i >= 0; i--) {

@@ -48,6 +48,10 @@ final class SourceBatch implements Batch {
   /** The oldest evidence that the source was told would do. */
   final long neededNanos;
 
+  // How many values have come, and how long the first took. Guarded by the fetcher.
+  int values;
+  long firstTookNanos;
+
   private final boolean hasFreshRead;
   private final long checkAgeNanos;
   private final boolean isRetry;

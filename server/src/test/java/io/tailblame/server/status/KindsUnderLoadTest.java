@@ -20,6 +20,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Pages of several kinds read new keys of one backend. Each case stands beside its control. */
 class KindsUnderLoadTest {
@@ -48,6 +50,14 @@ class KindsUnderLoadTest {
     Traffic at(double perSecond) {
       fleet.schedule((long) (1e9 * random.nextExponential() / perSecond), () -> at(perSecond));
       send();
+      return this;
+    }
+
+    /** Sends pages for a spell that begins after a delay. */
+    Traffic during(double fromSeconds, double untilSeconds, double perSecond) {
+      for (double at = fromSeconds; at < untilSeconds; at += random.nextExponential() / perSecond) {
+        fleet.schedule((long) (1e9 * at), this::send);
+      }
       return this;
     }
 
@@ -234,8 +244,96 @@ class KindsUnderLoadTest {
     assertThat(goodProductsBesideACrawlInPagesOf(2)).isGreaterThan(0.99);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 3", "16, 100"})
+  void largeMinorPagesAreServedByABackendThatHasRoomForTheirBatches(int workers, int perSecond) {
+    servers.retainAll(List.of("s1"));
+    fleet.setKinds(PRODUCT, CRAWLER);
+    backend.millis = 40;
+    backend.workers = workers;
+    backend.servesWholeBatches = true;
+    new Traffic(PRODUCT, 1).at(4);
+    countedFromNanos = fleet.nanos();
+    Traffic crawl = new Traffic(CRAWLER, 50).during(10, 20, perSecond);
+
+    fleet.run(21);
+
+    assertThat(crawl.failedPart()).isLessThan(0.02);
+  }
+
   @Test
   void pagesMeetTheirGoalBesideLargeMinorPages() {
     assertThat(goodProductsBesideACrawlInPagesOf(48)).isGreaterThan(0.99);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 8, 24, true", "20, 8, 24, false", "20, 8, 4, true", "80, 32, 24, true"})
+  void aSuddenCrawlOfAQuietBackendFailsNoOtherPageAndIsServedOnceItIsLight(
+      int millis, int workers, int misses, boolean unbatched) {
+    backend.unbatched = unbatched;
+    servers.forEach(fleet::start);
+    fleet.setKinds(PRODUCT, CRAWLER);
+    backend.millis = millis;
+    backend.workers = workers;
+    countedFromNanos = fleet.nanos();
+    Traffic products = new Traffic(PRODUCT, 1).during(0, 8, 1).during(8, 12, 15);
+    new Traffic(CRAWLER, misses).during(8, 10, 1000.0 / misses).during(10, 12, 72.0 / misses);
+    Traffic lightCrawl = new Traffic(CRAWLER, misses).during(12, 17, 72.0 / misses);
+
+    fleet.run(18);
+
+    assertThat(products.failedPart()).isZero();
+    assertThat(lightCrawl.failedPart()).isLessThan(0.2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 8, 24, 333", "40, 16, 50, 667", "10, 16, 100, 500", "20, 16, 100, 1000"})
+  void minorPagesThatOutnumberTheWorkersButNeverOverlapAreServed(
+      int millis, int workers, int misses, int gapMillis) {
+    servers.retainAll(List.of("s1", "s2"));
+    backend.unbatched = true;
+    servers.forEach(fleet::start);
+    fleet.setKinds(PRODUCT, CRAWLER);
+    backend.millis = millis;
+    backend.workers = workers;
+    new Traffic(PRODUCT, 1).at(10);
+    Traffic crawl = new Traffic(CRAWLER, misses);
+    for (long at = 10_000; at < 35_000; at += gapMillis) {
+      fleet.schedule(at * MS, crawl::send);
+    }
+
+    settleAndCount();
+
+    assertThat(crawl.failedPart()).isLessThan(0.03);
+  }
+
+  @Test
+  void mostMinorPagesAreSoonServedAgainByABackendThatHasSlowedButHasRoom() {
+    fleet.setKinds(PRODUCT, CRAWLER);
+    backend.millis = 40;
+    backend.sigma = 0;
+    new Traffic(PRODUCT, 1).at(300);
+    Traffic crawl = new Traffic(CRAWLER, 1).at(100);
+    fleet.run(15);
+    backend.millis = 100;
+    fleet.run(2);
+    countedFromNanos = fleet.nanos();
+
+    fleet.run(3);
+
+    assertThat(crawl.failedPart()).isLessThan(0.15);
+  }
+
+  @Test
+  void pagesOfOneMissAreSeldomRefusedInASurgeOfLargePages() {
+    fleet.setKinds(PRODUCT);
+    backend.workers = 16;
+    Traffic small = new Traffic(PRODUCT, 1).at(100);
+    new Traffic(PRODUCT, 10).at(20);
+    new Traffic(PRODUCT, 100).during(12, 35, 12);
+
+    settleAndCount();
+
+    assertThat(small.failedPart()).isLessThan(0.15);
   }
 }

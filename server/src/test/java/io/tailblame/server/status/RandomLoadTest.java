@@ -68,6 +68,14 @@ class RandomLoadTest {
     checkOverload(Cause.SLOWDOWN, 4);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "83% of checkouts meet their goal, where the aim is 85%",
+      withExceptions = AssertionError.class)
+  void checkoutsMeetTheirGoalInASurge() {
+    checkOverload(Cause.SURGE, 6);
+  }
+
   private static void checkOverload(Cause cause, long seed) {
     RandomLoad load = new RandomLoad(seed);
     Runnable endOfCause = load.beginOverload(cause);

@@ -47,6 +47,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Real engines and a real controller in virtual time. Each page reads a key of every backend. */
 public final class VirtualFleet implements Scheduler {
@@ -82,6 +83,9 @@ public final class VirtualFleet implements Scheduler {
 
     /** How many such requests a server may have out at once. It counts likewise. */
     public int connections = Integer.MAX_VALUE;
+
+    /** Whether a batch of any size takes one worker, and as long as one key. */
+    public boolean servesWholeBatches;
 
     /** A wait on the way, which takes up no worker. */
     public long delayMillis;
@@ -135,6 +139,11 @@ public final class VirtualFleet implements Scheduler {
       }
       if (failing) {
         schedule(MS, () -> batch.failAll("it answered 503"));
+        return;
+      }
+      if (servesWholeBatches) {
+        schedule(
+            serve(), () -> IntStream.range(0, batch.keys().size()).forEach(i -> answer(batch, i)));
         return;
       }
       for (int i = 0; i < batch.keys().size(); i++) {
