@@ -11,3 +11,5 @@
 **Cost.** On such a Redis, a relay whose own user has no proof gives no lasting hits, even if it may read every key. A single such user for both costs one key in each round. A user without `+acl|getuser` leaves one denial in `ACL LOG` each time the feed connects: Redis has no way to ask whether a command is allowed that the least ACL may use.
 
 **Test.** `RedisBackendTest.aFeedWhoseUserMayNotReadAKeyLeavesNoValueStale`, which shows the bug only with Redis 8.10 or later on the `PATH`. `KeyRightsTest` checks the rule on any Redis.
+
+**A bug in the fix.** A model-run test restarted Redis 8.10 under a relay with a user of its own. Redis answered the proof with `LOADING` or `CLUSTERDOWN`, which was taken for a missing right until the next edit of the ACL: 200 unchanged keys cost 2,000 fetches. Those errors come after Redis's check of the ACL, and now count as passing it: `KeyRightsTest.aRedisThatServesNoKeysJustThenStillProvesTheRight`.

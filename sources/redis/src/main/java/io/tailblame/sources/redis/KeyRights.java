@@ -36,6 +36,10 @@ final class KeyRights {
   /** A right to read every key that starts with some plain text. */
   private static final Pattern READS_FROM = Pattern.compile("(?:%RW?)?~([^*?\\[\\\\]*)\\*");
 
+  /** Like a redirection, these errors come only once Redis has checked the right. */
+  private static final Pattern PAST_THE_ACL =
+      Pattern.compile("LOADING|CLUSTERDOWN|MASTERDOWN|TRYAGAIN|BUSY");
+
   private final Subscriber redis;
   private final String user;
   private final String prefix;
@@ -101,10 +105,9 @@ final class KeyRights {
     try {
       redis.send(command, key);
       return true;
-    } catch (JedisRedirectionException e) {
-      return true; // A cluster's node checks the right before it looks for the key's slot.
     } catch (JedisDataException e) {
-      return false;
+      return e instanceof JedisRedirectionException
+          || PAST_THE_ACL.matcher(String.valueOf(e.getMessage())).lookingAt();
     }
   }
 }

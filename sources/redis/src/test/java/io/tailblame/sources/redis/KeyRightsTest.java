@@ -12,6 +12,7 @@ import io.tailblame.source.Source;
 import io.tailblame.sources.redis.KeyRights.Coverage;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.ScratchRedis;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +76,20 @@ class KeyRightsTest {
       }
 
       assertThat(rights.judge(first, statistics(version))).isEqualTo(expected);
+    }
+  }
+
+  /** A Redis that is loading, or a cluster that is down, refuses commands at the same point. */
+  @Test
+  void aRedisThatServesNoKeysJustThenStillProvesTheRight() throws Exception {
+    edit("on >secret ~s:* " + PROVING);
+    try (Subscriber redis = logIn()) {
+      Statistics first = statistics("8.10.0");
+      admin.configSet("replica-serve-stale-data", "no");
+      admin.replicaof("127.0.0.1", Child.freePort());
+
+      assertThat(new KeyRights(redis, "cache", PREFIX).judge(null, first))
+          .isEqualTo(Coverage.EVERY_USER);
     }
   }
 
