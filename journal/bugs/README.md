@@ -239,6 +239,7 @@
 | [edit-replaces-kinds-in-code](edit-replaces-kinds-in-code.md) | An edit of the fleet file replaced the kinds that were declared in code |
 | [edited-backend-passes-fetch-cap](edited-backend-passes-fetch-cap.md) | A backend that an edit opens anew gets twice `max_fetches` |
 | [editions-lose-zeros](editions-lose-zeros.md) | gRPC's JSON lost zeros in files that use Protobuf's editions |
+| [edits-and-clocks-lose-outstanding-fetches](edits-and-clocks-lose-outstanding-fetches.md) | An edit or a clock's step can lose track of outstanding fetches |
 | [ehcache-template-writer-deletes-rows](ehcache-template-writer-deletes-rows.md) | The writer of an Ehcache template was not recognised |
 | [embedded-dns-cached-30-s](embedded-dns-cached-30-s.md) | An embedded cache followed a DNS name 30 s late |
 | [embedded-feed-stays-with-old-kafka](embedded-feed-stays-with-old-kafka.md) | An embedded feed stayed with the old Kafka cluster after its name had moved |
@@ -506,6 +507,7 @@
 | [left-out-twice-drops-fetch](left-out-twice-drops-fetch.md) | A lookup that was left out twice lost its fetch |
 | [let-go-servers-confirm-drop](let-go-servers-confirm-drop.md) | Servers that had been let go confirmed a drop that then came undone |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
+| [listening-controller-sends-no-map](listening-controller-sends-no-map.md) | Zones that restart with their controller meet late |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
 | [loader-adds-age-to-cached-value](loader-adds-age-to-cached-value.md) | A loader that called a cached method passed the bound |
 | [loader-bean-slows-bulk-evictions](loader-bean-slows-bulk-evictions.md) | With a CacheLoader, a transaction's evictions took quadratic time |
@@ -574,6 +576,7 @@
 | [moved-name-goes-back](moved-name-goes-back.md) | A moved DNS name went back to its old address |
 | [moved-node-dialled-at-old-address](moved-node-dialled-at-old-address.md) | A Redis Cluster node that moved was dialled at its old address |
 | [moved-node-redis-never-reconnects](moved-node-redis-never-reconnects.md) | A node-redis client that had been moved never reconnected |
+| [moved-server-revives-drops](moved-server-revives-drops.md) | A server with no peers that moved back to its old machine served dropped values |
 | [myisam-table-writes-fail](myisam-table-writes-fail.md) | The set-up made every write to a MyISAM table fail |
 | [mysql-change-table-grows-unread](mysql-change-table-grows-unread.md) | A MySQL change table grows while no reader runs |
 | [mysql-client-strips-mariadb-guards](mysql-client-strips-mariadb-guards.md) | MySQL's client broke the set-up of MariaDB |
@@ -679,6 +682,7 @@
 | [padded-char-id-is-never-evicted](padded-char-id-is-never-evicted.md) | A padded id of a char column was never evicted |
 | [padded-key-is-never-named](padded-key-is-never-named.md) | Under PAD_CHAR_TO_FULL_LENGTH, triggers named padded keys |
 | [padded-key-outlives-write](padded-key-outlives-write.md) | A key that ends in a space outlived its row's write |
+| [paired-redis-source-skips-user-mark](paired-redis-source-skips-user-mark.md) | A paired Redis source ignores another user's mark |
 | [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
 | [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |

@@ -19,3 +19,5 @@
 **Cost.** A restarted controller counts from nothing, so it says `untried` more often. What controllers hand on has a fixed form, which 0.9.0 must read.
 
 **Test.** `MostServedTest`.
+
+**A bug in the fix.** The count first took the place of the estimate in the JSON's `proven_per_second`. A model-run test found that 0.9.0's `plan` then called 13 fetches a second `OVERLOADED` at a backend that bears 190. That field has its old meaning again, and the count is `served_per_second`.

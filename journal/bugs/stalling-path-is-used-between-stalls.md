@@ -17,3 +17,5 @@ The second row was a wrong guess. An asker that ranks next for a key stood in it
 **Cost.** An avoided home's keys make one more hop if their stand-in has no spare. A sound server that happens to stall five times in a row is avoided needlessly for 5 s. Neither was measured on many machines.
 
 `LimpingServerTest.aPathThatKeepsStallingHoldsUpFewPagesAndAddsFewFetches` shows it.
+
+A server of 0.9.0 is not avoided. It was at first, and a model-run test of a mixed fleet then had a p99 of 67 to 69 ms, against 23 to 30 ms, with about as many fetches. Stand-ins of 0.9.0 never ask the home, and the others wait long for it.

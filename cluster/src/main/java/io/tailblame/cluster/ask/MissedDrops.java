@@ -44,6 +44,13 @@ public final class MissedDrops {
     }
   }
 
+  /** A server that moves leaves a cache on its last machine, which has heard nothing since. */
+  private record Keeper(String name, String machine) {
+    static Keeper at(Link link) {
+      return new Keeper(link.remoteName(), link.remoteMachine());
+    }
+  }
+
   /** The process at the other end of a link, and when its first and its latest report came. */
   private record Run(Link link, ServerId server, long firstNanos, long lastNanos) {
     boolean overlaps(Run other) {
@@ -64,7 +71,7 @@ public final class MissedDrops {
   private final Map<String, Map<Link, Run>> linked = new HashMap<>();
 
   /** When each server with no peers last reported, having read what was repeated to it. */
-  private final Map<String, Long> caughtUpNanos = new HashMap<>();
+  private final Map<Keeper, Long> caughtUpNanos = new HashMap<>();
 
   private long recentBytes;
 
@@ -95,10 +102,10 @@ public final class MissedDrops {
     runs.put(link, run);
     if (before == null && run.hasNoPeers()) {
       boolean isOnlyProcess = runs.values().stream().allMatch(each -> each.server.equals(server));
-      Long since = isOnlyProcess ? caughtUpNanos.get(link.remoteName()) : null;
+      Long since = isOnlyProcess ? caughtUpNanos.get(Keeper.at(link)) : null;
       repeatSince(since == null ? Long.MIN_VALUE : since - SLACK_NANOS, link);
     } else if (run.hasNoPeers() && nowNanos - run.firstNanos >= SLACK_NANOS) {
-      caughtUpNanos.put(link.remoteName(), nowNanos);
+      caughtUpNanos.put(Keeper.at(link), nowNanos);
     }
     if (runs.size() > 1 && runs.values().stream().anyMatch(run::overlaps)) {
       asker.tell(new NamesakeNotice(), link);

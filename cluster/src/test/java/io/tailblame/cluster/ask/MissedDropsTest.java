@@ -22,6 +22,7 @@ class MissedDropsTest {
   private final MissedDrops missed = new MissedDrops(asker);
   private long nanos;
   private long runs;
+  private String machine = "one";
 
   /** A process named {@code s}, which has just linked and reported. */
   private final class Run {
@@ -30,6 +31,7 @@ class MissedDropsTest {
     final Link link =
         StubLink.to(
             "s",
+            machine,
             frame -> {
               QuestionFrames.readNumber(frame);
               told.add(QuestionFrames.readQuestion(frame));
@@ -98,6 +100,21 @@ class MissedDropsTest {
 
     assertThat(redialled.told).isEmpty();
     assertThat(new Run(null).told).isEmpty();
+  }
+
+  @Test
+  void aServerThatMovesBackToAMachineIsToldWhatItHeardElsewhere() {
+    Run first = new Run(null);
+    reportFor(10, first);
+    first.close();
+    machine = "two";
+    Run moved = new Run(null);
+    DropQuestion drop = drop("1");
+    reportFor(20, moved);
+    moved.close();
+    machine = "one";
+
+    assertThat(new Run(null).told).containsExactly(drop);
   }
 
   @Test

@@ -123,7 +123,7 @@ final class Intake {
     if (peer.avoided) {
       return;
     }
-    if (cut == WHOLE && peer.relapses.areMany(nowNanos) && mayAvoidOneMore()) {
+    if (cut == WHOLE && peer.isCurrent() && peer.relapses.areMany(nowNanos) && mayAvoidOneMore()) {
       peer.relapses.excuseUntil(nowNanos + LAPSE_NANOS);
       peer.avoided = true;
     }

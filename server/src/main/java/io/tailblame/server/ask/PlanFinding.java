@@ -30,27 +30,27 @@ public record PlanFinding(
   /**
    * One backend.
    *
-   * @param provenPerSecond the most fetches that it has been seen to answer
-   * @param ceilingPerSecond the most that it is reckoned to manage, which may be more
-   * @param queuesThere whether it has queued at about that ceiling
+   * @param servedPerSecond the most fetches that it has been seen to answer
+   * @param provenPerSecond the most that it is reckoned to manage, which may be more
+   * @param queuesThere whether it has queued at about that rate
    */
   public record Row(
       Load now,
       Load planned,
       @Nullable Load zoneLost,
+      double servedPerSecond,
       double provenPerSecond,
-      double ceilingPerSecond,
       boolean queuesThere) {
     String verdict() {
       double most =
           Math.max(planned.fetchesPerSecond(), zoneLost == null ? 0 : zoneLost.fetchesPerSecond());
-      if (most <= provenPerSecond) {
+      if (most <= servedPerSecond) {
         return "has borne that";
       }
-      if (!queuesThere || most <= ceilingPerSecond) {
+      if (!queuesThere || most <= provenPerSecond) {
         return "untried";
       }
-      return planned.fetchesPerSecond() > Math.max(provenPerSecond, ceilingPerSecond)
+      return planned.fetchesPerSecond() > Math.max(servedPerSecond, provenPerSecond)
           ? "OVERLOADED"
           : "OVERLOADED if a zone is lost";
     }
@@ -116,7 +116,7 @@ public record PlanFinding(
                 describe(row.now()),
                 describe(row.planned()),
                 describe(row.zoneLost()),
-                Text.count(row.provenPerSecond())));
+                Text.count(row.servedPerSecond())));
     return text.line("")
         .line("These are rough forecasts for the present traffic, once the caches have filled.")
         .line("In simulations, 59% of them were within 20%, and 90% were within a factor of 2.")

@@ -41,8 +41,6 @@ class MostServedTest {
     reviews.millis = 100;
     fleet.run(30);
 
-    System.out.println(
-        "MS " + profile().provenPerSecond() + " " + profile().servedPerSecond() + " " + fetches);
     assertThat(profile().servedPerSecond()).isBetween(0.9 * fetches, 1.15 * fetches);
   }
 
