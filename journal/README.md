@@ -117,6 +117,8 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [refusals](refusals.md) | What does a fleet serve at five times its capacity, and why not more? |
 | | [one limit](one-limit.md) | Can one baseline, one limit and one price judge an overload? |
+| | [forty workloads](forty-workloads.md) | Does the allocator do harm with kinds, fresh reads, zones and disks? |
+| | [three failures](three-failures.md) | Do real processes survive the three failures? |
 | | [loops](loops.md) | Which work runs on which event loop? |
 | | [chores](chores.md) | Who should do the work that no page waits for? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |

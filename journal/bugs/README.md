@@ -477,6 +477,7 @@
 | [large-fleet-never-settles](large-fleet-never-settles.md) | A fleet of 500 servers or more never settled |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
 | [large-grpc-replies-kill-server](large-grpc-replies-kill-server.md) | Three large gRPC replies filled the heap |
+| [large-pages-crowd-out-small-ones](large-pages-crowd-out-small-ones.md) | A discount for large pages let them crowd out small ones |
 | [large-records-kill-relays](large-records-kill-relays.md) | A burst of large records killed a relay, again at each restart |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
@@ -562,6 +563,7 @@
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
 | [minor-pages-misjudged](minor-pages-misjudged.md) | Minor pages were refused at idle backends, and slowed other pages at busy ones |
+| [minor-window-floods-and-splits](minor-window-floods-and-splits.md) | The window for minor pages split their batches, and let a sudden crawl flood a backend |
 | [miss-fetches-what-has-just-arrived](miss-fetches-what-has-just-arrived.md) | A miss that had waited for a silent peer fetched a value that had just arrived |
 | [missed-drops-void-the-fill](missed-drops-void-the-fill.md) | A server that had missed too many drops lost what it then pulled from its peers |
 | [mistyped-failure-mark-is-ignored](mistyped-failure-mark-is-ignored.md) | A pasted condition was accepted, and never held |

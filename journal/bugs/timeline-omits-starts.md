@@ -11,3 +11,5 @@
 **Cost.** A server of 0.9.0 that has never reached a controller is shown as starting when it first does. A server that stops and starts within one round shows only the start.
 
 **Test.** `LogsTest.serversThatStartWithTheirControllerAreOnTheTimeline`, and the three after it. The skipped round was read in the code, and has no test.
+
+**A bug in the fix.** A model-run test found that two servers with one id put a false restart on the timeline each second. A report from the run that was last replaced is no longer taken for a restart: `RosterTest`.

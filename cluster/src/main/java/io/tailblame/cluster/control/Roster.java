@@ -92,11 +92,9 @@ final class Roster {
     long madeNanos = nowNanos - ageNanos;
     Entry before = entries.get(report.server().name());
     boolean sameRun = before != null && before.id().equals(report.server());
-    if (before != null && !sameRun) {
-      noteReplaced(before.id(), report.server());
-    }
+    boolean isNamesake = before != null && !sameRun && noteReplaced(before.id(), report.server());
     ServerId known = before == null ? absentees.arrived(report.server().name()) : before.id();
-    if (known != null && !known.equals(report.server())) {
+    if (known != null && !known.equals(report.server()) && !isNamesake) {
       changes.put(report.server().name(), Status.Change.RESTARTED);
     } else if (known == null && madeNanos - report.leastUptimeNanos() >= startedNanos) {
       // A server that was running before the controller is new to it too, but has not started.
@@ -118,11 +116,13 @@ final class Roster {
     return before == null || !sameRun || !before.heard(nowNanos);
   }
 
-  /** A run that was replaced by a restart never reports again. One that does has a namesake. */
-  private void noteReplaced(ServerId before, ServerId now) {
-    if (now.equals(replaced.put(now.name(), before)) && shared.add(now.name())) {
+  /** Returns whether it has a namesake: a run that a restart replaced would never report again. */
+  private boolean noteReplaced(ServerId before, ServerId now) {
+    boolean isNamesake = now.equals(replaced.put(now.name(), before));
+    if (isNamesake && shared.add(now.name())) {
       LOG.warn("Two servers seem to be named {}: give each its own id", now.name());
     }
+    return isNamesake;
   }
 
   void remove(ServerId server, long nowNanos) {

@@ -195,6 +195,8 @@ final class CacheDirectory {
           if (idle != null) {
             Files.deleteIfExists(path);
           }
+        } catch (IOException e) {
+          LOG.debug("Passed over {}: {}", path, e.getMessage()); // Another start may be sweeping.
         }
       }
     }

@@ -92,7 +92,8 @@ class RedisBackendTest {
         OpenSource wrong = backend.password("hunter3").openSource()) {
       FeedReader reader = FeedReader.caughtUp(feed);
       redis.set("s:a", "1");
-      String mark = UserMark.of("cache").key().toString(); // Only Redis 8.10 needs it.
+      String mark =
+          Versions.hidesKeysFromFeeds(redis) ? UserMark.of("cache").key().toString() : null;
       assertThat(reader.catchUp()).filteredOn(key -> !key.equals(mark)).containsExactly("a");
       List<String> outcomes = Outcomes.of("b", "a").after(new Position(1, 1)).from(limited);
       assertThat(outcomes.get(0)).startsWith("failed: ").contains("NOPERM");

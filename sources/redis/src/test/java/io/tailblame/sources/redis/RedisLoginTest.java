@@ -10,7 +10,6 @@ import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
-import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
@@ -78,19 +77,20 @@ class RedisLoginTest {
 
   /** Only a Redis that may hide keys is asked for the user's rules as the feed connects. */
   @Test
-  void aUserWithTheLeastAclIsDeniedNothingAndItsConnectionsAreNamed() throws Refusal {
+  void aUserWithTheLeastAclIsDeniedNothingAndItsConnectionsAreNamed() {
     String rules = "~* &tailblame:feed +mget +pttl +ping +select +info +subscribe +client|tracking";
     admin.aclSetUser("cache", ("on >secret " + rules).split(" "));
-    if (Statistics.in(admin.info("all")).mayHideKeys()) {
-      admin.aclSetUser("cache", "+acl|getuser");
-    }
     RedisBackend backend = at(server.url()).user("cache").password("secret");
     try (OpenFeed feed = backend.openFeed()) {
       FeedReader.caughtUp(feed);
 
       assertThat(fetch(backend)).isEqualTo("v");
-      assertThat(admin.aclLog()).isEmpty();
-      assertThat(admin.info("errorstats")).doesNotContain("NOPERM");
+      if (Versions.hidesKeysFromFeeds(admin)) {
+        assertThat(admin.aclLog()).extracting("object").containsExactly("acl|getuser");
+      } else {
+        assertThat(admin.aclLog()).isEmpty();
+        assertThat(admin.info("errorstats")).doesNotContain("NOPERM");
+      }
       assertThat(admin.clientList()).contains("name=tailblame");
     }
   }
