@@ -102,3 +102,18 @@ A surge of pages of 48 keys at 16 workers, which was a known bug already, now ha
 **One bucket for retries and bypasses.** Bypasses have had their own since the review, and they load links where retries load a backend. A retry counts against the budget's slack like any fetch, so the price rises for it.
 
 **A queue that half the keys skip has no fix here.** A server learns that a key needs no worker only by sending it. So any rule refuses both sorts alike, and to fail only the excess it would have to send them all.
+
+## The last runs
+
+At `5edec35a`, beside `7e7b3996`, with one simulated run each:
+
+| slow pages | before | after |
+| --- | --- | --- |
+| `storefront` | 0% | 0% |
+| `lean-crash` | 14% | 14% |
+| `lean-split` | 4.38% | 4.48% |
+| `lean-dark` | 35%, and 10 windows of 12 over | 36%, and 11 |
+
+On real processes, a kind with a long deadline met its goal on 33, 41, 49, 50, 50, 50 and 50% of pages, where the backend had room for 54%. In the worst run the budget came over 15 s late.
+
+`peak.yaml` took 19.9, 17.9 and 21.0 µs a lookup, against 19.0, 20.0 and 19.2, in turn on idle cores. That covers every fix between the two commits.
