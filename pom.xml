@@ -6,7 +6,7 @@
 
   <groupId>io.tailblame</groupId>
   <artifactId>tailblame-parent</artifactId>
-  <version>0.9.0</version>
+  <version>0.10.0</version>
   <packaging>pom</packaging>
   <description>A read-through cache that moves space to the backends that block slow pages.</description>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.tailblame</groupId>
     <artifactId>tailblame-parent</artifactId>
-    <version>0.9.0</version>
+    <version>0.10.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
