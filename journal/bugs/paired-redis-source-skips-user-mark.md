@@ -6,6 +6,9 @@
 
 Only Java code can pair a Redis source with a Redis feed. That feed needs no pairing: build the backend on `openSource()` itself, or give both the same user.
 
-**Open.** `PairedSource` cannot simply pass the call on, since each source's `follow` expects its own feed and names its own dataset to it.
+**Fix.** `PairedSource` cannot simply pass the call on, since each source's `follow` expects its own feed and names its own dataset to it. So the check of the mark is now a step of its own, `Source.screen`, which both `follow`s take.
+Having the pair itself look for marks was rejected on paper. It knows no user, so it would also reset a source that has the feed's.
 
-**Test.** `KeyRightsTest.aPairedSourceResetsAtAnotherUsersMark` is expected to fail. `aSourceResetsAtAnotherUsersMark` is the same with no pairing.
+**Cost.** Such a pair loses its entries at each marked round, as a source with no pairing does. A wrapper that does not extend `ForwardingSource` has one more call to pass on.
+
+**Test.** `KeyRightsTest.aPairedSourceResetsAtAnotherUsersMark`. `aSourceResetsAtAnotherUsersMark` is the same with no pairing.

@@ -94,4 +94,9 @@ public abstract class ForwardingSource implements Source {
   public ChangeFeed follow(ChangeFeed feed) {
     return inner.follow(feed);
   }
+
+  @Override
+  public ChangeFeed screen(ChangeFeed feed) {
+    return inner.screen(feed);
+  }
 }

@@ -63,6 +63,6 @@ class PairedSource extends ForwardingSource {
 
   @Override
   public ChangeFeed follow(ChangeFeed feed) {
-    return new PairedFeed(feed.of(feedDataset), inner);
+    return new PairedFeed(screen(feed.of(feedDataset)), inner);
   }
 }

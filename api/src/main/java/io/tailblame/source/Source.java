@@ -155,6 +155,14 @@ public interface Source {
     return feed.of(dataset());
   }
 
+  /**
+   * Returns the feed, with a reset in place of each round that is not enough for this source. A
+   * {@linkplain #pairedWith pair} calls this, since it does not call {@link #follow}.
+   */
+  default ChangeFeed screen(ChangeFeed feed) {
+    return feed;
+  }
+
   /** Returns a source that fetches as this one does, and whose dataset also has {@code part}. */
   default Source withDatasetPart(String part) {
     return new ForwardingSource(this) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.util.JedisClusterCRC16;
@@ -31,7 +30,8 @@ final class ClusterSource implements OpenSource {
   private static final long OLDEST_SURVEY_NANOS = SECONDS.toNanos(1);
 
   private final String dataset;
-  private final UnaryOperator<ChangeFeed> follow;
+  private final String feedDataset;
+  private final UserMark mark;
   private final byte[] prefix;
   private final SlotSurvey survey;
   private final PerNode<Shard> shards;
@@ -40,10 +40,12 @@ final class ClusterSource implements OpenSource {
       RedisLogin seed,
       byte[] prefix,
       String dataset,
-      UnaryOperator<ChangeFeed> follow,
+      String feedDataset,
+      UserMark mark,
       Function<RedisLogin, OpenSource> open) {
     this.dataset = dataset;
-    this.follow = follow;
+    this.feedDataset = feedDataset;
+    this.mark = mark;
     this.prefix = prefix;
     survey = SlotSurvey.start(seed, SURVEY_MILLIS, SlotMap::hasMajority);
     shards =
@@ -125,7 +127,12 @@ final class ClusterSource implements OpenSource {
 
   @Override
   public ChangeFeed follow(ChangeFeed feed) {
-    return follow.apply(feed);
+    return screen(feed.of(feedDataset));
+  }
+
+  @Override
+  public ChangeFeed screen(ChangeFeed feed) {
+    return mark.guard(feed);
   }
 
   @Override

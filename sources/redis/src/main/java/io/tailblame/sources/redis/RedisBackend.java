@@ -3,7 +3,6 @@ package io.tailblame.sources.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.internal.memory.Allowance;
-import io.tailblame.source.ChangeFeed;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.FetchThreads;
@@ -18,7 +17,6 @@ import java.net.URI;
 import java.net.URL;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Protocol;
@@ -130,12 +128,11 @@ public final class RedisBackend {
           threads.warmUp();
           return threads;
         };
-    String feedDataset = feedDataset();
     UserMark mark = UserMark.of(user);
-    UnaryOperator<ChangeFeed> follow = feed -> mark.guard(feed.of(feedDataset));
     return cluster
-        ? new ClusterSource(login(), prefix.getBytes(UTF_8), dataset, follow, open::apply)
-        : new RedisSource(open.apply(login()), follow);
+        ? new ClusterSource(
+            login(), prefix.getBytes(UTF_8), dataset, feedDataset(), mark, open::apply)
+        : new RedisSource(open.apply(login()), feedDataset(), mark);
   }
 
   /** Returns every setting that decides the values. The user does, since it may be denied some. */

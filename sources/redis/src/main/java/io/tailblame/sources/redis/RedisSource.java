@@ -6,16 +6,17 @@ import io.tailblame.source.Concurrency;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.ServerRun;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches from Redis, and knows which of its feeds' epochs run side by side. Thread-safe. */
 final class RedisSource implements OpenSource {
   private final FetchThreads threads;
-  private final UnaryOperator<ChangeFeed> follow;
+  private final String feedDataset;
+  private final UserMark mark;
 
-  RedisSource(FetchThreads threads, UnaryOperator<ChangeFeed> follow) {
-    this.follow = follow;
+  RedisSource(FetchThreads threads, String feedDataset, UserMark mark) {
+    this.feedDataset = feedDataset;
+    this.mark = mark;
     this.threads = threads;
   }
 
@@ -61,7 +62,12 @@ final class RedisSource implements OpenSource {
 
   @Override
   public ChangeFeed follow(ChangeFeed feed) {
-    return follow.apply(feed);
+    return screen(feed.of(feedDataset));
+  }
+
+  @Override
+  public ChangeFeed screen(ChangeFeed feed) {
+    return mark.guard(feed);
   }
 
   /** A round of {@link Tracking} covers every write that Redis had run before it began. */

@@ -165,9 +165,6 @@ class KeyRightsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a paired source does not ask its inner one how to follow the feed",
-      withExceptions = AssertionError.class)
   void aPairedSourceResetsAtAnotherUsersMark() {
     String feedDataset = RedisBackend.at(server.url()).feedDataset();
 
