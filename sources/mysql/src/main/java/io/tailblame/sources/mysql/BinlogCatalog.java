@@ -144,8 +144,7 @@ record BinlogCatalog(
     return Jdbc.rows(connection, COLUMNS, table).stream().map(LoggedColumn::of).toList();
   }
 
-  private static Map<String, String> spellingsIn(Connection connection, String table)
-      throws SQLException {
+  static Map<String, String> spellingsIn(Connection connection, String table) throws SQLException {
     return columnsOf(connection, table).stream()
         .collect(toMap(LoggedColumn::name, LoggedColumn::spelling));
   }

@@ -72,6 +72,10 @@ record LoggedColumn(
 
   /** Returns what decides how a value prints, among the types that a foreign key can join. */
   String spelling() {
+    return spelling(type, declared);
+  }
+
+  static String spelling(String type, String declared) {
     return type.matches("enum|binary") || declared.contains("zerofill") ? declared : "";
   }
 

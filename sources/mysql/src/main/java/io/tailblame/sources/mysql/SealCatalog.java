@@ -1,6 +1,7 @@
 package io.tailblame.sources.mysql;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.sql.ChangeTable;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the server says of a change table and its watched tables, in one round. For one thread.
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 final class SealCatalog {
   private static final String FIX = ChangeTable.RUN_THE_SQL;
   private static final Set<Integer> MISSING = Set.of(1146, 1305);
+
+  /** Where the rest of a column's row has its whole type. */
+  private static final int DECLARED_TYPE = 4;
 
   private static final String HARMFUL =
       "the change table was set up by tailblame 0.7.0 or earlier, whose SQL can stop replicas and lose imported rows; as an administrator, "
@@ -78,7 +83,7 @@ final class SealCatalog {
       """
         SELECT 'table', '%1$s', CONCAT(CREATE_TIME)
         FROM information_schema.TABLES WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = '%1$s';
-        SELECT 'column', '%1$s', LOWER(COLUMN_NAME), DATA_TYPE, COLLATION_NAME, GENERATION_EXPRESSION
+        SELECT 'column', '%1$s', LOWER(COLUMN_NAME), DATA_TYPE, COLLATION_NAME, GENERATION_EXPRESSION, COLUMN_TYPE
         FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = '%1$s';
         SELECT 'cascade', '%1$s', CONSTRAINT_NAME, REFERENCED_TABLE_NAME, UNIQUE_CONSTRAINT_SCHEMA = DATABASE()
         FROM information_schema.REFERENTIAL_CONSTRAINTS WHERE CONSTRAINT_SCHEMA = DATABASE() AND TABLE_NAME = '%1$s'
@@ -154,7 +159,7 @@ final class SealCatalog {
    */
   static String check(Connection connection, SealSchema schema) throws SQLException, Refusal {
     SealCatalog catalog = new SealCatalog(connection, schema);
-    catalog.requireSound();
+    catalog.requireSound(connection);
     catalog.requireAllLogged(connection);
     // MySQL keeps no trace of a table that is renamed and renamed back, and neither server does
     // of a partition that is exchanged twice. Only their counts of all such statements show those,
@@ -193,7 +198,7 @@ final class SealCatalog {
     }
   }
 
-  private void requireSound() throws Refusal {
+  private void requireSound(Connection connection) throws SQLException, Refusal {
     requireInstalled();
     for (String table : tablesOf(schema)) {
       if (rowsOf("id", table).isEmpty()) {
@@ -204,7 +209,7 @@ final class SealCatalog {
     }
     for (Map.Entry<String, WatchedKey> each : schema.watched().entrySet()) {
       requireFitColumns(each.getKey(), each.getValue());
-      requireCascadesCovered(each.getKey(), each.getValue());
+      requireCascadesCovered(connection, each.getKey(), each.getValue());
     }
   }
 
@@ -256,20 +261,45 @@ final class SealCatalog {
     }
   }
 
-  private void requireCascadesCovered(String table, WatchedKey key) throws Refusal {
+  private void requireCascadesCovered(Connection connection, String table, WatchedKey key)
+      throws SQLException, Refusal {
     for (List<String> cascade : rowsOf("cascade", table)) {
+      Map<String, String> own = spellingsIn(connection, table);
+      Map<String, String> referred = spellingsIn(connection, cascade.get(1));
       Map<String, String> references = new HashMap<>();
       rowsOf("reference", table).stream()
           .filter(row -> row.get(0).equals(cascade.get(0)))
+          .filter(row -> mayPrintAlike(own.get(row.get(1)), referred.get(row.get(2))))
           .forEach(row -> references.put(row.get(1), row.get(2)));
       WatchedKey parent = cascade.get(2).equals("1") ? schema.watched().get(cascade.get(1)) : null;
       if (parent == null || !parent.covers(key, references)) {
         throw new Refusal(
             ("the foreign key %s changes %s with no trigger; watch %s so that it names the same keys,"
-                    + " or as \"*\", or make the foreign key RESTRICT")
+                    + " from columns that print alike, or as \"*\", or make the foreign key RESTRICT")
                 .formatted(cascade.get(0), table, cascade.get(1)));
       }
     }
+  }
+
+  /**
+   * The procedure of release 0.9.0 shows no declared types. They are then known only for the
+   * columns that the reader itself may see.
+   */
+  private Map<String, String> spellingsIn(Connection connection, String table) throws SQLException {
+    List<List<String>> columns = rowsOf("column", table);
+    if (columns.stream().anyMatch(row -> row.size() <= DECLARED_TYPE)) {
+      return BinlogCatalog.spellingsIn(connection, table);
+    }
+    return columns.stream()
+        .collect(
+            toMap(
+                row -> row.get(0),
+                row -> LoggedColumn.spelling(row.get(1), row.get(DECLARED_TYPE)),
+                (first, second) -> first));
+  }
+
+  private static boolean mayPrintAlike(@Nullable String spelling, @Nullable String other) {
+    return spelling == null || other == null || spelling.equals(other);
   }
 
   /** Returns the rest of each row of this kind and table. */

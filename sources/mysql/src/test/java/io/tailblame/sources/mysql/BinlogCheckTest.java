@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the feed refuses at its start, and how it says so. */
 class BinlogCheckTest extends OnBinlog {
@@ -97,20 +96,48 @@ class BinlogCheckTest extends OnBinlog {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a change table's procedure does not show whether a column is ZEROFILL",
-      withExceptions = AssertionError.class)
   void aChangeTableRefusesSuchACascadeToo() {
     db.sql(PADDED_PARENT);
-    MysqlChangeTable both =
-        MysqlChangeTable.at(db.url(), "changes")
-            .user("follower")
-            .watch("t", "k")
-            .watch("padded", "id");
-    db.sql(both.sql());
+    db.sql(paddedChangeTable().sql());
 
-    assertThat(FeedReader.verdict(closing(Follower.start("changes", both.sessions(Duration.ZERO)))))
-        .contains("foreign key");
+    assertThat(verdictOnPaddedChangeTable()).contains("foreign key", "columns that print alike");
+  }
+
+  @Test
+  void aChangeTableTakesACascadeBetweenColumnsThatArePaddedAlike() {
+    db.sql(PADDED_PARENT.replace("INT UNSIGNED", "INT ZEROFILL"));
+    db.sql(paddedChangeTable().sql());
+
+    assertThat(verdictOnPaddedChangeTable()).isEqualTo(FeedReader.FOLLOWED);
+  }
+
+  @Test
+  void aChangeTableOfTheLastReleaseRefusesSuchACascadeIfItsReaderSeesBothColumns() {
+    db.sql(PADDED_PARENT);
+    db.sql(paddedChangeTable().sql().replace(", COLUMN_TYPE\n", "\n"));
+    db.sql("GRANT SELECT ON t TO follower; GRANT SELECT ON padded TO follower");
+
+    assertThat(verdictOnPaddedChangeTable()).contains("foreign key", "columns that print alike");
+  }
+
+  @Test
+  void aChangeTableOfTheLastReleaseStillTakesAnOrdinaryCascade() {
+    db.sql(PADDED_PARENT.replace("ZEROFILL", "UNSIGNED"));
+    db.sql(paddedChangeTable().sql().replace(", COLUMN_TYPE\n", "\n"));
+
+    assertThat(verdictOnPaddedChangeTable()).isEqualTo(FeedReader.FOLLOWED);
+  }
+
+  private MysqlChangeTable paddedChangeTable() {
+    return MysqlChangeTable.at(db.url(), "changes")
+        .user("follower")
+        .watch("t", "k")
+        .watch("padded", "id");
+  }
+
+  private String verdictOnPaddedChangeTable() {
+    return FeedReader.verdict(
+        closing(Follower.start("changes", paddedChangeTable().sessions(Duration.ZERO))));
   }
 
   @Test
