@@ -11,8 +11,13 @@
 | The backend is removed, and added with another URL for the same service. | `Engine.remains` goes by name and dataset. | `aBackendThatIsAddedAgainWithAnotherUrlGetsNoSecondFetch` |
 | The wall clock is set forward during a restart. | `FetchLog` takes the step for time that the server was down. | `aWallClockThatIsSetForwardDuringARestartMakesNoSecondFetch` |
 
-**Open.** No fix was built, and each test is expected to fail. They look for the second fetch. The same record gives a key its place under `max_fetches`.
+The tests look for the second fetch. The same record gives a key its place under `max_fetches`.
 
-Listing held keys is not enough for the first two. A held key has no end yet, since the old fetcher may still have it in its queue. And a fetcher that closes hands the same list to its successor as lost keys, while [an older fetcher has yet to pass their ends on](edited-backend-passes-fetch-cap.md).
+**Fix of the first two.** A held key has no end yet, since the old fetcher may still have it in its queue, or send it again for a later lookup. But that fetcher closes one deadline after the edit, so the key is over a deadline and a lifetime after it. The note and the remains list the key with that bound, and the note drops it when the old fetcher lets it go.
+A fetcher that closes still hands its successor only its own keys, since [an older fetcher has yet to pass the others' ends on](edited-backend-passes-fetch-cap.md).
 
-For the third, the bars could go by name alone, while the verdict on the feed stays with the dataset. The fourth needs a clock that outlasts the process and cannot be set, such as the time since boot.
+**Fix of the third.** The bars go by name alone, while the verdict on the feed stays with the dataset.
+
+**Cost.** After a crash or a removal within one deadline of an edit, a key that was in flight is barred for up to one deadline longer than its fetch can last. A backend that is added again with another URL waits out the old one's fetches, as it does after an edit: up to 2.25 s by default. A peer fetches those keys meanwhile. On a server with no peer, their lookups fail.
+
+**Open.** The fourth needs a clock that outlasts the process and cannot be set, such as the time since boot. `Clock` has none, and every wrapper would have to pass it on. Its test is expected to fail.

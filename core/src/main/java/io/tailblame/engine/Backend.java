@@ -301,11 +301,13 @@ public final class Backend {
     kept.keep();
   }
 
-  /** Leaves to the dispatch whatever may run a caller's code. */
-  Remains close(Dispatch dispatch) {
+  /**
+   * Returns the keys that are outstanding. Leaves to the dispatch whatever may run a caller's code.
+   */
+  Map<Key, Bar> close(Dispatch dispatch) {
     Map<Key, Bar> outstanding = fetcher.close(dispatch);
     vacate(dispatch);
-    return new Remains(outstanding, freshness.checks().distrustedUntilNanos());
+    return outstanding;
   }
 
   /** Frees its name and space, and stops reading its feed. Its fetches go on. */
@@ -329,10 +331,5 @@ public final class Backend {
     if (identity.equals(earlier.identity)) {
       freshness.checks().distrustUntil(earlier.freshness.checks().distrustedUntilNanos());
     }
-  }
-
-  void inherit(Remains earlier) {
-    fetcher.inherit(earlier.outstanding());
-    freshness.checks().distrustUntil(earlier.distrustedUntilNanos());
   }
 }

@@ -39,7 +39,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +76,7 @@ public final class Engine implements AutoCloseable {
   private final Recorder recorder;
   private final long seed;
   private final SplittableRandom random;
-
-  /** By a removed backend's name and dataset. */
-  private final Map<String, Remains> remains = new ConcurrentHashMap<>();
+  private final Remains remains = new Remains();
 
   // Replaced whole, under this engine's lock.
   private volatile Map<String, Backend> backends = Map.of();
@@ -174,10 +171,7 @@ public final class Engine implements AutoCloseable {
             gate::lateNanos,
             seed + name.hashCode());
     backend.fetcher.setKinds(pageKinds);
-    Remains earlier = remains.remove(backend.identity);
-    if (earlier != null) {
-      backend.inherit(earlier);
-    }
+    remains.passTo(backend);
     return backend;
   }
 
@@ -242,7 +236,7 @@ public final class Engine implements AutoCloseable {
     Backend removed = next.remove(name);
     if (removed != null) {
       publish(next);
-      remains.put(removed.identity, removed.close(dispatch));
+      remains.add(removed, removed.close(dispatch));
     }
   }
 
@@ -560,7 +554,7 @@ public final class Engine implements AutoCloseable {
     recorder.watch.tick(scheduler.nanos());
     backends.values().forEach(Backend::tick);
     Tasks.runLogged(disks::tick);
-    remains.values().removeIf(each -> each.isOver(scheduler.nanos()));
+    remains.forgetWhatIsOver(scheduler.nanos());
     repacker.tick(listed.stream().map(each -> each.packer).toList());
   }
 

@@ -120,11 +120,37 @@ class OrphanedFetchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the note lacks the keys that are held for the old source",
-      withExceptions = AssertionError.class)
   void aCrashJustAfterAnEditMakesNoSecondFetch() {
     assertNoSecondFetchAfterAnEditAndACrash(10 * MS);
+  }
+
+  @Test
+  void aCrashJustAfterTwoEditsMakesNoSecondFetch() {
+    first.engine.replaceBackend(first.backend(origin).settings(), () -> {});
+
+    assertNoSecondFetchAfterAnEditAndACrash(10 * MS);
+  }
+
+  @Test
+  void aKeyThatWasHeldAtACrashIsServedAfterADeadlineAndALifetime() {
+    first.engine.replaceBackend(first.backend(origin).settings(), () -> {});
+    Server second = restartOn(first.crash());
+    cell.time.pass(2900 * MS);
+
+    assertThat(second.read(origin, "key").content).isEqualTo("v0");
+  }
+
+  @Test
+  void aHeldKeyThatWasAnsweredJustBeforeTheCrashIsFetchedAgainAtOnce() {
+    cell.time.pass(SECOND);
+    origin.serviceNanos = 10 * MS;
+    first.send(origin, "quick");
+    cell.time.pass(MS);
+    first.engine.replaceBackend(first.backend(origin).settings(), () -> {});
+    cell.time.pass(30 * MS);
+    Server second = restartOn(first.crash());
+
+    assertThat(second.read(origin, "quick").content).isEqualTo("v0");
   }
 
   private void assertNoSecondFetchAfterAnEditAndACrash(long apartNanos) {
@@ -143,9 +169,6 @@ class OrphanedFetchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a removed backend's remains lack the keys that are held for the old source",
-      withExceptions = AssertionError.class)
   void aBackendThatIsEditedRemovedAndAddedAgainGetsNoSecondFetch() {
     BackendSettings settings = first.backend(origin).settings();
     first.engine.replaceBackend(settings, () -> {});
@@ -154,14 +177,22 @@ class OrphanedFetchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a removed backend's remains go only to one with the same dataset",
-      withExceptions = AssertionError.class)
   void aBackendThatIsAddedAgainWithAnotherUrlGetsNoSecondFetch() {
     BackendSettings settings = first.backend(origin).settings();
 
     assertNoSecondFetchOnceAddedAgain(
         settings.withSource(settings.source().withDatasetPart("another URL")));
+  }
+
+  @Test
+  void aHeldKeyOfABackendThatIsAddedAgainIsServedAfterADeadlineAndALifetime() {
+    BackendSettings settings = first.backend(origin).settings();
+    first.engine.replaceBackend(settings, () -> {});
+    first.engine.removeBackend(origin.name);
+    first.engine.addBackend(settings);
+    cell.time.pass(3100 * MS);
+
+    assertThat(first.read(origin, "key").content).isEqualTo("v0");
   }
 
   private void assertNoSecondFetchOnceAddedAgain(BackendSettings settings) {

@@ -2,6 +2,7 @@ package io.tailblame.internal.fetch;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a key from being fetched until an instant has come and its last fetch has stopped.
@@ -17,6 +18,10 @@ public record Bar(long endsNanos, Future<?> stopped, boolean takesPlace) {
 
   static Bar until(long endsNanos) {
     return new Bar(endsNanos, UNSEEN, false);
+  }
+
+  static Bar later(@Nullable Bar one, Bar other) {
+    return one != null && one.endsNanos > other.endsNanos ? one : other;
   }
 
   Bar withoutPlace() {

@@ -280,18 +280,21 @@ public final class Fetcher {
    * other starts none for a key until its flight here has ended.
    */
   public synchronized void handOverTo(Fetcher next) {
-    flights.handOverTo(next);
+    long lastSentNanos = clock.nanos() + limits.deadlineNanos();
+    flights.handOverTo(next, SourceBatch.endsNanos(lastSentNanos, limits.lifetimeNanos()));
   }
 
-  synchronized void hold(Key key, boolean hasPlace) {
+  synchronized void hold(Key key, boolean hasPlace, @Nullable Bar ifUnheard) {
     Flight flight = flights.open(key);
     flight.stage = Stage.HELD;
+    flight.heldBar = ifUnheard;
     limit.setInherited(flight, hasPlace);
   }
 
   synchronized void release(Key key, Dispatch dispatch) {
     Flight flight = flights.get(key);
     if (flight != null && flight.stage == Stage.HELD) {
+      log.ended(key);
       limit.setInherited(flight, false);
       turns.addIfWanted(flight, dispatch);
       turns.drain(dispatch);

@@ -83,6 +83,9 @@ final class Flight {
   /** Whether it keeps its place in the limit until then. */
   boolean keepsPlace;
 
+  /** While it is held, what would bar its key if the earlier fetcher were never heard of again. */
+  @Nullable Bar heldBar;
+
   /** Whether the fetch that it is held or barred for has a place. See {@link BackendLimit}. */
   boolean hasInheritedPlace;
 

@@ -56,17 +56,40 @@ final class FlightTable {
     return successor;
   }
 
-  void handOverTo(Fetcher next) {
+  /** Any key that is wanted here may yet be sent, and is then over by {@code latestEndNanos}. */
+  void handOverTo(Fetcher next, long latestEndNanos) {
     successor = next;
-    flights.forEach((key, flight) -> next.hold(key, flight.needsPlace()));
+    Bar latest = new Bar(latestEndNanos, Bar.UNSEEN, true);
+    for (Flight flight : flights.values()) {
+      Bar bar =
+          switch (flight.stage) {
+            case NEW, QUEUED, MINOR, SENT -> latest;
+            case HELD ->
+                flight.waiters.isEmpty() ? flight.heldBar : Bar.later(flight.heldBar, latest);
+            case LOST, OVERRUN -> flight.batch == null ? flight.bar : latest;
+            case PUT_OFF -> null;
+          };
+      next.hold(flight.key, flight.needsPlace(), bar);
+    }
+    next.keep();
   }
 
   boolean isClosed() {
     return closed;
   }
 
-  /** Returns the keys that the backend may still be at work on. */
+  /** Returns the keys that the backend may still be at work on, for this fetcher or an earlier. */
   Map<Key, Bar> outstanding(long nowNanos) {
+    Map<Key, Bar> outstanding = ownOutstanding(nowNanos);
+    for (Flight flight : flights.values()) {
+      if (flight.stage == Stage.HELD && flight.heldBar != null) {
+        outstanding.put(flight.key, flight.heldBar);
+      }
+    }
+    return outstanding;
+  }
+
+  private Map<Key, Bar> ownOutstanding(long nowNanos) {
     Map<Key, Bar> outstanding = new HashMap<>();
     for (Flight flight : flights.values()) {
       if (flight.batch != null) {
@@ -85,7 +108,7 @@ final class FlightTable {
     flights.values().forEach(flight -> flight.failWaiters(why, dispatch));
     Fetcher next = successor;
     if (next != null) {
-      next.inherit(outstanding);
+      next.inherit(ownOutstanding(nowNanos));
       // A held key is still at an earlier fetcher, which will pass its end on through this one.
       flights.values().stream()
           .filter(flight -> flight.stage != Stage.HELD)

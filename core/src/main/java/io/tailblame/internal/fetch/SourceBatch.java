@@ -393,7 +393,11 @@ final class SourceBatch implements Batch {
 
   /** Returns when the backend will have given it up, if it has been sent by now. */
   private long endsNanos(long nowNanos) {
-    long endsNanos = Math.min(sentNanos, nowNanos) + GRACE_NANOS + lifetimeNanos;
+    return endsNanos(Math.min(sentNanos, nowNanos), lifetimeNanos);
+  }
+
+  static long endsNanos(long sentNanos, long lifetimeNanos) {
+    long endsNanos = sentNanos + GRACE_NANOS + lifetimeNanos;
     return endsNanos < 0 ? Long.MAX_VALUE : endsNanos;
   }
 
