@@ -39,6 +39,7 @@ final class FleetServer {
   private final OpenBackends backends;
   private final FleetMember member;
   private final CompletionStage<Void> ready;
+  private volatile boolean fileGivesDisk;
 
   /** Makes the engine, once the file and options have been checked. */
   interface EngineMaker {
@@ -75,8 +76,9 @@ final class FleetServer {
     waitWhile(engine::isReplaying);
     node.own(new FailureLog(engine, node.scheduler()));
     watch(Condition.DISK_FAILING, new DiskWatch(engine));
-    if (fleet.disk() != null && options.pools(fleet) && engine.diskUsage().isEmpty()) {
-      watch(Condition.NO_DISK, () -> DiskWatch.MISSING);
+    fileGivesDisk = fleet.disk() != null;
+    if (fileGivesDisk && options.pools(fleet) && engine.diskUsage().isEmpty()) {
+      watch(Condition.NO_DISK, () -> fileGivesDisk ? DiskWatch.MISSING : null);
     }
     member = node.own(FleetMember.join(engine, node.network(), membership, memory.policyFile()));
     Cell cell = member.cell();
@@ -116,6 +118,7 @@ final class FleetServer {
 
   /** Puts an edit of the file in force. Backends that an app has added are left as they are. */
   void apply(Fleet fleet, boolean missedEdits) {
+    fileGivesDisk = fleet.disk() != null;
     engine.allowPooling(fleet.pool());
     backends.match(OpenBackends.plan(node, fleet), missedEdits);
     for (BackendConfig config : fleet.backends().values()) {

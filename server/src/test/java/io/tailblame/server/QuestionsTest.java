@@ -547,6 +547,17 @@ class QuestionsTest {
     assertThat(run("status").text()).contains("power cut").containsOnlyOnce("no disk");
   }
 
+  @Test
+  void theWarningOfNoDiskEndsWhenTheFleetFileGivesNone() throws Exception {
+    startFleet("disk: 8MB\n");
+    sidecar("one", "--state %s/one".formatted(directory));
+    eventually(() -> run("status").text().contains("WARNING: server one has no disk"));
+
+    write("", "fleet.yaml");
+
+    eventually(() -> !run("status").text().contains("no disk"));
+  }
+
   private static double fetches(JsonNode plan, String when) {
     return plan.at("/backends/a/" + when + "/fetches_per_second").asDouble(Double.NaN);
   }
