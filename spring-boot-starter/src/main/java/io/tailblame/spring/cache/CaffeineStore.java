@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import com.github.benmanes.caffeine.cache.stats.CacheStats;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -44,16 +45,24 @@ record CaffeineStore(ServedStore asMap, Cache<Object, Object> apps)
     return asMap.computeIfAbsent(key, loader);
   }
 
-  /** A thread has only one miss open at a time, so a batch is never stored, and never hits. */
+  /**
+   * A thread has only one miss open at a time, so a batch is never stored, and finds only values
+   * that exist nowhere else.
+   */
   @Override
   public Map<Object, Object> getAllPresent(Iterable<?> keys) {
-    return Map.of();
+    Map<Object, Object> own = asMap.ownData();
+    Map<Object, Object> present = new LinkedHashMap<>();
+    keys.forEach(key -> present.computeIfAbsent(key, own::get));
+    return present;
   }
 
   @Override
   public Map<Object, Object> getAll(
       Iterable<?> keys, Function<? super Set<?>, ? extends Map<?, ?>> loader) {
-    return Caffeine.newBuilder().build().getAll(keys, loader);
+    Cache<Object, Object> batch = Caffeine.newBuilder().build();
+    batch.putAll(getAllPresent(keys));
+    return batch.getAll(keys, loader);
   }
 
   @Override

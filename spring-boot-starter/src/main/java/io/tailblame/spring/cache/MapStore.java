@@ -128,42 +128,48 @@ final class MapStore extends ConcurrentHashMap<Object, Object> {
     return store.values();
   }
 
+  /** An app whose own store is of another class never casts it to this one, but may list it. */
+  private ConcurrentHashMap<Object, Object> list() {
+    Map<Object, Object> listed = store.list();
+    return listed instanceof ConcurrentHashMap<Object, Object> map
+        ? map
+        : new ConcurrentHashMap<>(listed);
+  }
+
   /** No other class can stand for this view, so it is not known whether the app goes through it. */
   @Override
   public KeySetView<Object, Object> keySet() {
-    store.list();
-    return super.keySet();
+    return list().keySet();
   }
 
   @Override
   public Enumeration<Object> keys() {
-    store.list();
-    return super.keys();
+    return list().keys();
   }
 
   @Override
   public void forEach(BiConsumer<? super Object, ? super Object> action) {
-    store.list();
+    list().forEach(action);
   }
 
   @Override
   public void forEach(long parallelFrom, BiConsumer<? super Object, ? super Object> action) {
-    store.list();
+    list().forEach(parallelFrom, action);
   }
 
   @Override
   public void forEachKey(long parallelFrom, Consumer<? super Object> action) {
-    store.list();
+    list().forEachKey(parallelFrom, action);
   }
 
   @Override
   public void forEachEntry(long parallelFrom, Consumer<? super Entry<Object, Object>> action) {
-    store.list();
+    list().forEachEntry(parallelFrom, action);
   }
 
   @Override
   public void replaceAll(BiFunction<? super Object, ? super Object, ?> change) {
-    store.list();
+    list().replaceAll(change);
   }
 
   @Override

@@ -3,11 +3,12 @@ package io.tailblame.spring.cache;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -19,9 +20,9 @@ import org.springframework.cache.Cache;
  * One of tailblame's caches, as the store behind Spring's own cache class. Annotations, the app's
  * calls and its calls to the native cache all end here. Thread-safe.
  *
- * <p>The keys cannot be listed. Code that goes through them may be looking for some to evict, and
- * so evicts them all. Its size is always 1, since code may skip an eviction from an empty cache
- * while another instance has the key.
+ * <p>Only values that exist nowhere else can be listed. Code that goes through the keys may be
+ * looking for some to evict, and so evicts all the other values. Its size is never 0, since code
+ * may skip an eviction from an empty cache while another instance has the key.
  */
 final class ServedStore extends AbstractMap<Object, Object>
     implements ConcurrentMap<Object, Object> {
@@ -217,15 +218,21 @@ final class ServedStore extends AbstractMap<Object, Object>
     }
   }
 
-  /** Takes the app's going through the keys for an eviction of them all. */
-  void list() {
+  /** Returns the values that exist nowhere else, which only the app may remove. */
+  ConcurrentMap<Object, Object> ownData() {
+    return copies.mayHoldOwnData(name) ? own : new ConcurrentHashMap<>();
+  }
+
+  /** Returns what the app may go through, and evicts all else. */
+  ConcurrentMap<Object, Object> list() {
     TailblameCache cache = backend.get();
-    if (cache != null) {
+    if (cache != null && !copies.mayHoldOwnData(name)) {
       cache.explain(
           "is cleared on every instance when the app goes through its keys",
           "they cannot be listed, and may be wanted for an eviction. Call evict");
     }
-    clear();
+    announce(CacheKey.EVERY_KEY);
+    return ownData();
   }
 
   private void announce(String change) {
@@ -237,12 +244,12 @@ final class ServedStore extends AbstractMap<Object, Object>
 
   @Override
   public Set<Entry<Object, Object>> entrySet() {
-    return new Unlisted<>();
+    return new View<>(Map::entrySet);
   }
 
   @Override
   public Set<Object> keySet() {
-    return new Unlisted<>() {
+    return new View<>(Map::keySet) {
       @Override
       public boolean contains(Object key) {
         return containsKey(key);
@@ -252,19 +259,24 @@ final class ServedStore extends AbstractMap<Object, Object>
 
   @Override
   public Collection<Object> values() {
-    return new Unlisted<>();
+    return new View<>(Map::values);
   }
 
-  private class Unlisted<T> extends AbstractSet<T> {
+  private class View<T> extends AbstractSet<T> {
+    private final Function<Map<Object, Object>, Collection<T>> of;
+
+    View(Function<Map<Object, Object>, Collection<T>> of) {
+      this.of = of;
+    }
+
     @Override
     public int size() {
-      return 1;
+      return Math.max(1, ownData().size());
     }
 
     @Override
     public Iterator<T> iterator() {
-      list();
-      return Collections.emptyIterator();
+      return of.apply(list()).iterator();
     }
 
     /** As with any concurrent map, a stream must not count on the size. */

@@ -28,14 +28,17 @@ final class SourceSearch extends MethodVisitor {
   /** Classes whose calls end in this process. An interface may have any code behind it. */
   private static final Pattern LOCAL =
       Pattern.compile(
-          "java/(lang/(Object|String(Builder)?|Math|System|Boolean|Character|Integer|Long|Double|Enum|Record|\\w*(Exception|Error))"
-              + "|(math|time)/\\w+|security/SecureRandom|io/PrintStream"
-              + "|util/(Optional|Objects|Collections|UUID|Random"
-              + "|concurrent/(ThreadLocalRandom|atomic/Atomic(Integer|Long))))"
+          "java/(lang/(Object|String(Builder)?|Math|System|Boolean|Character|Byte|Short|Integer|Long|Float|Double|Enum|Record|\\w*(Exception|Error))"
+              + "|(math|time(/format|/temporal)?)/\\w+|sql/(Date|Timestamp)|security/SecureRandom|io/PrintStream"
+              + "|util/(Optional|Objects|Collections|Arrays|Date|Locale|Currency|UUID|Random"
+              + "|concurrent/(ThreadLocalRandom|atomic/Atomic(Boolean|Integer|Long))))"
               + "|(org/slf4j|org/apache/logging/log4j|java/util/logging)/Logger|org/apache/commons/logging/Log|kotlin/jvm/internal/Intrinsics");
 
-  /** These may be made, but one that is kept in a field may be filled from anywhere. */
-  private static final Pattern COLLECTIONS = Pattern.compile("java/util/\\w*(List|Set|Map|Deque)");
+  /**
+   * These may be made and added to, but one that is kept in a field may be filled from anywhere.
+   */
+  private static final Pattern COLLECTIONS =
+      Pattern.compile("java/util/(concurrent/)?\\w*(List|Set|Map|Deque|Queue)");
 
   private final Class<?> bean;
   private final Set<String> seen = new HashSet<>();
@@ -51,6 +54,9 @@ final class SourceSearch extends MethodVisitor {
   static boolean mayHaveOne(Class<?> bean, Method declared) {
     Method method =
         BridgeMethodResolver.findBridgedMethod(ClassUtils.getMostSpecificMethod(declared, bean));
+    if (EmptyResult.isCertain(method)) {
+      return false;
+    }
     SourceSearch search = new SourceSearch(bean);
     search.follow(method.getDeclaringClass(), method.getName(), Type.getMethodDescriptor(method));
     return search.mayHaveOne;
@@ -68,7 +74,8 @@ final class SourceSearch extends MethodVisitor {
   public void visitMethodInsn(
       int opcode, String owner, String name, String type, boolean ofInterface) {
     boolean isBound = opcode == Opcodes.INVOKESTATIC || opcode == Opcodes.INVOKESPECIAL;
-    if (LOCAL.matcher(owner).matches() || (isBound && COLLECTIONS.matcher(owner).matches())) {
+    boolean fills = isBound || name.equals("add") || name.equals("put");
+    if (LOCAL.matcher(owner).matches() || (fills && COLLECTIONS.matcher(owner).matches())) {
       mayHaveOne |= type.contains("java/util/function/");
       return;
     }

@@ -12,8 +12,10 @@ import io.tailblame.spring.cache.BesideCaffeineTest.Hook;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -214,6 +216,44 @@ class PutsTest {
       letTheBoundPass();
 
       assertThat(Stream.of("ann", "bob").map(codes(shop)::attempts)).containsExactly(1, 200);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void valuesThatExistNowhereElseCanBeListedAndPickedOutForRemoval() {
+    try (Shop shop = Shop.withNoDatabase(Codes.class)) {
+      var store =
+          (com.github.benmanes.caffeine.cache.Cache<Object, Object>)
+              cache(shop, "codes").getNativeCache();
+      String ann = codes(shop).issue("ann");
+      String bob = codes(shop).issue("bob");
+
+      assertThat(Map.copyOf(store.asMap())).isEqualTo(Map.of("ann", ann, "bob", bob));
+      assertThat(store.asMap().values()).containsExactlyInAnyOrder(ann, bob);
+      assertThat(store.getAllPresent(List.of("ann", "cy"))).isEqualTo(Map.of("ann", ann));
+      assertThat(store.getAll(List.of("ann", "cy"), absent -> Map.of("cy", "new")))
+          .isEqualTo(Map.of("ann", ann, "cy", "new"));
+      store.asMap().keySet().removeIf("bob"::equals);
+
+      assertThat(Stream.of("ann", "bob").map(codes(shop)::find)).containsExactly(ann, null);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void soCanThoseOfAPlainMap() {
+    try (Shop shop = Shop.withNoDatabase(Codes.class, "spring.cache.type=simple")) {
+      var map = (ConcurrentHashMap<Object, Object>) cache(shop, "codes").getNativeCache();
+      String ann = codes(shop).issue("ann");
+      String bob = codes(shop).issue("bob");
+      List<Object> seen = new ArrayList<>();
+
+      map.forEach((user, code) -> seen.add(code));
+      map.keySet().removeIf("bob"::equals);
+
+      assertThat(seen).containsExactlyInAnyOrder(ann, bob);
+      assertThat(Stream.of("ann", "bob").map(codes(shop)::find)).containsExactly(ann, null);
     }
   }
 

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +66,43 @@ class SourceSearchTest {
       return nothing(user);
     }
 
+    @SuppressWarnings("JavaUtilDate")
+    Object datedCart(String user) {
+      Map<String, Object> cart = new ConcurrentHashMap<>();
+      List<String> roles = new ArrayList<>(Arrays.asList("guest"));
+      roles.add(user);
+      cart.put("roles", roles);
+      cart.put("made", new Date());
+      return cart;
+    }
+
+    Object nullAfterAnyWork(String user) {
+      jdbc.update("INSERT INTO misses VALUES (?)", user);
+      return null;
+    }
+
+    Object emptyAfterAnyWork(String user) {
+      if (rows.containsKey(user)) {
+        throw new IllegalStateException("locked out");
+      }
+      return Optional.empty();
+    }
+
+    Object rowOrNull(String user) {
+      return rows.containsKey(user) ? rows.get(user) : null;
+    }
+
+    Object nullOrRow(String user) {
+      if (user.isEmpty()) {
+        return null;
+      }
+      return rows.get(user);
+    }
+
+    boolean exists(String user) {
+      return rows.containsKey(user);
+    }
+
     Object query(String user) {
       return jdbc.queryForObject("SELECT 1", Integer.class);
     }
@@ -92,6 +132,12 @@ class SourceSearchTest {
     "ownHelper, false",
     "setting, false",
     "built, false",
+    "datedCart, false",
+    "nullAfterAnyWork, false",
+    "emptyAfterAnyWork, false",
+    "rowOrNull, true",
+    "nullOrRow, true",
+    "exists, true",
     "query, true",
     "helpersQuery, true",
     "lambdasQuery, true",
