@@ -54,6 +54,10 @@ final class HttpFeed implements OpenFeed {
   private final Clock clock;
   private final RivalLogs rivals = new RivalLogs();
   private @Nullable Followed followed;
+
+  /** When the feed began to follow that log. */
+  private long followedSinceNanos;
+
   private boolean interrupted;
 
   /** The log's head when the feed last began to vouch again. */
@@ -93,7 +97,7 @@ final class HttpFeed implements OpenFeed {
       follow(polled);
       return standAt(Positions.RIVALRY, since, RivalLogs.REASON);
     }
-    return anotherLogDrains(epoch)
+    return anotherLogDrains(epoch, sentNanos)
         .thenCompose(
             drains -> {
               if (drains) {
@@ -159,6 +163,9 @@ final class HttpFeed implements OpenFeed {
     Followed before;
     synchronized (this) {
       before = followed;
+      if (before == null || before.head().epoch() != polled.changes().to().epoch()) {
+        followedSinceNanos = clock.nanos();
+      }
       followed = new Followed(polled.changes().to(), clock.nanos(), polled.connection());
     }
     if (before != null) {
@@ -166,17 +173,26 @@ final class HttpFeed implements OpenFeed {
     }
   }
 
-  private CompletableFuture<Boolean> anotherLogDrains(long epoch) {
+  private CompletableFuture<Boolean> anotherLogDrains(long epoch, long sentNanos) {
     Followed old;
+    boolean wasOvertaken;
     synchronized (this) {
       old = followed;
+      wasOvertaken = sentNanos < followedSinceNanos;
     }
     if (old == null || old.head().epoch() == epoch) {
       return completedFuture(false);
     }
-    endedEpoch = old.head().epoch();
+    // A slow reply from the old process can follow the new one's first, and ends no log.
+    if (!wasOvertaken) {
+      endedEpoch = old.head().epoch();
+    } else if (clock.nanos() >= handoverEndsNanos) {
+      endedEpoch = epoch;
+    }
     handoverEndsNanos = clock.nanos() + LAST_WRITES_NANOS;
-    return url.askForHead(old.connection()).handle((polled, failure) -> drains(old, polled));
+    return wasOvertaken
+        ? completedFuture(true)
+        : url.askForHead(old.connection()).handle((polled, failure) -> drains(old, polled));
   }
 
   private synchronized boolean drains(Followed old, @Nullable Polled answer) {

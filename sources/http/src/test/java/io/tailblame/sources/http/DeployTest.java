@@ -5,6 +5,7 @@ import static io.tailblame.sources.http.Service.reply;
 import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +24,7 @@ import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
@@ -56,6 +58,10 @@ class DeployTest {
 
   private static final class Release implements AutoCloseable {
     final Service service = new Service();
+
+    /** Runs before the next poll is answered. */
+    final AtomicReference<Runnable> nextPoll = new AtomicReference<>(() -> {});
+
     private final ChangeEndpoint changes;
     private final Map<String, String> values;
 
@@ -67,7 +73,12 @@ class DeployTest {
       this.changes = changes;
       this.values = values;
       service.on("/v/", this::serve);
-      service.feedOn("/changes", () -> changes);
+      service.feedOn("/changes", this::log);
+    }
+
+    private ChangeEndpoint log() {
+      nextPoll.getAndSet(() -> {}).run();
+      return changes;
     }
 
     private void serve(HttpExchange exchange) throws IOException {
@@ -160,6 +171,37 @@ class DeployTest {
       assertThat(cache.tryGet("a")).doesNotContain("old", "does not cover");
       assertThat(cache.get("a")).isEqualTo("new");
     }
+  }
+
+  @Test
+  void aLateReplyFromTheOldProcessDoesNotEndTheNewLog() {
+    var arrived = new CompletableFuture<Boolean>();
+    var released = new CompletableFuture<Boolean>();
+    draining.nextPoll.set(
+        () -> {
+          arrived.complete(true);
+          released.join();
+        });
+    long oldEpoch = epochOf(draining);
+    try (Release successor = new Release(database)) {
+      CompletableFuture<Changes> late = feed.changesSince(null);
+      arrived.join();
+      balancer.moveTo(successor.service.port());
+      feed.changesSince(null).join();
+      released.complete(true);
+
+      assertThat(late.join().to()).isEqualTo(Positions.handoverFrom(oldEpoch));
+      assertThat(feed.changesSince(null).join().to()).isEqualTo(Positions.handoverFrom(oldEpoch));
+      try (TestCache cache = new TestCache(source, feed)) {
+        keepBusy(cache, 1);
+        assertThat(cache.get("a")).isEqualTo("old");
+      }
+    }
+  }
+
+  private static long epochOf(Release release) {
+    String position = release.changes.headersFor("a").get(Protocol.POSITION_HEADER);
+    return requireNonNull(Protocol.position(position)).epoch();
   }
 
   @Test
