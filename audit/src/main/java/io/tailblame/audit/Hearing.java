@@ -98,6 +98,7 @@ public final class Hearing {
   }
 
   private void keep() throws IOException {
+    Files.write(root.resolve("violations"), verdict.evidence());
     Files.write(root.resolve("faults"), history.faults.stream().map(Object::toString).toList());
     Files.write(root.resolve("budgets"), history.budgets.stream().map(Object::toString).toList());
     Files.write(

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Judges what clients got against what was written, and against the faults in force. */
 public final class PageJudge {
@@ -102,12 +103,30 @@ public final class PageJudge {
       }
       if (!serverHit && !faults.backendHit(answer.key().backend(), page)) {
         boolean excess = surged && (timedOut || answer.version() == Answer.OVERLOADED);
-        verdict.check(Promise.CONTAINED, !failed || excess, evidence);
+        boolean withItsPage = answer.version() == Answer.OVERLOADED && gaveWayAtHitBackend(page);
+        verdict.check(Promise.CONTAINED, !failed || excess || withItsPage, evidence);
       }
       if (!failed && answer.version() != Answer.LEFT_OUT) {
         judge(answer, page, evidence);
       }
     }
+  }
+
+  /**
+   * Whether a minor page was refused at a backend that was hit. The manual has such a page refused
+   * whole. An error that stands for a whole page shows only one key, but it names that backend.
+   */
+  private boolean gaveWayAtHitBackend(Page page) {
+    Stream<Backend> refusing =
+        page.answers().stream()
+            .filter(answer -> answer.version() == Answer.OVERLOADED)
+            .map(answer -> answer.key().backend());
+    Stream<Backend> named =
+        Backend.ALL.stream()
+            .filter(backend -> page.answers().size() == 1)
+            .filter(backend -> page.error().contains("since " + backend.label + " is busy"));
+    return page.kind() == Kind.CRAWLER
+        && Stream.concat(refusing, named).anyMatch(backend -> faults.backendHit(backend, page));
   }
 
   private void judge(Answer answer, Page page, Supplier<String> evidence) {

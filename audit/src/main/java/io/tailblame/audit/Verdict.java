@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** Counts the cases and the violations of each promise. Any thread may call it. */
 public final class Verdict {
   private static final int EXAMPLES = 8;
+  private static final int KEPT_VIOLATIONS = 500;
 
   private static final class Tally {
     long cases;
     long violations;
     @Nullable Supplier<String> last;
     final List<String> examples = new ArrayList<>();
+    final List<Supplier<String>> first = new ArrayList<>();
   }
 
   private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
@@ -29,6 +31,9 @@ public final class Verdict {
     tally.cases++;
     if (kept) {
       return;
+    }
+    if (tally.first.size() < KEPT_VIOLATIONS) {
+      tally.first.add(evidence);
     }
     // The first few, then ever fewer, and the last, so that one burst does not hide the others.
     boolean shown = ++tally.violations <= EXAMPLES || Long.bitCount(tally.violations) == 1;
@@ -57,6 +62,13 @@ public final class Verdict {
 
   synchronized long violations(Promise promise) {
     return tally(promise).violations;
+  }
+
+  /** Describes the first few hundred violations of each promise, one to a line. */
+  synchronized List<String> evidence() {
+    return broken().stream()
+        .flatMap(promise -> tally(promise).first.stream().map(text -> promise + " " + text.get()))
+        .toList();
   }
 
   /** Ends with the promises that had no case. */

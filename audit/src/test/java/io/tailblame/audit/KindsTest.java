@@ -26,6 +26,7 @@ class KindsTest {
   private static final byte[] FIRST_LEFT_OUT = "{\"1\":\"catalog:1\"}".getBytes(UTF_8);
 
   private final JedisDataException timeout = new JedisDataException("TIMEOUT no answer");
+  private final JedisDataException refusal = new JedisDataException("OVERLOADED");
 
   private final History history = new History();
 
@@ -109,6 +110,38 @@ class KindsTest {
     record(Kind.UNNAMED, 1, RespReplies.read(Kind.UNNAMED, KEYS, error, false));
     assertBroken(Promise.CONTAINED);
     down(Backend.STOCK);
+    assertBroken();
+  }
+
+  @Test
+  void aMinorPageIsRefusedWholeOnlyIfOneOfItsBackendsWasHit() {
+    reply(Kind.CRAWLER, 1, null, refusal, refusal);
+    down(Backend.ORDERS);
+    assertBroken(Promise.CONTAINED);
+    down(OPTIONAL.backend());
+    assertBroken();
+  }
+
+  @Test
+  void aBackendThatWasHitExcusesNoOtherFailureOfItsPage() {
+    down(OPTIONAL.backend());
+    reply(Kind.CHECKOUT, 1, null, refusal, refusal);
+    assertBroken(Promise.CONTAINED);
+    history.pages.clear();
+    reply(Kind.CRAWLER, 450, null, refusal, timeout);
+    assertBroken(Promise.CONTAINED);
+    history.pages.clear();
+    reply(Kind.CRAWLER, 1, null, OPTIONAL.value(0), refusal);
+    assertBroken(Promise.CONTAINED);
+  }
+
+  @Test
+  void aMinorPagesWholeErrorMustNameTheBackendThatWasHit() {
+    var error = new JedisDataException("OVERLOADED since catalog is busy (key 'stock:1')");
+    record(Kind.CRAWLER, 1, RespReplies.read(Kind.CRAWLER, KEYS, error, false));
+    down(Backend.ORDERS);
+    assertBroken(Promise.CONTAINED);
+    down(Backend.CATALOG);
     assertBroken();
   }
 
