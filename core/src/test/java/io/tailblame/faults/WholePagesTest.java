@@ -109,6 +109,25 @@ class WholePagesTest {
     assertThat(large).allMatch(page -> page.stream().allMatch(WholePagesTest::isServed));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {700, 900})
+  void lookupsThatWaitedThroughAnOutageStartNoPrice(int millis) {
+    start(3);
+    origin.serviceNanos = MS / 10;
+    servers.forEach(server -> server.fetchReplies.hold());
+    sendLongPages(millis * MS);
+    servers.forEach(server -> server.fetchReplies.heal());
+    sendLongPages(20 * MS);
+    forgetPages();
+
+    sendLongPages(SECOND);
+    time.pass(SECOND);
+
+    assertThat(large)
+        .isNotEmpty()
+        .allMatch(page -> page.stream().allMatch(WholePagesTest::isServed));
+  }
+
   @Test
   void aServerSoonStopsRefusingPagesIfThatDoesNotShortenTheWait() {
     start(3);
@@ -235,6 +254,14 @@ class WholePagesTest {
         large.add(send(PRODUCT, 4));
       }
       time.pass(MS);
+    }
+  }
+
+  /** Sends 4,000 new keys a second, which soon fill {@code max_fetches} if none is answered. */
+  private void sendLongPages(long nanos) {
+    for (long passed = 0; passed < nanos; passed += 5 * MS) {
+      large.add(send(PRODUCT, 20));
+      time.pass(5 * MS);
     }
   }
 

@@ -118,12 +118,13 @@ final class ZoneFaults implements Piece {
 
   private void herd(String during, List<Server> servers, int mostPerKey) {
     List<Key> keys = stage.unreadKeys(HERD_KEYS);
+    double from = History.now();
     stage.read(Read.PLAIN, keys, servers);
     long fetches =
         stage.history.fetches.stream().map(Fetch::key).filter(Set.copyOf(keys)::contains).count();
     String cost =
-        "with %s, %d servers fetched each new key %.2f times"
-            .formatted(during, servers.size(), (double) fetches / HERD_KEYS);
+        "with %s, %d servers fetched each new key %.2f times, in %.0f..%.0f"
+            .formatted(during, servers.size(), (double) fetches / HERD_KEYS, from, History.now());
     System.out.println(cost);
     stage.verdict.check(Promise.FLEET_FETCH, fetches <= SLACK * mostPerKey * HERD_KEYS, () -> cost);
   }

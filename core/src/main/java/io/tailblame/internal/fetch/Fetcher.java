@@ -243,7 +243,7 @@ public final class Fetcher {
       if (!flight.stillWanted(nowNanos)
           && (flight.stage == Stage.QUEUED || flight.stage == Stage.MINOR)) {
         if (flight.stage == Stage.QUEUED) {
-          overload.heldBackInVain(nowNanos);
+          overload.heldBackInVain(flight, nowNanos);
         }
         turns.abandon(flight, dispatch);
       } else if (flight.bar.isOver(nowNanos)) {

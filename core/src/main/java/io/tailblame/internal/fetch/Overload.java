@@ -79,6 +79,9 @@ final class Overload {
   /** The lookups that have failed while they waited so, in the present spell. */
   private int heldInVain;
 
+  /** When values last began to come again, after a whole deadline with none. */
+  private long resumedNanos = Long.MIN_VALUE;
+
   private long beganNanos;
   private long chargedNanos;
   private volatile boolean mayBePriced;
@@ -147,6 +150,9 @@ final class Overload {
     long tookNanos = nowNanos - flight.sentNanos;
     var unused = ownPrice(nowNanos);
     ended(flight);
+    if (nowNanos - waits.lastValueNanos() > limit.deadlineNanos()) {
+      resumedNanos = nowNanos;
+    }
     waits.answered(tookNanos, nowNanos);
     if (flight.isTimed) {
       signs.answered(tookNanos, nowNanos);
@@ -160,9 +166,15 @@ final class Overload {
     }
   }
 
-  /** Notes a lookup that has failed unsent. With no budget, it counts only while values come. */
-  void heldBackInVain(long nowNanos) {
-    boolean isFull = pacing && nowNanos - waits.lastValueNanos() < limit.deadlineNanos() / 2;
+  /**
+   * Notes a lookup that has failed unsent. With no budget, it counts only while values come, and
+   * not if it waited through an outage.
+   */
+  void heldBackInVain(Flight flight, long nowNanos) {
+    boolean isFull =
+        pacing
+            && nowNanos - waits.lastValueNanos() < limit.deadlineNanos() / 2
+            && flight.queuedNanos >= resumedNanos;
     if ((budget.isSet() || isFull) && ++heldInVain >= SEVERAL) {
       begin(nowNanos);
       if (signs.showExtraFetches(nowNanos)) {
