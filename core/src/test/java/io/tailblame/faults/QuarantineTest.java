@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -848,6 +849,86 @@ class QuarantineTest {
     }
     time.pass(300 * MS);
     assertThat(c.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "true, 30"})
+  void aServerThatWakesAndIsSlowToReachAPeerServesNoDroppedValueAndKeepsTheRest(
+      boolean hasDisks, int moreSeconds) {
+    withDisks = hasDisks;
+    fill(a, b, c);
+    pause(c);
+    assertThat(drop(a)).isTrue();
+    time.pass(moreSeconds * SECOND);
+    c.server.host.resume(cell.random);
+
+    assertNoOldEntryFor(8, c);
+    setWires(c, 0);
+    assertNoOldEntryFor(4, c);
+
+    assertThat(c.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "true, 30"})
+  void aServerThatWakesAndReachesNoPeerEndsWhatItHeldAndCachesAgain(
+      boolean hasDisks, int moreSeconds) {
+    withDisks = hasDisks;
+    fill(a, b, c);
+    pause(c);
+    assertThat(drop(a)).isTrue();
+    time.pass(moreSeconds * SECOND);
+    c.server.host.resume(cell.random);
+
+    assertNoOldEntryFor(15, c);
+    assertNoOldValueAt(c);
+
+    time.pass(5 * SECOND);
+    assertThat(c.server.peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
+  @Test
+  void serversThatWakeOneAfterAnotherAndReachOnlyEachOtherServeNoDroppedValue() {
+    withDisks = false;
+    fleet = List.of(a, b, c, d);
+    fill(a, b, c, d);
+    pause(c);
+    pause(d);
+    assertThat(drop(a)).isTrue();
+    cell.peerWire("c", "d").lose(0);
+    cell.peerWire("d", "c").lose(0);
+
+    c.server.host.resume(cell.random);
+    assertNoOldEntryFor(3, c);
+    d.server.host.resume(cell.random);
+    assertNoOldEntryFor(25, c, d);
+    assertNoOldValueAt(c, d);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void serversThatHadLostAPeerBeforeTheyAllStalledKeepTheirEntries(int servers) {
+    withDisks = false;
+    fleet = fleet.subList(0, servers);
+    fill(fleet.toArray(Box[]::new));
+    kill(a);
+    time.pass(3 * SECOND);
+    List<Box> rest = fleet.subList(1, servers);
+    rest.forEach(box -> box.server.host.pause());
+    time.pass(5 * SECOND);
+    rest.forEach(box -> box.server.host.resume(cell.random));
+    time.pass(3 * SECOND);
+
+    assertThat(rest).allMatch(box -> box.server.peek(origin, OTHERS).size() == OTHERS.length);
+  }
+
+  private void assertNoOldEntryFor(int seconds, Box... boxes) {
+    for (int step = 0; step < 10 * seconds; step++) {
+      time.pass(100 * MS);
+      for (Box box : boxes) {
+        assertThat(box.server.peek(origin, KEYS)).doesNotContain("v0");
+      }
+    }
   }
 
   @Test

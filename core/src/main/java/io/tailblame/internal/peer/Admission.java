@@ -11,7 +11,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides from the answers of the {@link RollCall} when this server may rely on what it holds, and
@@ -29,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * has a {@link DiskLease}.
  */
 final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+
+  /** After a pause, a server waits this long for its peers, and then ends its entries. */
+  private static final long WAKING_PATIENCE_NANOS = SECONDS.toNanos(10);
+
   /** A server with no disk gives its entries up if a peer is still missing after this long. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
@@ -44,12 +52,21 @@ final class Admission {
   private final Roll roll;
   private final UnreadDrops unread;
   private final DiskLease lease;
+  private final LongConsumer endValues;
 
   /** It goes by the roll while this server is away. Otherwise it follows a short pause. */
   private @Nullable Inquiry inquiry;
 
   /** The peers that it had when it was last running and up to date. */
   private Collection<Peer> lastPeers = List.of();
+
+  /** Those of them that were running. It was cut off from the rest before any pause. */
+  private List<Peer> lastRunning = List.of();
+
+  private long wokeNanos;
+
+  /** A server that woke and got no proof must be none for the peers that were paused with it. */
+  private long vouchesAfterNanos = Long.MIN_VALUE;
 
   /** When it last became away. Earlier answers may be out of date. */
   private long awayNanos;
@@ -62,8 +79,16 @@ final class Admission {
 
   private boolean listedByAMember;
 
+  /** Takes what ends every value that is from before an instant. */
   Admission(
-      Members members, DiskTier disks, DropLog log, Roll roll, UnreadDrops unread, Clock clock) {
+      Members members,
+      DiskTier disks,
+      DropLog log,
+      Roll roll,
+      UnreadDrops unread,
+      LongConsumer endValues,
+      Clock clock) {
+    this.endValues = endValues;
     this.members = members;
     this.disks = disks;
     this.log = log;
@@ -113,7 +138,7 @@ final class Admission {
     return new Standing(
         disks.lineage.name(),
         disks.hasDisk(),
-        present && !unread.areLikely(nowNanos),
+        present && !unread.areLikely(nowNanos) && nowNanos >= vouchesAfterNanos,
         roll.lists(peer),
         present && roll.isAdmitted());
   }
@@ -128,6 +153,9 @@ final class Admission {
     }
     if (inquiry != null) {
       inquiry.tick();
+    }
+    if (!unread.areLikely(nowNanos)) {
+      lastRunning = members.peers().stream().filter(it -> Roll.isRunning(it, nowNanos)).toList();
     }
   }
 
@@ -146,6 +174,9 @@ final class Admission {
   void review(long nowNanos) {
     heedPauses(nowNanos);
     settle(nowNanos);
+    if (unread.isBehind() && !unread.wokeLately(nowNanos)) {
+      goOnWithNoProof(nowNanos);
+    }
     if (isAway()) {
       return;
     }
@@ -163,6 +194,7 @@ final class Admission {
   /** What was heard before a pause does not count after it. */
   private void heedPauses(long nowNanos) {
     boolean woke = unread.tick(nowNanos, !members.peers().isEmpty());
+    wokeNanos = woke ? nowNanos : wokeNanos;
     if (hasLapsed(nowNanos)) {
       becomeAway(nowNanos);
     } else if (woke && isAway()) {
@@ -172,6 +204,23 @@ final class Admission {
     } else if (!unread.areLikely(nowNanos)) {
       inquiry = isAway() ? inquiry : null;
       lastPeers = members.peers();
+    }
+  }
+
+  /**
+   * No peer has vouched for a server that woke. If it has heard all those that were running before,
+   * it is cut off from no more of the fleet than it was. Otherwise it may lack a drop.
+   */
+  private void goOnWithNoProof(long nowNanos) {
+    if (inquiry != null && lastRunning.stream().allMatch(inquiry::isDoneWith)) {
+      unread.caughtUp();
+    } else if (inquiry == null || nowNanos - wokeNanos > WAKING_PATIENCE_NANOS) {
+      LOG.warn(
+          "This server was paused, and no peer has shown that it missed no drop. Its entries will"
+              + " be fetched again as they are used");
+      endValues.accept(nowNanos);
+      vouchesAfterNanos = nowNanos + WAKING_PATIENCE_NANOS;
+      unread.caughtUp();
     }
   }
 

@@ -32,6 +32,11 @@ final class BackendTable {
     return byNameId.get(nameId);
   }
 
+  /** Ends every value of these backends that may be from before an instant. */
+  void missedDrops(long latestNanos) {
+    all.forEach(backend -> backend.freshness.missedDrops(latestNanos));
+  }
+
   private int find(long id) {
     for (int slot = (int) id; ; slot++) {
       PooledBackend backend = slots[slot & (slots.length - 1)];

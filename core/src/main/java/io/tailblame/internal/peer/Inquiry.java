@@ -196,6 +196,14 @@ final class Inquiry {
     return !pending.isEmpty();
   }
 
+  /** Returns whether a peer has answered, and this server has all that it can learn from it. */
+  boolean isDoneWith(Peer peer) {
+    long name = Roll.hashOf(peer.name);
+    return awaited.containsKey(name)
+        ? answered.contains(name) && !needsProof(name) && !pending.containsKey(name)
+        : answers.containsKey(name);
+  }
+
   Result settle(DropLog log) {
     pending.values().stream().filter(it -> hasCaughtUp(it.proof, log)).toList().forEach(this::hear);
     if (vouchedFor || (!broken && heard.size() == awaited.size())) {

@@ -29,7 +29,7 @@ final class Namesake {
     ticksLeft = TICKS_TO_LEAVE;
     if (!unread.hasNamesake) {
       unread.hasNamesake = true;
-      endValues(backends, nowNanos);
+      backends.missedDrops(nowNanos);
       LOG.error(
           "Another server of this fleet is also named {}, and may get this one's drops. Entries"
               + " will last under 2 s until each has its own id",
@@ -39,15 +39,9 @@ final class Namesake {
 
   void tick(BackendTable backends, long nowNanos) {
     if (unread.hasNamesake && --ticksLeft == 0) {
-      endValues(backends, nowNanos);
+      backends.missedDrops(nowNanos);
       unread.hasNamesake = false;
       LOG.info("No other server is named {} any more", name);
-    }
-  }
-
-  private static void endValues(BackendTable backends, long nowNanos) {
-    for (PooledBackend backend : backends.all) {
-      backend.freshness.missedDrops(nowNanos);
     }
   }
 }

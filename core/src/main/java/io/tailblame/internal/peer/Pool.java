@@ -124,6 +124,7 @@ public final class Pool implements Pooling {
             news,
             disks,
             delay -> scheduler.schedule(delay, this::flushRollCall),
+            nanos -> allBackends.missedDrops(nanos),
             scheduler);
     namesake = new Namesake(self, rollCall.unread);
     server = new PeerServer(drops, scheduler, network, frame, spares, members, route);

@@ -77,7 +77,10 @@ final class RollCall {
   private final Queue<Peer> lap = new ArrayDeque<>();
   private int questionsLeft = PEERS_A_TICK;
 
-  /** Takes what calls {@link #flush} after a delay, and may itself be called on any thread. */
+  /**
+   * @param flushIn calls {@link #flush} after a delay, and may itself be called on any thread
+   * @param endValues ends every value that is from before an instant
+   */
   RollCall(
       Members members,
       PeerNetwork network,
@@ -86,6 +89,7 @@ final class RollCall {
       SpotCheckNews verdicts,
       DiskTier disks,
       LongConsumer flushIn,
+      LongConsumer endValues,
       Clock clock) {
     this.unread = new UnreadDrops(clock);
     this.members = members;
@@ -98,7 +102,7 @@ final class RollCall {
     this.flushIn = flushIn;
     this.order = new Random(members.self.run);
     this.roll = new Roll(disks, members.self.name, this::flushSoon);
-    this.admission = new Admission(members, disks, log, roll, unread, clock);
+    this.admission = new Admission(members, disks, log, roll, unread, endValues, clock);
   }
 
   /** Any thread may call it. */

@@ -10,8 +10,8 @@ import io.tailblame.time.Clock;
  * or a suspend. The pool's lock guards changes, and any thread may ask.
  *
  * <p>On waking, the drops are in sockets, or with peers whose links have closed. No entry is
- * renewed until the {@link RollCall} shows that they have been heard. A server that still cannot
- * show that after the usual bound is cut off.
+ * renewed until the {@link Admission} has found that they have been heard, or has ended the
+ * entries.
  *
  * <p>Drops may also have gone to another process that has this server's name.
  */
@@ -20,7 +20,7 @@ final class UnreadDrops {
   private static final long STALL_NANOS = SECONDS.toNanos(1);
 
   private final Clock clock;
-  private volatile long caughtUpNanos = Long.MIN_VALUE;
+  private volatile boolean behind;
   private volatile long awakeNanos = Long.MIN_VALUE;
   private volatile long stalledAfterNanos = Long.MAX_VALUE;
   private volatile long heededWokeNanos = Long.MAX_VALUE;
@@ -38,9 +38,9 @@ final class UnreadDrops {
     boolean woke = nowNanos > stalledAfterNanos || wokeNanos > heededWokeNanos;
     if (woke) {
       awakeNanos = nowNanos + Lease.USUAL_BOUND_NANOS;
-      caughtUpNanos = awakeNanos;
+      behind = true;
     }
-    boolean watches = hasPeers || nowNanos < caughtUpNanos;
+    boolean watches = hasPeers || behind;
     heededWokeNanos = watches ? wokeNanos : Long.MAX_VALUE;
     stalledAfterNanos = watches ? nowNanos + STALL_NANOS : Long.MAX_VALUE;
     return woke;
@@ -50,7 +50,7 @@ final class UnreadDrops {
   boolean areLikely(long nowNanos) {
     return nowNanos > stalledAfterNanos
         || clock.wokeNanos() > heededWokeNanos
-        || nowNanos < caughtUpNanos
+        || behind
         || hasNamesake;
   }
 
@@ -59,12 +59,18 @@ final class UnreadDrops {
     return nowNanos < awakeNanos;
   }
 
+  /** Returns whether it has woken, and has yet to catch up. */
+  boolean isBehind() {
+    return behind;
+  }
+
   void caughtUp() {
-    caughtUpNanos = Long.MIN_VALUE;
+    behind = false;
   }
 
   void close() {
     hasNamesake = false;
+    behind = false;
     heededWokeNanos = Long.MAX_VALUE;
     stalledAfterNanos = Long.MAX_VALUE;
   }
