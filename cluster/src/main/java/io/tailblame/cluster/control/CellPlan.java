@@ -137,6 +137,19 @@ final class CellPlan {
   }
 
   /**
+   * Returns those and the contacts on its map. A controller that may not have heard every server
+   * cannot say how zones are cut, but drops must cross between the zones that it has heard.
+   */
+  List<ServerId> contactsAndCellOf(ServerId server, long turn) {
+    Stream<ServerId> contacts =
+        Stream.ofNullable(mapFor(server, turn))
+            .flatMap(map -> map.cells().stream())
+            .filter(cell -> cell.servers() > 0)
+            .flatMap(cell -> cell.contacts().stream());
+    return Stream.concat(contacts, cellOf(server).stream()).limit(Roster.MAX_CELL_LISTED).toList();
+  }
+
+  /**
    * Returns a server's map, or null if it does not pool. If the other cells do not fit in one map,
    * each turn names the next of them.
    */

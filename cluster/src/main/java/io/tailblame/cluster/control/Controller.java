@@ -329,7 +329,7 @@ public final class Controller {
             informed && inForce.version().isAfter(applied) ? inForce : null,
             learned,
             wantsLearned,
-            cells.cellOf(server),
+            role == Role.LISTENING ? cells.contactsAndCellOf(server, maps) : cells.cellOf(server),
             role == Role.LISTENING ? null : cells.mapFor(server, maps),
             role == Role.LEADING ? http : null,
             informed,

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param policy the one in force, if the server seems to lack it
  * @param learned something for the server to keep
  * @param wantsLearned whether the server should hand over what it keeps
- * @param cell servers of the same cell; empty in most directives
+ * @param cell servers of the same cell and, until the controller can give a map, contacts in the
+ *     others; empty in most directives
  * @param map the fleet's cells; null in most directives
  * @param http where the controller serves its dashboard, if it leads
  * @param informed whether the controller knows the policy in force, so that a server which is sent
