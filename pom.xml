@@ -282,6 +282,7 @@
           <useModulePath>false</useModulePath>
           <!-- A server that a test starts must leave nothing behind, unless the test gives it a place. -->
           <environmentVariables>
+            <TAILBLAME_RUN_MARKS>${project.build.directory}</TAILBLAME_RUN_MARKS>
             <TAILBLAME_SHARED_MEMORY>off</TAILBLAME_SHARED_MEMORY>
             <TAILBLAME_WARM_UP>0s</TAILBLAME_WARM_UP>
           </environmentVariables>

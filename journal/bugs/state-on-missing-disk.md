@@ -10,7 +10,8 @@
 
 **What no run can know.** A container that has lost every volume leaves nothing that a later run could read. The same holds for [shared memory](skipped-cache-file-revives-drops.md). Peers then tell the returning server of the drops, unless they all missed that run too.
 
-The shipped systemd unit has a private `/var/tmp`, so the copy does not help there.
+**Under systemd.** The shipped unit has a private `/var/tmp`, so the copy did not help there. `TAILBLAME_RUN_MARKS` now names the copy's directory, and the unit gives it the service's directory under `/var/log`. That is the one lasting place that a dynamic user may write besides its state and its cache, which are what may be missing. `RecipesTest.systemd` checks that the unit's two lines agree. No test runs the unit under systemd itself.
+The tests set the variable too. They used to leave a file in `/var/tmp` for each server with a disk.
 
 **A bug in the fix.** A model-run test found that a full `/var/tmp` left an empty copy, which emptied the disk at every start. An empty copy now counts for nothing: `MachineMarkTest`.
 

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,12 +19,14 @@ import org.slf4j.LoggerFactory;
  * A copy of the {@link LastRun}'s mark, outside the state directory. A volume that has both that
  * directory and the disk may be missing for one run, and nothing on the volume can show that later.
  *
- * <p>The copy is in /var/tmp, which any user may write and which outlasts a reboot. It can only
+ * <p>The copy is in /var/tmp, which any user may write and which outlasts a reboot, unless the
+ * environment names another place, as for a service whose /var/tmp is private. It can only
  * discard a disk, so a server that cannot keep it is as safe as its state directory makes it.
  */
 final class MachineMark {
   private static final Logger LOG = LoggerFactory.getLogger(MachineMark.class);
-  private static final Path PLACE = Path.of("/var/tmp");
+  private static final String VARIABLE = "TAILBLAME_RUN_MARKS";
+  static final Path PLACE = Path.of(Optional.ofNullable(System.getenv(VARIABLE)).filter(it -> !it.isEmpty()).orElse("/var/tmp"));
 
   private final Path file;
 

@@ -100,7 +100,7 @@ class DiskOptionsTest {
 
   @Test
   void aDropInARunWithBothTheDiskAndTheStateUnmountedOutlivesAReboot() throws Exception {
-    assumeTrue(Files.isWritable(Path.of("/var/tmp")));
+    assumeTrue(Files.isWritable(MachineMark.PLACE));
     try (Running first = start(KEYED, "s", "state/disk")) {
       assertThat(call(first, "GET", "a:k")).isEqualTo("v");
       await().until(() -> call(first, "INFO").contains("values=1,"));

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MachineMarkTest {
   @Test
   void aCopyThatHadNoRoomContradictsNoMark(@TempDir Path state) throws IOException {
-    assumeTrue(Files.isWritable(Path.of("/var/tmp")));
+    assumeTrue(Files.isWritable(MachineMark.PLACE));
     MachineMark copy = new MachineMark(state, "s");
     Path file = Path.of(copy.toString());
     try {
