@@ -6,6 +6,8 @@
 
 **Cause.** `Controller.direct` sends no map while the controller is listening.
 
-**Open.** The test passes if that condition is taken out, but this was not tried on a fleet. A map also says how a zone is cut into cells and how large each is, and a controller that is listening may have heard only some of the servers.
+**Fix.** While it listens, a controller adds the map's contacts to the list of servers that it already sends. Servers of this release and of 0.9.0 dial each one on that list, whatever its cell.
 
-**Test.** `FirstMapTest.aZoneLearnsOfTheOtherWithinTwoSeconds` is expected to fail. A first draft had servers report at every tick, and passed: the wait also depends on how soon a report echoes the controller's tick.
+**Not chosen.** Sending the map itself passes the test too. But a map also says how a zone is cut into cells, and a controller that is listening may have heard only some of the servers. It could reshape a running zone.
+
+**Test.** `FirstMapTest.aZoneLearnsOfTheOtherWithinTwoSeconds`, which now counts the contacts on that list too. A first draft had servers report at every tick, and passed: the wait also depends on how soon a report echoes the controller's tick.

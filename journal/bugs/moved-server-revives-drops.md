@@ -6,6 +6,8 @@
 
 **Cause.** The controller noted how far a server had heard by its name alone.
 
-**Fix.** It notes that for the name and the address that the link comes from. A server at a new address is told every drop that the controller remembers, which can end a whole backend. Two machines behind one translated address are still taken for one.
+**A first fix** noted that for the name and the address that the link comes from. Two machines behind one translated address were still taken for one, and a second model-run test got 50 of 50 dropped values again.
 
-**Test.** `MissedDropsTest.aServerThatMovesBackToAMachineIsToldWhatItHeardElsewhere`.
+**Fix.** The controller notes nothing. The cache itself keeps [receipts](../drop-receipts.md) for the drops that it has heard, and is told the rest.
+
+**Tests.** `QuestionsTest.aServerWithNoPeersThatMovesBackToACacheHearsOnlyWhatThatCacheMissed` and `MissedDropsTest.aServerThatMovesBackToAMachineIsToldWhatItHeardElsewhere`.

@@ -22,8 +22,21 @@ Such a controller cannot name the server, so it now repeats its drops to any ser
 
 An independent, model-run test found the same bug in a fleet that was moving to a new controller, where two servers of three kept 50 of 50 dropped values. None does now once it has moved, but `drop` still exits with 0 while they have yet to.
 
-**Left.** That case, and the moment between the server's start and its link to the controller. A controller would need a disk to close the first.
-
 **Cost.** A controller keeps its last 256 drops. A server that has missed an earlier one loses that backend's entries.
 
-**Tests.** `QuestionsTest.aServerWithNoPeersHearsOfADropThatWasMadeBeforeItsControllerKnewOfIt` and `MissedDropsTest`. `aServerWithNoPeersHearsOfADropThoughItsControllerHasRestartedSince` is expected to fail. The test that they replace wanted `drop` to fail, and these look at the value.
+**Tests.** `QuestionsTest.aServerWithNoPeersHearsOfADropThatWasMadeBeforeItsControllerKnewOfIt` and `MissedDropsTest`. The test that they replace wanted `drop` to fail, and these look at the value.
+
+## A controller that restarted after the drop
+
+The repeat was lost with the controller, and a server also served dropped values between its start and its link.
+
+**Fix.** The servers that heard the drop keep [receipts](../drop-receipts.md), and show them to the next controller. A server with kept entries opens its port only once a controller has answered, or has had 2 s to link.
+
+**Tests.** `QuestionsTest.aServerWithNoPeersHearsOfADropThoughItsControllerHasRestartedSince` and `aServerWithNoPeersGivesItsControllerTimeToAnswerBeforeItServesWhatItKept`.
+
+**Left.** Each has a test that is expected to fail.
+
+| case | why it stays | test |
+| --- | --- | --- |
+| The controller has restarted, and no server with the receipt has linked. Servers that pool keep no receipts. | The returning server and the controller then hold just what they would if no drop had been made. Discarding would empty such a server's disk at every power cut that takes its controller too. | `MissedDropsTest.aServerHearsOfADropThoughItsControllerHasRestartedAndThoseThatHeardItAreAway` |
+| `drop` exits with 0 while a server that the controller has never met is stopped, or still reports to an old controller. That server hears when it links. | Nothing that the controller can reach names that server. Running servers could carry the names of stopped ones through a controller's restart, which we did not build: the value is already mended, and it would not cover a move. | `QuestionsTest.aDropFailsWhileAServerWithNoPeersIsAwayThoughTheControllerHasRestarted`, `aDropFailsWhileAServerWithNoPeersHasYetToMoveToTheNewController` |

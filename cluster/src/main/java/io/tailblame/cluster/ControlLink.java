@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.cluster.ask.HeardDrops;
 import io.tailblame.cluster.ask.QuestionFrames;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.ControllerId;
@@ -66,6 +67,7 @@ final class ControlLink implements AutoCloseable {
 
   private final Engine engine;
   private final Inspector inspector;
+  private final HeardDrops heardDrops;
   private final PolicyKeeper keeper;
   private final Reporter reporter;
   private final @Nullable Cell cell;
@@ -98,6 +100,7 @@ final class ControlLink implements AutoCloseable {
     this.name = self.name();
     this.engine = engine;
     this.inspector = new Inspector(engine);
+    this.heardDrops = new HeardDrops(inspector);
     this.reporter = new Reporter(self);
     this.keeper = keeper;
     this.cell = cell;
@@ -126,13 +129,17 @@ final class ControlLink implements AutoCloseable {
     }
   }
 
+  /** Its turn comes after the drops that a controller has repeated. */
   private void catchUp() {
-    caughtUp.complete(null);
+    if (!caughtUp.isDone()) {
+      thread.execute(() -> caughtUp.complete(null));
+    }
   }
 
   /**
-   * Completes once it runs the policy that a controller knows to be in force. It waits 2 s for a
-   * controller to answer, and 5 s for one to know. After that it goes by its peers.
+   * Completes once it runs the policy that a controller knows to be in force, and has made the
+   * drops that the controller has repeated. It waits 2 s for a controller to answer, and 5 s for
+   * one to know. After that it goes by its peers.
    */
   CompletionStage<@Nullable Void> caughtUp() {
     return caughtUp;
@@ -167,6 +174,7 @@ final class ControlLink implements AutoCloseable {
   private synchronized void report(boolean last) {
     try {
       if (!links.isEmpty() && !left) {
+        heardDrops.showNewsTo(links);
         send(nextReport(last), links);
       } else {
         synchronized (reporter) {
@@ -245,12 +253,19 @@ final class ControlLink implements AutoCloseable {
     @Override
     public void opened(Link link) {
       LOG.info("Reporting to controller {}", link.remoteName());
+      if (cell == null) {
+        heardDrops.showTo(link);
+      }
       links.add(link);
       thread.execute(() -> report(false));
     }
 
     @Override
     public void received(Link link, ByteBuf frame) {
+      if (QuestionFrames.isUnasked(frame)) {
+        heardDrops.received(frame, thread);
+        return;
+      }
       if (QuestionFrames.isOne(frame)) {
         QuestionFrames.answer(link, frame, inspector, thread);
         return;

@@ -11,6 +11,7 @@ import io.tailblame.cluster.ask.DropQuestion;
 import io.tailblame.cluster.ask.GoalNotice;
 import io.tailblame.cluster.ask.MissedDrops;
 import io.tailblame.cluster.ask.QuestionFrames;
+import io.tailblame.cluster.ask.SharedNames;
 import io.tailblame.cluster.ask.Unlinked;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.Controller;
@@ -18,6 +19,7 @@ import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.Report;
+import io.tailblame.cluster.control.Role;
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
@@ -56,7 +58,8 @@ public final class ControllerNode implements AutoCloseable {
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Asker asker = new Asker();
   private final Unlinked unlinked = new Unlinked();
-  private final MissedDrops missed = new MissedDrops(asker);
+  private final SharedNames names = new SharedNames(asker);
+  private final MissedDrops missed;
   private final Listener listener;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -77,6 +80,9 @@ public final class ControllerNode implements AutoCloseable {
     controller = new Controller(id, settings, this::send, Clock.SYSTEM.nanos());
     goal = new GoalNotice(settings.allocator().goalNanos());
     status = controller.status();
+    // The time only decides which receipts a server forgets first.
+    long issuer = System.currentTimeMillis() << 20 | id.incarnation() >>> 44;
+    missed = new MissedDrops(issuer, () -> status.role() == Role.STANDBY);
     listener = network.listen(address, ControlCodec.PROTOCOL, name, new Handler());
     Tasks.repeat(thread, 0, Controller.TICK_NANOS, NANOSECONDS, this::tick);
   }
@@ -104,9 +110,9 @@ public final class ControllerNode implements AutoCloseable {
     return unlinked.servers();
   }
 
-  /** See {@link MissedDrops#add}. Even an event loop may call this. */
+  /** See {@link MissedDrops#add}. */
   public void remember(DropQuestion drop) {
-    missed.add(drop, Clock.SYSTEM.nanos());
+    missed.add(drop);
   }
 
   /** Says where this controller serves HTTP, so that the others can link to it while it leads. */
@@ -136,7 +142,6 @@ public final class ControllerNode implements AutoCloseable {
       status = controller.status();
     }
     unlinked.forgetOld(Clock.SYSTEM.nanos());
-    missed.forgetOld(Clock.SYSTEM.nanos());
     log(before, status);
     if (status.nanos() != before.nanos()) {
       watcher.accept(status);
@@ -189,13 +194,18 @@ public final class ControllerNode implements AutoCloseable {
 
     @Override
     public void received(Link link, ByteBuf frame) {
+      if (QuestionFrames.isUnasked(frame)) {
+        missed.received(link, frame);
+        return;
+      }
       if (QuestionFrames.isOne(frame)) {
         asker.received(link, frame);
         return;
       }
       Report report = ControlCodec.readReport(frame);
       unlinked.reported(report.server(), Clock.SYSTEM.nanos());
-      missed.reported(report.server(), link, Clock.SYSTEM.nanos());
+      names.reported(report.server(), link, Clock.SYSTEM.nanos());
+      missed.passOn(link);
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),
@@ -211,6 +221,7 @@ public final class ControllerNode implements AutoCloseable {
     public void closed(Link link) {
       links.remove(link.remoteName(), link);
       asker.closed(link);
+      names.closed(link);
       missed.closed(link);
     }
   }

@@ -108,6 +108,13 @@ public final class FleetMember implements AutoCloseable {
     return pooled.runAfterBoth(control.caughtUp(), () -> {});
   }
 
+  /** Returns whether it has no peers, and kept entries that a controller may yet have it drop. */
+  public boolean mayHaveMissedDrops() {
+    return cell == null
+        && engine.foundEntries()
+        && !control.caughtUp().toCompletableFuture().isDone();
+  }
+
   /** Hands its entries to its peers, which may take 15 s. Lookups can go on meanwhile. */
   public void handOver() {
     if (cell != null) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.allocator.plan.BackendRule;
+import io.tailblame.cluster.ask.QuestionFrames;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.FleetMap;
@@ -228,7 +229,12 @@ class FleetTest {
   void aReportSaysHowLongAgoItsPoliciesWereApplied() {
     ControllerNode controller = controller("c", 0.25);
     Queue<Report> reports = new ConcurrentLinkedQueue<>();
-    LinkHandler recorder = (link, frame) -> reports.add(ControlCodec.readReport(frame));
+    LinkHandler recorder =
+        (link, frame) -> {
+          if (!QuestionFrames.isOne(frame)) {
+            reports.add(ControlCodec.readReport(frame));
+          }
+        };
     Address listening = network.listen(ANY_PORT, ControlCodec.PROTOCOL, "tap", recorder).address();
     Server server =
         new Server(FleetSettings.of("s", List.of(controller.address(), listening)), 8 << 20);

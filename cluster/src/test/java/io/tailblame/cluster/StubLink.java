@@ -10,12 +10,8 @@ import java.util.function.Consumer;
 public final class StubLink {
   private StubLink() {}
 
-  public static Link to(String name, Consumer<ByteBuf> sent) {
-    return to(name, "", sent);
-  }
-
   @SuppressWarnings("unchecked")
-  public static Link to(String name, String machine, Consumer<ByteBuf> sent) {
+  public static Link to(String name, Consumer<ByteBuf> sent) {
     return (Link)
         Proxy.newProxyInstance(
             Link.class.getClassLoader(),
@@ -23,7 +19,6 @@ public final class StubLink {
             (link, method, arguments) ->
                 switch (method.getName()) {
                   case "remoteName", "toString" -> name;
-                  case "remoteMachine" -> machine;
                   case "format" -> Integer.MAX_VALUE;
                   case "hashCode" -> System.identityHashCode(link);
                   case "equals" -> link == arguments[0];

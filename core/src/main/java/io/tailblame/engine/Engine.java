@@ -67,7 +67,7 @@ public final class Engine implements AutoCloseable {
   private final MemoryBudget memory =
       new MemoryBudget(DROPS_AND_GROUPS_BYTES, RECENT_CHANGES_BYTES);
   private final Store store;
-  private final DiskTier disks;
+  final DiskTier disks;
   private final DropConfirmer confirmer;
   private final Chores chores;
   private final Repacker repacker;
@@ -459,9 +459,12 @@ public final class Engine implements AutoCloseable {
   /** Returns whether such entries may have yet to hear of the drops that were made meanwhile. */
   public boolean mayHaveMissedDrops() {
     Pool current = pool;
-    return current != null
-        && current.isStarting()
-        && backends.values().stream().anyMatch(each -> each.kept.wereFound());
+    return current != null && current.isStarting() && foundEntries();
+  }
+
+  /** Returns whether the last process left entries for any of its backends. */
+  public boolean foundEntries() {
+    return backends.values().stream().anyMatch(each -> each.kept.wereFound());
   }
 
   /**

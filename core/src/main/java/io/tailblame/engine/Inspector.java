@@ -19,6 +19,7 @@ import io.tailblame.internal.watch.KeyState;
 import io.tailblame.internal.watch.SlowPage;
 import io.tailblame.internal.watch.Watch;
 import io.tailblame.time.Scheduler;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,19 @@ public final class Inspector {
     }
     return durable.thenCombine(
         heard, (safe, peers) -> Optional.of(new Dropped(safe, peers, respelt)));
+  }
+
+  /** Returns the last receipts that were kept with this cache, or no bytes. */
+  public ByteBuffer keptReceipts() {
+    return engine.disks.receipts.read();
+  }
+
+  /** Keeps receipts for the drops so far, once those would outlive this process. */
+  public void keepReceipts(ByteBuffer receipts) {
+    engine.confirmDrops(
+        safe -> {
+          boolean unused = safe && engine.disks.receipts.replace(receipts);
+        });
   }
 
   private void awaitHearing(

@@ -87,6 +87,7 @@ final class FleetServer {
       relays.join(cell);
     }
     waitWhile(engine::mayHaveMissedDrops);
+    waitWhile(member::mayHaveMissedDrops);
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
     warnIfLeftOutOfPool(fleet);
   }

@@ -68,6 +68,7 @@ import picocli.CommandLine;
 class QuestionsTest {
   private static final String SECRET = "0123456789abcdef";
   private static final String MARKUP = "<img src=x id=planted></td>";
+  private static final String LONE_DISKS = "pool: false\ndisk: 1GB\ndisk_writes: 100MB\n";
 
   @TempDir Path directory;
   private final Resources running = new Resources();
@@ -178,10 +179,23 @@ class QuestionsTest {
     awaitServers(2);
     two.close();
     awaitServers(1);
-    int port = controller.address().port();
-    controller.close();
-    controller = start(new ControllerCommand(), "controller.yaml", "controller", port, "--http 0");
+    restartController();
     awaitServers(1);
+    eventually(() -> run("drop", "a:1").text().contains("heard the drop"));
+
+    assertThat(run("drop", "a:1").code()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new controller does not know of the servers that still report to an old one",
+      withExceptions = AssertionError.class)
+  void aDropFailsWhileAServerWithNoPeersHasYetToMoveToTheNewController() throws Exception {
+    startFleet("fleet: shop\npool: false\n");
+    sidecar("two", "");
+    controller = null;
+    startFleet("fleet: shop\npool: false\n");
+    sidecar("one", "");
     eventually(() -> run("drop", "a:1").text().contains("heard the drop"));
 
     assertThat(run("drop", "a:1").code()).isOne();
@@ -197,18 +211,74 @@ class QuestionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A controller keeps nothing through a restart",
-      withExceptions = AssertionError.class)
   void aServerWithNoPeersHearsOfADropThoughItsControllerHasRestartedSince() throws Exception {
     Engine away = dropWhileAnUnknownServerIsAway();
-    int port = controller.address().port();
-    controller.close();
-    controller = start(new ControllerCommand(), "controller.yaml", "controller", port, "--http 0");
+    restartController();
 
     comeBack(away);
 
     assertThat(holdsOldValue(away)).isFalse();
+  }
+
+  @Test
+  void aServerWithNoPeersThatMovesBackToACacheHearsOnlyWhatThatCacheMissed() throws Exception {
+    startFleet(LONE_DISKS);
+    Running first = startOn("blue");
+    awaitServers(1);
+    eventually(() -> run("drop", "--backend", "a").code() == 0);
+    fillAndStop(first);
+    Running green = startOn("green");
+    awaitServers(1);
+    a.putUnannounced(Key.of("1"), "new".getBytes(UTF_8));
+    eventually(() -> run("drop", "a:1").code() == 0);
+    Thread.sleep(6000); // However long it reports from there, that says nothing of the other cache.
+    green.close();
+
+    RawClient blue = client(startOn("blue"));
+    awaitServers(1);
+
+    assertThat(get(blue, "a:1")).isEqualTo("new");
+    eventually(() -> isOnDisk("a:2"));
+  }
+
+  @Test
+  void aServerWithNoPeersGivesItsControllerTimeToAnswerBeforeItServesWhatItKept() throws Exception {
+    startFleet(LONE_DISKS);
+    fillAndStop(startOn("blue"));
+    controller.close();
+    long beganNanos = System.nanoTime();
+
+    startOn("blue");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
+        .isGreaterThan(Duration.ofSeconds(2));
+  }
+
+  /** Starts the server "one" with the disk and the state directory of a machine. */
+  private Running startOn(String machine) {
+    String flags = "--disk %1$s/disk --state %1$s/state".formatted(directory.resolve(machine));
+    return start(new ServerCommand(), "fleet.yaml", "one", flags);
+  }
+
+  private void fillAndStop(Running server) throws IOException {
+    try (server) {
+      RawClient client = client(server);
+      awaitServers(1);
+      for (String key : List.of("1", "2")) {
+        a.putUnannounced(Key.of(key), "old".getBytes(UTF_8));
+        eventually(() -> "old".equals(get(client, "a:" + key)) && isOnDisk("a:" + key));
+      }
+    }
+  }
+
+  private boolean isOnDisk(String key) throws IOException {
+    return run("explain", key, "--json").json().at("/views/one/on_disk").asBoolean();
+  }
+
+  private void restartController() {
+    int port = controller.address().port();
+    controller.close();
+    controller = start(new ControllerCommand(), "controller.yaml", "controller", port, "--http 0");
   }
 
   /** Returns the engine of that server, which keeps the old value for an hour. */

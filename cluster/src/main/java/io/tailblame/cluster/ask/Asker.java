@@ -55,11 +55,6 @@ public final class Asker {
     return links.containsKey(server);
   }
 
-  /** Returns whether questions to a link's server take that link. */
-  boolean asksOn(Link link) {
-    return link.equals(links.get(link.remoteName()));
-  }
-
   /** Puts a question on one link, and awaits no answer. */
   void tell(Question<?> question, Link link) {
     ByteBuf frame = QuestionFrames.write(numbers.incrementAndGet(), question);

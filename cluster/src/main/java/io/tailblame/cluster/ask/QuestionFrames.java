@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The question's number follows (8 bytes). A question then has its sort (1) and its fields. An
  * answer has whether the server knew that sort (1), and then its fields.
+ *
+ * <p>No question has the number 0. It marks a server's {@link Receipts}, which release 0.9.0 takes
+ * for a late answer, and the {@link NumberedDrop}s that are sent only to such a server.
  */
 public final class QuestionFrames {
   private static final short MARK = -1;
+  private static final long UNASKED = 0;
   private static final int EXPECTED_BYTES = 1024;
 
   private record Sort(Class<?> type, Function<ByteBuf, Question<?>> reader) {}
@@ -39,6 +43,17 @@ public final class QuestionFrames {
   /** Returns whether a frame is a question or an answer. */
   public static boolean isOne(ByteBuf frame) {
     return frame.readableBytes() >= Short.BYTES && frame.getShort(frame.readerIndex()) == MARK;
+  }
+
+  /** Returns whether a frame has that form, but is neither a question nor an answer. */
+  public static boolean isUnasked(ByteBuf frame) {
+    return isOne(frame)
+        && frame.readableBytes() >= Short.BYTES + Long.BYTES
+        && frame.getLong(frame.readerIndex() + Short.BYTES) == UNASKED;
+  }
+
+  static void sendUnasked(Link link, Consumer<ByteBuf> rest) {
+    reply(link, UNASKED, rest);
   }
 
   static long readNumber(ByteBuf frame) {

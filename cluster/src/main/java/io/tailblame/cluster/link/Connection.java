@@ -84,13 +84,6 @@ final class Connection extends ByteToMessageDecoder implements Link {
   }
 
   @Override
-  public String remoteMachine() {
-    return channel.remoteAddress() instanceof InetSocketAddress machine
-        ? machine.getHostString()
-        : "";
-  }
-
-  @Override
   public @Nullable Address dialled() {
     return dialling && channel.remoteAddress() instanceof InetSocketAddress machine
         ? Address.of(machine)

@@ -13,11 +13,6 @@ public interface Link {
   /** Returns the name that the other end gave for itself. */
   String remoteName();
 
-  /** Returns the address of the other end's machine, with no port, or nothing if it has none. */
-  default String remoteMachine() {
-    return "";
-  }
-
   /** Returns the name of the {@link Protocol} that a handshake agreed on, or else an empty text. */
   default String protocolName() {
     return "";

@@ -1,70 +1,68 @@
 package io.tailblame.cluster.ask;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.cluster.Fuzz;
 import io.tailblame.cluster.StubLink;
-import io.tailblame.cluster.control.ServerId;
-import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.ask.Receipts.Receipt;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.data.Key;
 import io.tailblame.source.Wildcards;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedDropsTest {
-  private static final Address PEER_PORT = Address.loopback(7300);
+  private static final DropQuestion ALL_OF_A = new DropQuestion("a", List.of(Wildcards.EVERYTHING));
 
-  private final Asker asker = new Asker();
-  private final MissedDrops missed = new MissedDrops(asker);
-  private long nanos;
-  private long runs;
-  private String machine = "one";
+  private long issuers;
+  private boolean standsBy;
+  private MissedDrops missed = newController();
 
-  /** A process named {@code s}, which has just linked and reported. */
+  /** A process named {@code s}, which has just linked, shown its cache's receipts and reported. */
   private final class Run {
-    final List<Question<?>> told = new ArrayList<>();
-    final ServerId id;
-    final Link link =
-        StubLink.to(
-            "s",
-            machine,
-            frame -> {
-              QuestionFrames.readNumber(frame);
-              told.add(QuestionFrames.readQuestion(frame));
-            });
+    final List<DropQuestion> told = new ArrayList<>();
+    final Link link;
 
-    Run(@Nullable Address peerPort) {
-      this(++runs, peerPort);
-    }
-
-    Run(long incarnation, @Nullable Address peerPort) {
-      id = new ServerId("s", incarnation, "", peerPort);
-      asker.opened(link);
-      missed.reported(id, link, nanos);
+    Run(Receipts cache) {
+      link =
+          StubLink.to(
+              "s",
+              frame -> {
+                QuestionFrames.readNumber(frame);
+                NumberedDrop drop = NumberedDrop.read(frame);
+                told.add(drop.drop());
+                cache.add(drop.receipt());
+              });
+      QuestionFrames.sendUnasked(
+          StubLink.to("c", frame -> missed.received(link, frame)), cache::write);
+      missed.passOn(link);
     }
 
     void close() {
-      asker.closed(link);
       missed.closed(link);
     }
   }
 
+  private final Receipts blue = new Receipts();
+  private final Receipts green = new Receipts();
+
+  private MissedDrops newController() {
+    return new MissedDrops(++issuers, () -> standsBy);
+  }
+
   @Test
-  void aServerWithNoPeersIsToldOnlyTheDropsThatItMayHaveMissed() {
+  void aServerWithNoPeersIsToldOnlyTheDropsThatItHasMissed() {
     DropQuestion beforeItWasKnown = drop("1");
-    Run first = new Run(null);
-    drop("2");
-    reportFor(10, first);
+    Run first = new Run(blue);
+    DropQuestion whileItRan = drop("2");
     first.close();
     DropQuestion whileItWasAway = drop("3");
 
-    assertThat(first.told).containsExactly(beforeItWasKnown);
-    assertThat(new Run(null).told).containsExactly(whileItWasAway);
-    assertThat(new Run(PEER_PORT).told).isEmpty();
+    assertThat(first.told).containsExactly(beforeItWasKnown, whileItRan);
+    assertThat(new Run(blue).told).containsExactly(whileItWasAway);
   }
 
   @Test
@@ -73,86 +71,123 @@ class MissedDropsTest {
       drop("" + key);
     }
 
-    assertThat(new Run(null).told).contains(new DropQuestion("a", List.of(Wildcards.EVERYTHING)));
+    assertThat(new Run(blue).told).contains(ALL_OF_A);
   }
 
   @Test
   void whatIsRepeatedFitsInALinkHoweverLargeTheDropsWere() {
     List<Key> keys = Collections.nCopies(DropQuestion.MAX_KEYS, Key.of("k".repeat(100)));
     for (int drops = 0; drops < 200; drops++) {
-      missed.add(new DropQuestion("a", keys), nanos);
+      missed.add(new DropQuestion("a", keys));
     }
 
-    assertThat(new Run(null).told)
-        .hasSizeLessThan(20)
-        .contains(new DropQuestion("a", List.of(Wildcards.EVERYTHING)));
+    assertThat(new Run(blue).told).hasSizeLessThan(20).contains(ALL_OF_A);
   }
 
   @Test
   void aServerIsNotToldEverythingAgainAfterARedialOrAShortRun() {
     drop("1");
-    Run first = new Run(null);
-    reportFor(20, first);
+    Run first = new Run(blue);
 
-    Run redialled = new Run(first.id.incarnation(), null);
+    Run redialled = new Run(blue);
     first.close();
     redialled.close();
 
     assertThat(redialled.told).isEmpty();
-    assertThat(new Run(null).told).isEmpty();
+    assertThat(new Run(blue).told).isEmpty();
   }
 
   @Test
   void aServerThatMovesBackToAMachineIsToldWhatItHeardElsewhere() {
-    Run first = new Run(null);
-    reportFor(10, first);
-    first.close();
-    machine = "two";
-    Run moved = new Run(null);
+    new Run(blue).close();
+    Run moved = new Run(green);
     DropQuestion drop = drop("1");
-    reportFor(20, moved);
     moved.close();
-    machine = "one";
 
-    assertThat(new Run(null).told).containsExactly(drop);
+    assertThat(new Run(blue).told).containsExactly(drop);
   }
 
   @Test
-  void theOneOfTwoNamesakesThatIsNotAskedIsToldOfADrop() {
-    Run older = new Run(null);
-    Run newer = new Run(null);
+  void bothOfTwoNamesakesAreToldOfADrop() {
+    Run older = new Run(blue);
+    Run newer = new Run(green);
 
     DropQuestion drop = drop("1");
 
     assertThat(older.told).containsExactly(drop);
-    assertThat(newer.told).isEmpty();
+    assertThat(newer.told).containsExactly(drop);
   }
 
   @Test
-  void namesakesAreToldOfEachOtherOnlyIfBothGoOnReporting() {
-    Run ended = new Run(PEER_PORT);
-    Run next = new Run(PEER_PORT);
-    reportFor(1, ended, next);
-    reportFor(10, next);
-    assertThat(next.told).isEmpty();
+  void aNewControllerEndsTheBackendOfADropOnlyOnTheServersThatMissedIt() {
+    dropOnlyAtGreenAndRestartTheController();
 
-    Run namesake = new Run(PEER_PORT);
-    reportFor(5, next, namesake);
+    Run early = new Run(blue);
+    Run witness = new Run(green);
+    Run late = new Run(new Receipts());
+    missed.passOn(early.link);
 
-    assertThat(next.told).containsOnly(new NamesakeNotice());
-    assertThat(namesake.told).containsOnly(new NamesakeNotice());
+    assertThat(early.told).containsExactly(ALL_OF_A);
+    assertThat(late.told).containsExactly(ALL_OF_A);
+    assertThat(witness.told).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a controller keeps nothing through a restart, and no running server has a receipt",
+      withExceptions = AssertionError.class)
+  void aServerHearsOfADropThoughItsControllerHasRestartedAndThoseThatHeardItAreAway() {
+    dropOnlyAtGreenAndRestartTheController();
+
+    assertThat(new Run(blue).told).isNotEmpty();
+  }
+
+  @Test
+  void aStandbyLeavesADropToTheLeaderUntilItTakesOver() {
+    dropOnlyAtGreenAndRestartTheController();
+    standsBy = true;
+    new Run(green).close();
+    Run behind = new Run(blue);
+    assertThat(behind.told).isEmpty();
+
+    standsBy = false;
+    missed.passOn(behind.link);
+
+    assertThat(behind.told).containsExactly(ALL_OF_A);
+  }
+
+  @Test
+  void aReceiptThatAServerHasNoRoomForIsNotToldAgainAndAgain() {
+    dropOnlyAtGreenAndRestartTheController();
+    new Run(green).close();
+    Run run = new Run(blue);
+    for (int backend = 0; backend < Receipts.MOST; backend++) {
+      missed.add(new DropQuestion("b" + backend, List.of(Key.of("1"))));
+    }
+    run.close();
+
+    assertThat(blue.all()).hasSize(Receipts.MOST);
+    assertThat(new Run(blue).told).isEmpty();
+  }
+
+  @Test
+  void anyReceiptsAndAnyNumberedDropAreReadOrRefused() {
+    blue.add(new Receipt(1, "a", 2));
+    blue.add(new Receipt(3, "b", 4));
+
+    Fuzz.parser(List.of(Fuzz.bytes(blue::write)), Receipts::read);
+    Fuzz.parser(List.of(Fuzz.bytes(new NumberedDrop(1, 2, ALL_OF_A)::write)), NumberedDrop::read);
+  }
+
+  private void dropOnlyAtGreenAndRestartTheController() {
+    drop("1");
+    new Run(green).close();
+    missed = newController();
   }
 
   private DropQuestion drop(String key) {
     DropQuestion drop = new DropQuestion("a", List.of(Key.of(key)));
-    missed.add(drop, nanos);
+    missed.add(drop);
     return drop;
-  }
-
-  private void reportFor(int seconds, Run... reporting) {
-    for (int second = 0; second < seconds; second++) {
-      nanos += SECONDS.toNanos(1);
-      List.of(reporting).forEach(run -> missed.reported(run.id, run.link, nanos));
-    }
   }
 }

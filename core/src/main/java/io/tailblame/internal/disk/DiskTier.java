@@ -40,6 +40,7 @@ public final class DiskTier {
   // The whole server has no other use for these topics.
   private static final Topic STRAY_DROPS = Topic.GROUPS;
   private static final Topic VERDICTS = Topic.NAME;
+  private static final Topic RECEIPTS = Topic.SAMPLES;
 
   /** A sync that has taken this long shows that the disk hangs, so no more are started. */
   private static final long HUNG_NANOS = SECONDS.toNanos(2);
@@ -64,6 +65,9 @@ public final class DiskTier {
 
   /** The place for the verdicts on all feeds. */
   public final Note verdicts;
+
+  /** The place that says which of an operator's drops a server with no peers has heard. */
+  public final Note receipts;
 
   /** Tells whether the fleet may have servers that this one has yet to meet. */
   public volatile BooleanSupplier expectsPeers = () -> false;
@@ -100,7 +104,10 @@ public final class DiskTier {
     this.lineage = new Lineage(store, notes, seed);
     this.strayDrops = MirroredNote.of(store.note(STRAY_DROPS), notes.apply(STRAY_DROPS));
     this.verdicts = MirroredNote.of(store.note(VERDICTS), notes.apply(VERDICTS));
+    Note receiptsOnDisk = notes.apply(RECEIPTS);
+    this.receipts = MirroredNote.of(store.note(RECEIPTS), receiptsOnDisk);
     if (!lineage.diskIsInLine()) {
+      receiptsOnDisk.clear();
       forEachUnopened((backend, shelf) -> empty(shelf));
     }
     lineage.begin();

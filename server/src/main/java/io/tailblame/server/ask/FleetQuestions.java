@@ -117,7 +117,7 @@ public final class FleetQuestions {
         (backend, its) ->
             drops.put(
                 backend,
-                known.thenCompose(
+                known.thenComposeAsync(
                     knows ->
                         knows
                             ? drop(new DropQuestion(backend, its))

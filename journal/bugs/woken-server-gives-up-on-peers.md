@@ -1,0 +1,20 @@
+# A woken server that was slow to reach a peer served a dropped value
+
+**Found by** a model-run check of clients' records, once in 550,000 reads, on starved cores with TLS.
+
+**Cause.** After a pause a server [waited for a proof](woken-server-serves-dropped-keys.md) for only 2 s. It then counted as cut off, and its feed renewed the entries that it had held through the pause.
+
+**Fix.** It waits for 10 s, and then ends its entries. It goes on after 2 s only if it has heard every peer that was running before the pause.
+
+| option | verdict |
+| --- | --- |
+| End the entries after 2 s | Rejected on paper. The links that were slow here came back, and a starved server is the worst one to empty. |
+| Stay closed until there is a proof | Rejected on paper. A lone survivor would keep nothing for over 2 s, for good. |
+| Go on once most peers are heard | Rejected on paper. Most of a fleet can be paused together, as on one host. |
+| Wait for every peer, running or not | Rejected on paper. One lost server would then empty a fleet that had stalled together. |
+
+A server that has ended its entries could vouch for a neighbour that woke just after it, and so open that one's old values. So it vouches for nobody for another 10 s. A server that wakes later still is vouched for by a server that is cut off, which [nothing can tell](../../docs/internals/drops.md#what-no-server-can-prove).
+
+**Cost.** A server that wakes and reaches no peer keeps entries for under 2 s during up to 10 s, where it was 2 s, and then loses them all. So do all the servers of a fleet that stalls together and loses a server in that stall. A server with a disk that is paused for over 20 s loses its entries if its peers all run 0.9.0, as it does at a restart.
+
+**Tests.** In `QuarantineTest`: `aServerThatWakesAndIsSlowToReachAPeerServesNoDroppedValueAndKeepsTheRest`, `aServerThatWakesAndReachesNoPeerEndsWhatItHeldAndCachesAgain` and `serversThatWakeOneAfterAnotherAndReachOnlyEachOtherServeNoDroppedValue` all failed before. `serversThatHadLostAPeerBeforeTheyAllStalledKeepTheirEntries` guards the cost.

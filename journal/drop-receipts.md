@@ -1,0 +1,33 @@
+# A cache with no peers keeps receipts for its drops
+
+## The problem
+
+A controller repeated an operator's drops to each server with no peers that linked. It judged what the server had missed by when that name had last reported, and from which address. That failed twice:
+
+- A server that [moved away and back](bugs/moved-server-revives-drops.md) served 50 of 50 dropped values from the cache that it had left.
+- A controller that [restarted](bugs/stopped-server-misses-confirmed-drop.md#a-controller-that-restarted-after-the-drop) had nothing to repeat.
+
+Both come from keeping the record in the controller, when it is a fact about one cache.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Repeat every remembered drop to each new process | After 257 drops, every restart would lose those backends. |
+| Key the controller's record by the cache's lineage | Mends the move, but not a disk that was copied, and not a restart of the controller. |
+| Discard a kept cache that the controller does not know | Empties the disks at each power cut. |
+| **The cache keeps the number of the last drop that it heard** | Kept. The controller's record of each server is gone, with its 5 s of slack and its hour of memory. |
+
+A receipt is for one run of a controller and one backend. So a drop whose keys are lost ends one backend, and not the whole cache. It is written only once its drop would outlive the process. A receipt that is lost, or has no room, costs only a repeat.
+
+A receipt stands for all the earlier drops too, so they must arrive in order. A frame that an event loop sends can overtake one that another thread has queued, so no event loop sends a new drop.
+
+## Costs
+
+- A server that missed a drop of a controller that has since restarted or been replaced loses that backend's entries. So does one that heard the drop while it ran 0.9.0, once.
+- A linked server makes each drop twice: once for its receipt, and once for its answer.
+- A server with kept entries opens its port only when a controller has answered, or after 2 s if none links.
+- A server of 0.9.0 shows no receipts, so nothing is repeated to it until it is upgraded.
+- A server sends its receipts again at its next report after a drop. They take about 25 bytes each.
