@@ -20,13 +20,17 @@ import org.slf4j.LoggerFactory;
  * directory and the disk may be missing for one run, and nothing on the volume can show that later.
  *
  * <p>The copy is in /var/tmp, which any user may write and which outlasts a reboot, unless the
- * environment names another place, as for a service whose /var/tmp is private. It can only
- * discard a disk, so a server that cannot keep it is as safe as its state directory makes it.
+ * environment names another place, as for a service whose /var/tmp is private. It can only discard
+ * a disk, so a server that cannot keep it is as safe as its state directory makes it.
  */
 final class MachineMark {
   private static final Logger LOG = LoggerFactory.getLogger(MachineMark.class);
   private static final String VARIABLE = "TAILBLAME_RUN_MARKS";
-  static final Path PLACE = Path.of(Optional.ofNullable(System.getenv(VARIABLE)).filter(it -> !it.isEmpty()).orElse("/var/tmp"));
+  static final Path PLACE =
+      Path.of(
+          Optional.ofNullable(System.getenv(VARIABLE))
+              .filter(it -> !it.isEmpty())
+              .orElse("/var/tmp"));
 
   private final Path file;
 

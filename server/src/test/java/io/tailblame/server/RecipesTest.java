@@ -126,8 +126,10 @@ class RecipesTest {
     String mount = Files.readString(HOME.resolve("systemd/run-tailblame-server.mount"));
     Files.createDirectories(Path.of(here(find("Where=(.*)", mount))));
     environment.put(variable[0], variable[1]);
-    Path logs = Files.createDirectories(Path.of(here("/var/log/" + find("LogsDirectory=(.*)", unit))));
-    environment.put("TAILBLAME_RUN_MARKS", here(find("Environment=TAILBLAME_RUN_MARKS=(.*)", unit)));
+    Path logs =
+        Files.createDirectories(Path.of(here("/var/log/" + find("LogsDirectory=(.*)", unit))));
+    environment.put(
+        "TAILBLAME_RUN_MARKS", here(find("Environment=TAILBLAME_RUN_MARKS=(.*)", unit)));
     assertThat(environment).containsEntry("TAILBLAME_RUN_MARKS", logs.toString());
     // The usual ports may be taken on this machine.
     String free = role.equals("server") ? " --listen 0" : " --http 0";

@@ -47,7 +47,10 @@ public final class MissedDrops {
     this.standsBy = standsBy;
   }
 
-  /** Takes a drop that the linked servers are about to be asked to make. No event loop may call it, since its frames could overtake an earlier drop's. */
+  /**
+   * Takes a drop that the linked servers are about to be asked to make. No event loop may call it,
+   * since its frames could overtake an earlier drop's.
+   */
   public synchronized void add(DropQuestion drop) {
     var made = new NumberedDrop(issuer, ++drops, drop);
     recent.add(made);
