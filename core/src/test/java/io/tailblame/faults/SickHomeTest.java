@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.faults.Server.Read;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
+import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +90,35 @@ class SickHomeTest {
     time.pass(SECOND);
 
     assertThat(reads).allMatch(this::served);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 40})
+  void aRetryWaitsForAConnectionThatIsBusyForAMoment(int backendMs) {
+    Server reader =
+        cell.start("d", settings -> settings.withSource(onFourConnections(settings.source())));
+    Server home = start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(backendMs * MS, 0));
+    time.after(2 * SECOND, home.fetchReplies::hold);
+
+    List<Read> reads = new ArrayList<>();
+    for (int key = 0; key < 1500; key++) {
+      reads.addAll(reader.send(origin, "k" + key));
+      time.pass(2 * MS);
+    }
+    time.pass(SECOND);
+
+    assertThat(reads.stream().filter(read -> !served(read)).count()).isZero();
+  }
+
+  private static Source onFourConnections(Source source) {
+    return new ForwardingSource(source) {
+      @Override
+      public Concurrency concurrency() {
+        return new Concurrency(4, 64);
+      }
+    };
   }
 
   @Test

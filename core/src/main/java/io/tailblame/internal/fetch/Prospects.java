@@ -101,6 +101,20 @@ public final class Prospects {
   }
 
   /**
+   * Returns the same, but the fetch may also wait for the next connection that comes free, if
+   * values are coming. A few connections are often all in use for a moment.
+   */
+  public boolean answersNextWithin(long nanos) {
+    synchronized (fetcher) {
+      boolean isNext =
+          queue.size() < limit.keysPerBatch()
+              && fetcher.clock.nanos() - times.lastValueNanos() < nanos;
+      return answersWithin(nanos)
+          || (isNext && !fetcher.isOverloaded() && times.medianNanos() < nanos);
+    }
+  }
+
+  /**
    * Returns whether the waiter would have to sit out a fetch that began too early for it, and may
    * then have no time left for its own.
    */

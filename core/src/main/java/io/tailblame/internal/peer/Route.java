@@ -276,7 +276,7 @@ final class Route implements Setback.Listener {
       case OVERDUE -> {
         // If fetches are slow here too, the trouble is the backend's, and more would add to it.
         if (here.mayServeRetry(nowNanos)) {
-          if (here.answersWithin(search.quickNanos()) && client.mayRepeat(nowNanos)) {
+          if (here.answersNextWithin(search.quickNanos()) && client.mayRepeat(nowNanos)) {
             var unused = retry(Retry.here(search), nowNanos, dispatch);
           }
         } else if (isFetchedInThisZoneAlone(search)) {
