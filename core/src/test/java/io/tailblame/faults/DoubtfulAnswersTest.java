@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault hides a key from its source, and then ends with no word from the separate feed. */
 class DoubtfulAnswersTest {
@@ -53,6 +54,28 @@ class DoubtfulAnswersTest {
     readFor(seconds * SECOND, 200 * MS, peer, home);
 
     assertThatTheFaultEndsWithin(2 * SECOND, peer, home);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a key that is absent looks just like one that a fault hides",
+      withExceptions = AssertionError.class)
+  void aKeyThatStaysAbsentIsRenewed() {
+    assertThat(fetchesOnceSettled()).isLessThan(5);
+  }
+
+  @Test
+  void aKeyThatStaysPresentIsRenewed() {
+    origin.write(KEY);
+
+    assertThat(fetchesOnceSettled()).isLessThan(5);
+  }
+
+  private long fetchesOnceSettled() {
+    readFor(MINUTE, SECOND, home);
+    long before = home.fetches;
+    readFor(MINUTE, SECOND, home);
+    return home.fetches - before;
   }
 
   @Test

@@ -12,9 +12,13 @@ final class Simulations {
   private Simulations() {}
 
   static Setup setup(Scenario scenario, boolean pooled) {
+    return setup(scenario, pooled, "tail-blame");
+  }
+
+  static Setup setup(Scenario scenario, boolean pooled, String policy) {
     AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
     return new Setup(
-        "tail-blame",
+        policy,
         settings,
         1,
         ArenaStore::sizesOnly,
@@ -28,9 +32,12 @@ final class Simulations {
   }
 
   static Summary run(Scenario scenario, boolean pooled, int threads) {
+    return run(scenario, setup(scenario, pooled), threads);
+  }
+
+  static Summary run(Scenario scenario, Setup setup, int threads) {
     Timeline timeline = new Timeline(scenario);
     PageGenerator pages = new PageGenerator(scenario, timeline, 0, 1);
-    return new Simulation(scenario, timeline, pages, setup(scenario, pooled), threads)
-        .run(window -> {});
+    return new Simulation(scenario, timeline, pages, setup, threads).run(window -> {});
   }
 }
