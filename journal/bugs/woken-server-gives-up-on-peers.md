@@ -15,6 +15,8 @@
 
 A server that has ended its entries could vouch for a neighbour that woke just after it, and so open that one's old values. So it vouches for nobody for another 10 s. A server that wakes later still is vouched for by a server that is cut off, which [nothing can tell](../../docs/internals/drops.md#what-no-server-can-prove).
 
+As first written, the rule had a server ask every peer that runs 0.9.0, at four a second after the first 16. By a reading of the code, the first upgraded server of about 60 would have lost its entries at any pause. One answer from such a peer is now enough, so a fleet is only partly protected until it is upgraded: `InquiryTest`.
+
 **Cost.** A server that wakes and reaches no peer keeps entries for under 2 s during up to 10 s, where it was 2 s, and then loses them all. So do all the servers of a fleet that stalls together and loses a server in that stall. A server with a disk that is paused for over 20 s loses its entries if its peers all run 0.9.0, as it does at a restart.
 
 **Tests.** In `QuarantineTest`: `aServerThatWakesAndIsSlowToReachAPeerServesNoDroppedValueAndKeepsTheRest`, `aServerThatWakesAndReachesNoPeerEndsWhatItHeldAndCachesAgain` and `serversThatWakeOneAfterAnotherAndReachOnlyEachOtherServeNoDroppedValue` all failed before. `serversThatHadLostAPeerBeforeTheyAllStalledKeepTheirEntries` guards the cost.

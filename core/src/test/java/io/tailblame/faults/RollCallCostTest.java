@@ -107,6 +107,22 @@ class RollCallCostTest {
   }
 
   @Test
+  void aFleetThatHadLostAServerBeforeItAllStalledKeepsItsEntries() {
+    Server lost = cell.servers.get(fleet.get(0));
+    List<Server> rest = fleet.stream().skip(1).map(cell.servers::get).toList();
+    lost.host.kill();
+    rest.forEach(server -> server.pool.unreachable(lost.name));
+    cell.time.pass(3 * SECOND);
+
+    rest.forEach(server -> server.host.pause());
+    cell.time.pass(3 * SECOND);
+    rest.forEach(server -> server.host.resume(cell.random));
+    cell.time.pass(4 * SECOND);
+
+    assertThat(rest).noneMatch(server -> server.peek(origin, server.name).isEmpty());
+  }
+
+  @Test
   void afterEveryServerHasCrashedOnlyAFewHearAllTheOthers() {
     restart(fleet);
     measure("a crash of all");

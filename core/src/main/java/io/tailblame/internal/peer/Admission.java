@@ -212,7 +212,7 @@ final class Admission {
    * it is cut off from no more of the fleet than it was. Otherwise it may lack a drop.
    */
   private void goOnWithNoProof(long nowNanos) {
-    if (inquiry != null && lastRunning.stream().allMatch(inquiry::isDoneWith)) {
+    if (inquiry != null && inquiry.isDoneWith(lastRunning)) {
       unread.caughtUp();
     } else if (inquiry == null || nowNanos - wokeNanos > WAKING_PATIENCE_NANOS) {
       LOG.warn(

@@ -196,8 +196,16 @@ final class Inquiry {
     return !pending.isEmpty();
   }
 
-  /** Returns whether a peer has answered, and this server has all that it can learn from it. */
-  boolean isDoneWith(Peer peer) {
+  /**
+   * Returns whether these peers have answered, and this server has all that it can learn from them.
+   * Release 0.9.0 proves nothing, and asking a large fleet takes long, so one such answer must do.
+   */
+  boolean isDoneWith(Collection<Peer> peers) {
+    return peers.stream().allMatch(this::isDoneWith)
+        || peers.stream().anyMatch(peer -> !peer.isCurrent() && isDoneWith(peer));
+  }
+
+  private boolean isDoneWith(Peer peer) {
     long name = Roll.hashOf(peer.name);
     return awaited.containsKey(name)
         ? answered.contains(name) && !needsProof(name) && !pending.containsKey(name)

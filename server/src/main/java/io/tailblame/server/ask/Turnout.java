@@ -46,7 +46,7 @@ public record Turnout(int answered, Map<String, Answers.Silence> missing) {
       case NO_LINK -> "no link to this controller";
       case TIMED_OUT -> "no answer in 3 s";
       case AWAY_WITH_NO_PEERS ->
-          "stopped within the hour, and with no --peer-listen nobody will tell it on its return";
+          "stopped within the hour, and with no --peer-listen only a controller can tell it on its return";
       case NOT_ASKED -> "not asked, since this controller has yet to learn the fleet's servers";
       case REFUSED -> "running, but with another fleet's name or another secret";
     };
