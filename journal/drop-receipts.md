@@ -24,6 +24,8 @@ A receipt is for one run of a controller and one backend. So a drop whose keys a
 
 A receipt stands for all the earlier drops too, so they must arrive in order. A frame that an event loop sends can overtake one that another thread has queued, so no event loop sends a new drop.
 
+On real processes, in one run each, both cases now give 0 of 50 dropped values, where they gave 50. In the second, another backend and the server that had heard kept their entries.
+
 ## Costs
 
 - A server that missed a drop of a controller that has since restarted or been replaced loses that backend's entries. So does one that heard the drop while it ran 0.9.0, once.

@@ -17,6 +17,13 @@ A server that has ended its entries could vouch for a neighbour that woke just a
 
 As first written, the rule had a server ask every peer that runs 0.9.0, at four a second after the first 16. By a reading of the code, the first upgraded server of about 60 would have lost its entries at any pause. One answer from such a peer is now enough, so a fleet is only partly protected until it is upgraded: `InquiryTest`.
 
+**On real processes,** one run each: a server of three was paused through a drop of 50 keys, and its peers were paused as it woke.
+
+| its peers were silent for | dropped values before | now | its other entries now |
+| --- | --- | --- | --- |
+| 5 s | 47 | 0 | Kept |
+| 14 s | 46 | 0 | Ended, on that server alone |
+
 **Cost.** A server that wakes and reaches no peer keeps entries for under 2 s during up to 10 s, where it was 2 s, and then loses them all. So do all the servers of a fleet that stalls together and loses a server in that stall. A server with a disk that is paused for over 20 s loses its entries if its peers all run 0.9.0, as it does at a restart.
 
 **Tests.** In `QuarantineTest`: `aServerThatWakesAndIsSlowToReachAPeerServesNoDroppedValueAndKeepsTheRest`, `aServerThatWakesAndReachesNoPeerEndsWhatItHeldAndCachesAgain` and `serversThatWakeOneAfterAnotherAndReachOnlyEachOtherServeNoDroppedValue` all failed before. `serversThatHadLostAPeerBeforeTheyAllStalledKeepTheirEntries` guards the cost.
