@@ -154,7 +154,9 @@ final class Bill {
 
   private void settle(List<OpenMiss> misses, Predicate<OpenMiss> pays) {
     MissRouter router = new MissRouter();
-    OpenMiss dearest = Collections.max(misses, comparingDouble(miss -> miss.price));
+    // A miss whose price comes after a refusal was refused for what was on the bill.
+    OpenMiss dearest =
+        Collections.max(isRefused() ? unpaid : misses, comparingDouble(miss -> miss.price));
     for (OpenMiss miss : misses) {
       if (pays.test(miss)) {
         miss.pay();
@@ -164,6 +166,10 @@ final class Bill {
       }
     }
     router.run();
+  }
+
+  private synchronized boolean isRefused() {
+    return verdict == Verdict.REFUSED;
   }
 
   /** A minor page fails whole, so some of its misses may be at backends that have room. */

@@ -205,6 +205,27 @@ class PageKindsTest {
   }
 
   @Test
+  void aMissWhosePriceComesAfterItsPagesRefusalNamesTheBusyBackendToo() {
+    start(2);
+    cell.peerWire("s1", "s0").delay(40 * MS, 0);
+    time.pass(5 * SECOND);
+    overloadPrices();
+    Engine engine = asker.engine;
+    Round round = engine.openPage(CRAWLER, asker.host.nanos()).round();
+    List<Miss> healthy = new ArrayList<>();
+    for (int key = 0; key < 10; key++) {
+      var unused = round.lookup(engine.backend("prices"), Key.of("a" + key), new HeapSink());
+      healthy.add(round.lookup(engine.backend("ads"), Key.of("b" + key), new HeapSink()));
+    }
+    round.send(() -> {});
+    time.pass(SECOND);
+
+    assertThat(healthy)
+        .allSatisfy(
+            miss -> assertThat(miss.failure()).hasMessageContaining("since prices is busy"));
+  }
+
+  @Test
   void aPartThatWasLeftOutBeforeItsPriceCameIsStillFetched() {
     start(3);
     overloadPrices();
