@@ -9,6 +9,7 @@ import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
+import io.tailblame.audit.History.Lag;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.Threads.Task;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class Hearing {
     HerdJudge.judge(history, verdict);
     summarise();
     load.printStalls();
+    printLags();
     verdict.print(System.out);
     if (options.upgradeFrom != null) {
       var old = new Verdict();
@@ -97,7 +99,18 @@ public final class Hearing {
         history.footprints.stream().mapToLong(Footprint::peakBytes).max().orElse(0) >> 20);
   }
 
+  private void printLags() {
+    history.lags.stream()
+        .max(Comparator.comparingDouble(Lag::millis))
+        .ifPresent(
+            worst ->
+                System.out.printf(
+                    "its services dated %,d requests over %.0f ms late; the worst by %.0f ms, at %.0f%n",
+                    history.lags.size(), Lag.NOTED_MS, worst.millis(), worst.dated()));
+  }
+
   private void keep() throws IOException {
+    Files.write(root.resolve("lags"), history.lags.stream().map(Object::toString).toList());
     Files.write(root.resolve("violations"), verdict.evidence());
     Files.write(root.resolve("faults"), history.faults.stream().map(Object::toString).toList());
     Files.write(root.resolve("budgets"), history.budgets.stream().map(Object::toString).toList());

@@ -40,6 +40,15 @@ public final class History {
   /** Keys with changes that no feed named, and that were dropped. */
   public final Set<Key> omitted = ConcurrentHashMap.newKeySet();
 
+  /** These excuse nothing, but show when promise 5's assumption of 250 ms was in doubt. */
+  final Collection<Lag> lags = new ConcurrentLinkedQueue<>();
+
+  void noteLag(Lag lag) {
+    if (lag.millis() > Lag.NOTED_MS) {
+      lags.add(lag);
+    }
+  }
+
   public static double now() {
     return (System.nanoTime() - START_NANOS) / 1e6;
   }
@@ -163,6 +172,15 @@ public final class History {
   public record Fetch(String process, Key key, double arrived, double ended) {
     public String server() {
       return process.substring(0, process.indexOf('.'));
+    }
+  }
+
+  /** The time that one of the audit's own services took to date a fetch that had reached it. */
+  record Lag(Backend backend, double noticed, double dated) {
+    static final double NOTED_MS = 100;
+
+    double millis() {
+      return dated - noticed;
     }
   }
 

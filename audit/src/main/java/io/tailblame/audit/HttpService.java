@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tailblame.audit.History.Fetch;
+import io.tailblame.audit.History.Lag;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,6 +41,9 @@ public final class HttpService implements Origin {
 
   /** An answer may come this long after its fetch's lifetime. Any slower, and none comes. */
   private static final int OVERRUN_MS = 500;
+
+  /** When the server noticed the request that this thread serves. */
+  private static final ThreadLocal<Double> NOTICED = ThreadLocal.withInitial(History::now);
 
   /** How it answers a fetch. */
   public enum Manner {
@@ -130,12 +134,21 @@ public final class HttpService implements Origin {
   private HttpServer open() throws IOException {
     var opened =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 1024);
-    opened.setExecutor(threads);
+    opened.setExecutor(this::dispatch);
     opened.createContext("/keys/", this::one);
     opened.createContext("/batch", this::batch);
     opened.createContext("/changes", this::feed);
     opened.start();
     return opened;
+  }
+
+  private void dispatch(Runnable request) {
+    double noticed = History.now();
+    threads.execute(
+        () -> {
+          NOTICED.set(noticed);
+          request.run();
+        });
   }
 
   private synchronized String position() {
@@ -189,6 +202,7 @@ public final class HttpService implements Origin {
   private void answer(HttpExchange exchange, List<Key> keys, int status, byte[] body)
       throws IOException {
     double arrived = History.now();
+    history.noteLag(new Lag(backend, NOTICED.get(), arrived));
     String process = caller(exchange);
     int lifetimeMs =
         Integer.parseInt(exchange.getRequestHeaders().getFirst("Tailblame-Timeout-Ms"));

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.util.RedisInputStream;
@@ -143,11 +144,20 @@ final class Session implements Runnable {
         line("$-1");
       }
     } catch (CompletionException e) {
-      boolean late =
-          e.getCause() instanceof LookupException cause
-              && cause.kind() == LookupException.Kind.DEADLINE;
-      line((late ? "-TIMEOUT " : "-ERR ") + String.valueOf(e.getCause()).replaceAll("\\s", " "));
+      line("-" + code(e.getCause()) + " " + String.valueOf(e.getCause()).replaceAll("\\s", " "));
     }
+  }
+
+  /** The word with which a sidecar's error would begin, where the judge tells it from others. */
+  private static String code(@Nullable Throwable failure) {
+    if (!(failure instanceof LookupException cause)) {
+      return "ERR";
+    }
+    return switch (cause.kind()) {
+      case DEADLINE -> "TIMEOUT";
+      case OVERLOADED -> "OVERLOADED";
+      default -> "ERR";
+    };
   }
 
   /** Takes all the figures at one instant, which the meters do not. */
