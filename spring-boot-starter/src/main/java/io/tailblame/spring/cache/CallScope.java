@@ -136,6 +136,12 @@ final class CallScope {
     return scope != null && scope.place == Place.INTERCEPTOR ? scope : null;
   }
 
+  /** Returns when the thread's innermost call began, or the present if it is in none. */
+  static long innermostBeganNanos() {
+    CallScope scope = INNERMOST.get();
+    return scope == null ? Clock.SYSTEM.nanos() : scope.beganNanos;
+  }
+
   /** Tells each of the thread's loads that it depends on something cached. */
   static void noteRead(String source, long evidenceNanos) {
     for (CallScope scope = INNERMOST.get(); scope != null; scope = scope.outer) {

@@ -311,8 +311,10 @@ final class TailblameCache {
           "only a transaction's @CachePut is known to be current. If the cache holds data that exists nowhere else, set %s=false"
               .formatted(CacheableProperties.switchOf(name)));
     }
+    // A session gives back an entity as it was before the thread's own earlier write.
+    boolean isCurrent = scope != null && !puts.wasDroppedBetween(key, readNanos, scope.beganNanos);
     TransactionEvictions.putOnceCommitted(
-        ofKey, () -> keep(key, value, beganNanos, readNanos, lasts));
+        ofKey, () -> keep(key, value, beganNanos, readNanos, lasts && isCurrent));
   }
 
   /** Returns when the call, or its transaction or request, began. */

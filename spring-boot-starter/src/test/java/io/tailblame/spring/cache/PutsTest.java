@@ -144,6 +144,24 @@ class PutsTest {
   }
 
   @Test
+  void aPutDoesNotLastIfItsOwnThreadWroteItsKeyEarlierInItsRequest() {
+    one.sales().write(31, () -> {});
+    drafts(one).save(31, "read before the write", () -> {});
+    drafts(one).save(32, "first", () -> {});
+    drafts(one).save(32, "read before the write", () -> {});
+    one.in(
+        Propagation.REQUIRED,
+        () -> {
+          one.sales().write(33, () -> {});
+          drafts(one).save(33, "read before the write", () -> {});
+        });
+
+    letTheBoundPass();
+
+    assertThat(LongStream.of(31, 32, 33).mapToObj(id -> read(one, id))).containsOnly("loaded");
+  }
+
+  @Test
   void aManagerThatWaitsForCommitsUndoesItsOwnDataAtARollback() {
     try (Shop shop =
         Shop.start(
@@ -266,6 +284,7 @@ class PutsTest {
             () -> {
               nextRequest();
               drafts(one).save(id.incrementAndGet(), "first", () -> {});
+              nextRequest();
               one.in(Propagation.REQUIRED, () -> drafts(one).save(id.get(), "second", () -> {}));
               letTheBoundPass();
               return read(one, id.get()).equals("second");
