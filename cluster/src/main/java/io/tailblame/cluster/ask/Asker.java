@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.ask.Answers.Silence;
 import io.tailblame.cluster.link.Link;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,17 +27,39 @@ public final class Asker {
   /** Long enough for a drop to be heard and saved. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
+  /** The newest open link of each name. */
   private final Map<String, Link> links = new ConcurrentHashMap<>();
+
+  /** Open links whose name a newer one has taken, with the newest first. Guarded by this object. */
+  private final Deque<Link> displaced = new ArrayDeque<>();
+
   private final Map<Long, Gathering<?>> open = new ConcurrentHashMap<>();
   private final AtomicLong numbers = new AtomicLong();
 
-  public void opened(Link link) {
-    links.put(link.remoteName(), link);
+  public synchronized void opened(Link link) {
+    Link older = links.put(link.remoteName(), link);
+    if (older != null) {
+      displaced.push(older);
+    }
   }
 
   public void closed(Link link) {
-    links.remove(link.remoteName(), link);
+    forget(link);
     open.values().forEach(gathering -> gathering.giveUpOn(link, Silence.NO_LINK));
+  }
+
+  private synchronized void forget(Link link) {
+    String name = link.remoteName();
+    if (!displaced.remove(link) && links.remove(name, link)) {
+      displaced.stream()
+          .filter(older -> older.remoteName().equals(name))
+          .findFirst()
+          .ifPresent(
+              older -> {
+                displaced.remove(older);
+                links.put(name, older);
+              });
+    }
   }
 
   /** Takes a frame for which {@link QuestionFrames#isOne} holds. */
