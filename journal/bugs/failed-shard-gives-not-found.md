@@ -12,6 +12,6 @@ The first version took any flag, word or falling count for an alarm. An independ
 
 A fault of over ten minutes, or one that flaps, still teaches its mark. A shard that is lost with no mark sends the same bytes as keys that do not exist. Each such answer ends within 2 s of the fault.
 
-**Cost.** If a deploy adds a constant member whose name speaks of trouble, such as `status`, absent keys fail for ten minutes, unless the source declares `success` or `absent: omitted`.
+**Cost.** If a deploy adds a constant member whose name speaks of trouble, such as `warnings`, absent keys fail for ten minutes, unless the source declares `success` or `absent: omitted`.
 
 **Test.** `AbsentKeysTest.fullRepliesFromAHealthyShardDoNotMakeItsAlarmUsual` and `MemberHistoryTest`. `AbsentKeysTest.aShardThatIsLostInSilenceMakesNoKeyNotFound` is expected to fail.

@@ -31,6 +31,12 @@ final class MemberHistory {
               + "|missing|time_?d?_?out|degrad|partial|complete|truncat|health|status|state|success"
               + "|shard|partition|replica|nodes|backends|respond|(^|[^a-z])(ok|up)($|[^a-z])");
 
+  /** Matches a member's name, a space and its content, if those can only say that all is well. */
+  private static final Pattern GOOD_NEWS =
+      Pattern.compile(
+          "(?i)(.*\\.)?((status|state|health|result) (ok|up|success|healthy|complete|green)"
+              + "|(ok|success|healthy|complete) true)");
+
   private final String name;
   private String usual;
   private boolean varies;
@@ -58,7 +64,8 @@ final class MemberHistory {
       return;
     }
     boolean isOver = content.equals(UNSET) && !usual.equals("true");
-    if (isOver || nowNanos - lastSinceNanos >= ALARM_LASTS_NANOS) {
+    boolean isGoodNews = GOOD_NEWS.matcher(name + " " + content).matches();
+    if (isOver || isGoodNews || nowNanos - lastSinceNanos >= ALARM_LASTS_NANOS) {
       usual = content;
     } else {
       varies |= !(speaksOfTrouble(name, content) && mayBeAlarm(content, sharesParts));

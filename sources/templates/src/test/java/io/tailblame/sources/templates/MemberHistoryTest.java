@@ -5,6 +5,9 @@ import static io.tailblame.sources.templates.MemberHistory.UNSET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberHistoryTest {
   private final MemberHistory member = new MemberHistory("warnings", UNSET);
@@ -40,6 +43,36 @@ class MemberHistoryTest {
 
     assertThat(shardsDown.isOdd(UNSET)).isFalse();
     assertThat(shardsDown.isOdd("1")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"status, ok, degraded", "meta.health, UP, DOWN", "success, true, ''", "ok, true, ''"})
+  void goodNewsIsUsualAtOnceAndItsEndIsStillAnAlarm(String name, String good, String bad) {
+    MemberHistory added = new MemberHistory(name, UNSET);
+    added.note(good, true, 0);
+    added.note(bad, true, 1);
+
+    assertThat(added.isOdd(good)).isFalse();
+    assertThat(added.isOdd(bad)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"incomplete, true", "not_ok, true", "status, not ok", "partial_success, true"})
+  void badNewsInGoodWordsIsAnAlarm(String name, String content) {
+    MemberHistory added = new MemberHistory(name, UNSET);
+    added.note(content, true, 0);
+
+    assertThat(added.isOdd(content)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("it reads just like the loss of two shards")
+  void aCountOfShardsThatADeployLowersIsSoonUsual() {
+    MemberHistory shards = new MemberHistory("_shards.successful", "5");
+    shards.note("3", true, 0);
+    shards.note("3", true, ALARM_LASTS_NANOS / 10);
+
+    assertThat(shards.isOdd("3")).isFalse();
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A deploy that added `"status": "ok"` failed absent keys for ten minutes
+
+**Found by** a model-run test of batch services, before the release. It came with [the fix for lost shards](failed-shard-gives-not-found.md).
+
+**Showed.** 576 of 874 pages failed at a healthy service, where 0.9.0 failed none. So did 620 of 872 when Elasticsearch's count of shards went from 5 to 3.
+
+**Cause.** Any new member whose name speaks of health was taken for an alarm.
+
+**Fix.** A member that can only say that all is well becomes the usual one at once. So a later change from it is still an alarm.
+
+**Open.** A lower count of shards, a new warning, or another word under such a name still fails absent keys for ten minutes. Each reads just like a fault. Declaring `success`, or `absent: omitted`, avoids it.
+
+**Tests.** In `MemberHistoryTest`: `goodNewsIsUsualAtOnceAndItsEndIsStillAnAlarm`. `aCountOfShardsThatADeployLowersIsSoonUsual` is expected to fail.
