@@ -13,8 +13,8 @@ import java.util.List;
  *
  * <p>They have a window of their own, as a background transfer has under LEDBAT. It grows while the
  * wait is within a small allowance of the {@link Baseline}, and shrinks while the wait is longer. A
- * window under 1 is a rest after each fetch. It counts requests: where the backend answers each
- * batch whole, a page's keys leave together, and take one place.
+ * window under 1 is a rest after each fetch. It counts requests: a page's keys leave in batches of
+ * a {@link BatchSize}, and each takes one place.
  *
  * <p>The window alone only delays a flight. A page is refused only if a queue has lately been seen.
  * With no queue, flights that are running out of time pass the window, a page at a time. See
@@ -56,23 +56,14 @@ final class MinorQueue {
 
   private static final long TOGETHER_NANOS = MILLISECONDS.toNanos(1);
 
-  // A batch was answered whole if so many values came within this part of its time.
-  private static final int KEYS_OF_A_WHOLE = 4;
-  private static final double SPREAD_OF_A_WHOLE = 1 / 32.0;
-
-  /** Reading one large answer can take this long. */
-  private static final long READING_NANOS = MILLISECONDS.toNanos(5);
-
   private final FlightTable flights;
   private final BackendLimit limit;
   private final Overload overload;
   private final Baseline baseline;
+  private final BatchSize batchSize;
 
   /** By standing, with the highest last. */
   private final List<Flight> waiting = new ArrayList<>();
-
-  /** Whether a batch is one piece of work to the backend, which splitting would only multiply. */
-  private boolean answersBatchesWhole = true;
 
   private double window = 1;
 
@@ -102,6 +93,7 @@ final class MinorQueue {
     this.limit = limit;
     this.overload = overload;
     this.baseline = overload.baseline;
+    this.batchSize = new BatchSize(baseline);
   }
 
   boolean isEmpty() {
@@ -143,7 +135,7 @@ final class MinorQueue {
   }
 
   private int keysPerPlace() {
-    return answersBatchesWhole ? limit.keysPerBatch() : 1;
+    return Math.min(batchSize.keys(), limit.keysPerBatch());
   }
 
   void add(Flight flight) {
@@ -236,6 +228,9 @@ final class MinorQueue {
     } else if (sentNanos > promptSentNanos) {
       lateInARow += headroom > -2 ? 1 : 2;
     }
+    if (headroom < 0) {
+      batchSize.wasLate(sentNanos, promptSentNanos);
+    }
     boolean lasts =
         nowNanos < queueUntilNanos
             && baseline.meanNanos() > baseline.calmNanos() + 0.75 * allowedNanos;
@@ -245,15 +240,12 @@ final class MinorQueue {
   }
 
   /** Takes how long the first and the last value of any page's batch took. */
-  void batchAnswered(int keys, long firstNanos, long lastNanos) {
-    long spreadNanos = lastNanos - firstNanos;
-    if (spreadNanos > firstNanos / 2 + READING_NANOS) {
-      answersBatchesWhole = false;
-    } else if (!answersBatchesWhole
-        && keys >= KEYS_OF_A_WHOLE
-        && spreadNanos < SPREAD_OF_A_WHOLE * lastNanos) {
-      answersBatchesWhole = true;
+  void batchAnswered(int keys, long firstNanos, long lastNanos, boolean isMinor, long nowNanos) {
+    if (batchSize.answered(keys, firstNanos, lastNanos)) {
       window = Math.min(window, 1);
+    }
+    if (isMinor) {
+      batchSize.minorAnswered(keys, lastNanos, allowedNanos(), nowNanos);
     }
   }
 

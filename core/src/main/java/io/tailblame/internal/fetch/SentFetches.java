@@ -116,7 +116,8 @@ final class SentFetches {
       }
       batch.firstTookNanos = batch.values == 0 ? tookNanos : batch.firstTookNanos;
       if (++batch.values == batch.keys().size()) {
-        turns.minors.batchAnswered(batch.values, batch.firstTookNanos, tookNanos);
+        turns.minors.batchAnswered(
+            batch.values, batch.firstTookNanos, tookNanos, flight.isInMinorWindow, nowNanos);
       }
       health.answered(tookNanos, limit.inFlight() > 1, limit.deadlineNanos(), nowNanos);
       List<Waiter> waiters = flight.waiters;

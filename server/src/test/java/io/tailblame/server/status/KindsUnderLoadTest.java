@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of several kinds read new keys of one backend. Each case stands beside its control. */
 class KindsUnderLoadTest {
@@ -259,6 +260,31 @@ class KindsUnderLoadTest {
     fleet.run(21);
 
     assertThat(crawl.failedPart()).isLessThan(0.02);
+  }
+
+  private Traffic productsBesideBatchesThatTakeLongerForEachKey(int misses, int keysASecond) {
+    fleet.setKinds(PRODUCT, CRAWLER);
+    backend.workers = 8;
+    backend.buffersBatches = true;
+    Traffic products = new Traffic(PRODUCT, 2).at(75);
+    new Traffic(CRAWLER, misses).during(8, 35, (double) keysASecond / misses);
+    settleAndCount();
+    return products;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 60", "24, 800"})
+  void pagesMeetTheirGoalBesideMinorBatchesThatTakeLongerForEachKey(int misses, int keysASecond) {
+    Traffic products = productsBesideBatchesThatTakeLongerForEachKey(misses, keysASecond);
+
+    assertThat(products.goodPart()).isGreaterThan(0.97);
+  }
+
+  @Test
+  @ExpectedToFail("a batch is cut only after it has held others up, and soon grows again")
+  void pagesMeetTheirGoalBesideAHeavyCrawlOfVeryLargeBatches() {
+    assertThat(productsBesideBatchesThatTakeLongerForEachKey(100, 800).goodPart())
+        .isGreaterThan(0.97);
   }
 
   @Test

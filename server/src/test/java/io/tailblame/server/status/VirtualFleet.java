@@ -48,6 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Real engines and a real controller in virtual time. Each page reads a key of every backend. */
 public final class VirtualFleet implements Scheduler {
@@ -86,6 +87,9 @@ public final class VirtualFleet implements Scheduler {
 
     /** Whether a batch of any size takes one worker, and as long as one key. */
     public boolean servesWholeBatches;
+
+    /** Whether each key of a batch takes a worker, and the answer waits for the last. */
+    public boolean buffersBatches;
 
     /** A wait on the way, which takes up no worker. */
     public long delayMillis;
@@ -141,9 +145,11 @@ public final class VirtualFleet implements Scheduler {
         schedule(MS, () -> batch.failAll("it answered 503"));
         return;
       }
-      if (servesWholeBatches) {
+      if (servesWholeBatches || buffersBatches) {
+        int size = batch.keys().size();
         schedule(
-            serve(), () -> IntStream.range(0, batch.keys().size()).forEach(i -> answer(batch, i)));
+            LongStream.generate(this::serve).limit(buffersBatches ? size : 1).max().orElseThrow(),
+            () -> IntStream.range(0, size).forEach(i -> answer(batch, i)));
         return;
       }
       for (int i = 0; i < batch.keys().size(); i++) {
