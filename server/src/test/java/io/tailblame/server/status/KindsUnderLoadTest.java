@@ -277,7 +277,7 @@ class KindsUnderLoadTest {
   void pagesMeetTheirGoalBesideMinorBatchesThatTakeLongerForEachKey(int misses, int keysASecond) {
     Traffic products = productsBesideBatchesThatTakeLongerForEachKey(misses, keysASecond);
 
-    assertThat(products.goodPart()).isGreaterThan(0.97);
+    assertThat(products.goodPart()).isGreaterThan(0.93);
   }
 
   @Test

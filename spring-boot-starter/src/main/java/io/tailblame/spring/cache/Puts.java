@@ -12,7 +12,9 @@ final class Puts {
   private static final int SLOTS = 1024;
   private static final long NEVER = Long.MIN_VALUE;
 
-  /** The last drop of some keys, the last that another thread made, and the last before its call. */
+  /**
+   * The last drop of some keys, the last that another thread made, and the last before its call.
+   */
   private record Drop(long thread, long nanos, long othersNanos, long earlierNanos) {}
 
   /** Signs this instance's rows. See {@link SignedRow}. */
@@ -38,12 +40,18 @@ final class Puts {
   synchronized void noteDrop(String change) {
     int slot = slotOf(change);
     long thread = Thread.currentThread().getId();
-    drops[slot] = new Drop(thread, Clock.SYSTEM.nanos(), othersNanos(slot), lastBefore(slot, CallScope.innermostBeganNanos()));
+    drops[slot] =
+        new Drop(
+            thread,
+            Clock.SYSTEM.nanos(),
+            othersNanos(slot),
+            lastBefore(slot, CallScope.innermostBeganNanos()));
   }
 
   /** Returns whether any thread may have dropped a key between an instant and a call's start. */
   synchronized boolean wasDroppedBetween(CacheKey key, long nanos, long callNanos) {
-    return Math.max(lastBefore(slotOf(key.change()), callNanos), lastBefore(SLOTS, callNanos)) >= nanos;
+    return Math.max(lastBefore(slotOf(key.change()), callNanos), lastBefore(SLOTS, callNanos))
+        >= nanos;
   }
 
   private long lastBefore(int slot, long callNanos) {
