@@ -19,6 +19,8 @@ import java.util.function.Supplier;
  * process made keep their places until they end.
  */
 final class BackendLimit {
+  private static final double RECENT_FETCHES = 128;
+
   private final Concurrency concurrency;
   private final Supplier<FetchLimits> settings;
   private final FetchTimes times;
@@ -27,6 +29,10 @@ final class BackendLimit {
 
   private int inFlight;
   private int majorInFlight;
+
+  /** The part of the recent fetches that were for major pages. */
+  private double majorPart;
+
   private int openBatches;
 
   /** Keys whose fetches were cancelled, and are known to be running still. */
@@ -112,16 +118,21 @@ final class BackendLimit {
     budget.set(fetches, waitsAreBrief());
   }
 
-  /** Returns whether major pages have well over half of the fetches in flight. */
+  /**
+   * Returns whether major pages have over half of the recent fetches, and well over half of those
+   * in flight. One large page can have those in flight by itself.
+   */
   boolean isMostlyMajor() {
-    return majorInFlight > inFlight / 2 + 1;
+    return majorPart > 0.5 && majorInFlight > inFlight / 2 + 1;
   }
 
   void batchSent(List<Flight> flights) {
     budget.settle(inFlight, flights.size());
     inFlight += flights.size();
     for (int i = 0; i < flights.size(); i++) {
-      majorInFlight += Standing.isMajor(flights.get(i).standing) ? 1 : 0;
+      int major = Standing.isMajor(flights.get(i).standing) ? 1 : 0;
+      majorInFlight += major;
+      majorPart += (major - majorPart) / RECENT_FETCHES;
     }
     openBatches++;
   }

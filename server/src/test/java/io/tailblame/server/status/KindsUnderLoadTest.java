@@ -145,6 +145,24 @@ class KindsUnderLoadTest {
     return checkouts.failedPart();
   }
 
+  @ParameterizedTest
+  @CsvSource({"30", "90"})
+  void largeMajorPagesAreServedInASurgeOfSmallPages(int misses) {
+    PageKind checkout =
+        PageKind.of("checkout", 1000 * MS).withPriority(2).withDeadlineNanos(1500 * MS);
+    backend.unbatched = true;
+    servers.forEach(fleet::start);
+    fleet.setKinds(PRODUCT, checkout);
+    backend.millis = 40;
+    backend.workers = 14;
+    new Traffic(PRODUCT, 1).during(0, 10, 120).during(10, 35, 450);
+    Traffic checkouts = new Traffic(checkout, misses).during(10, 35, 100.0 / misses);
+
+    settleAndCount();
+
+    assertThat(checkouts.failedPart()).isLessThan(0.04);
+  }
+
   @Test
   void rareMajorPagesAreServedInAnOverload() {
     assertThat(failedCheckoutsBeside(PRODUCT)).isLessThan(0.1);
