@@ -56,6 +56,9 @@ final class BatchSize {
    * Takes a minor batch's time. A queue that all fetches share is in the mean, and cuts nothing.
    */
   void minorAnswered(int keys, long tookNanos, double allowedNanos, long nowNanos) {
+    if (!isAnsweredWhole) {
+      return;
+    }
     if (tookNanos > baseline.meanNanos() + allowedNanos) {
       slowSentNanos = nowNanos - tookNanos;
       slowEndedNanos = nowNanos;
