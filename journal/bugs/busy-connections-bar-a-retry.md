@@ -7,7 +7,7 @@ A database's source has four connections. If all four had a query at that instan
 
 That was read from the code, and shown in simulated time. The audit's record has no server's own state, so it does not prove that its two lookups were lost in this way.
 
-**Fix.** The retry may also wait for the next connection, if the next batch has room for it and a value has come within a fifth of the deadline.
+**Fix.** The retry may also wait for the next connection, if the next batch has room for it, and a value has come within a fifth of the deadline.
 A backend that hangs for everyone gives no values, so it gets no more retries than before.
 
 | a query takes | lookups lost of 1,500, before | after |
@@ -15,6 +15,9 @@ A backend that hangs for everyone gives no values, so it gets no more retries th
 | 10 ms | 5 | 0 |
 | 20 ms | 16 | 0 |
 | 40 ms | 26 | 0 |
+
+**A wrong first version** asked only whether the queue was shorter than a batch. Some sources' batches have no limit, so retries then joined a backlog of hundreds behind `max_fetches`, and started a price.
+`WholePagesTest.lookupsThatWaitedThroughAnOutageStartNoPrice` caught that. The queue must now also fit under `max_fetches`.
 
 **Cost.** A key that hangs by itself can now be retried in a batch with other keys, where busy connections would have kept it out. The limit of 64 unsuccessful retries still holds.
 

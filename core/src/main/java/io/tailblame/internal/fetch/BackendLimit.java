@@ -66,6 +66,11 @@ final class BackendLimit {
     return isPaused() ? 0 : (int) (paid ? room : Math.min(room, budget.room(inFlight)));
   }
 
+  /** Returns how many keys could go as soon as one more connection was free. */
+  int roomInNextBatch() {
+    return isPaused() ? 0 : Math.min(roomUnderCap(), concurrency.keysPerBatch());
+  }
+
   /** One key may go beyond a cap that is full of overrun fetches, or none could overtake them. */
   private int roomUnderCap() {
     int taken = inFlight + inherited + Math.max(0, overrun - Math.max(1, overtaken));

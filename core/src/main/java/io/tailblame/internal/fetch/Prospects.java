@@ -107,7 +107,7 @@ public final class Prospects {
   public boolean answersNextWithin(long nanos) {
     synchronized (fetcher) {
       boolean isNext =
-          queue.size() < limit.keysPerBatch()
+          queue.size() < limit.roomInNextBatch()
               && fetcher.clock.nanos() - times.lastValueNanos() < nanos;
       return answersWithin(nanos)
           || (isNext && !fetcher.isOverloaded() && times.medianNanos() < nanos);
