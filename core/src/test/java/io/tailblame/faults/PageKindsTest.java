@@ -24,11 +24,13 @@ import io.tailblame.policy.PolicyVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page's kind sets its deadline, what it can do without, and whose fetches go first. */
 class PageKindsTest {
@@ -76,6 +78,30 @@ class PageKindsTest {
     time.pass(300 * MS);
 
     assertThat(reads).allMatch(read -> read.content.equals(Read.LEFT_OUT));
+    assertThat(asker.peek(ads, keysOf(reads))).hasSize(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a full store declines a value that is worth less than all that it would evict",
+      withExceptions = AssertionError.class)
+  void aServerThatIsFullOfSmallValuesInUseKeepsALargePartThatWasLeftOut() {
+    start(1);
+    Partition ballast = asker.engine.store().open("ballast");
+    var random = new SplittableRandom(1);
+    long smallKeys = asker.engine.measure().capacityBytes() / 100;
+    for (int lookup = 0; lookup < 10 * smallKeys; lookup++) {
+      Key key = Key.of("k" + random.nextLong(smallKeys));
+      if (ballast.read(key, new HeapSink()) == Partition.ABSENT) {
+        ballast.write(key, Value.wrap(new byte[100]), 1, Tier.HOME);
+      }
+    }
+    ads.paddingBytes = key -> 8000;
+    asker.fetchReplies.delay(200 * MS, 0);
+
+    List<Read> reads = send(PRODUCT, ads, 20);
+    time.pass(300 * MS);
+
     assertThat(asker.peek(ads, keysOf(reads))).hasSize(20);
   }
 
