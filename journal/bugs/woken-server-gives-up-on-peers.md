@@ -15,7 +15,13 @@
 
 A server that has ended its entries could vouch for a neighbour that woke just after it, and so open that one's old values. So it vouches for nobody for another 10 s. A server that wakes later still is vouched for by a server that is cut off, which [nothing can tell](../../docs/internals/drops.md#what-no-server-can-prove).
 
-As first written, the rule had a server ask every peer that runs 0.9.0, at four a second after the first 16. By a reading of the code, the first upgraded server of about 60 would have lost its entries at any pause. One answer from such a peer is now enough, so a fleet is only partly protected until it is upgraded: `InquiryTest`.
+As first written, the rule had a server ask every peer that runs 0.9.0, at four a second after the first 16. By a reading of the code, the first upgraded server of about 60 would have lost its entries at any pause. One answer from such a peer is now enough, so a fleet is only partly protected until it is upgraded.
+
+A model-run test then found two faults beside such peers. The server went on at that answer, before the peer's drops had come: 2 dropped values, in 2 of 9 rounds. And after a pause of 23 s with a disk, one such peer made it end all its entries. It now goes on 2 s after the answer, in both cases: `aServerThatWakesAmongPeersOfTheLastReleaseGivesTheirDropsTimeAndKeepsTheRest`.
+
+The same test stalled a server in quarantine for 1.5 s, beside a new server, and it fetched 200 of 200 kept keys again. It waited for that peer, which is on no roll and so was not asked again, and then ended the values in quarantine too. Such a peer is no longer waited for, and a server in quarantine ends nothing: `aServerThatIsPausedInQuarantineAndLosesAPeerKeepsItsDisk`.
+
+**Left.** So a server that is paused in quarantine, and then reaches no peer for 10 s, can serve a dropped value that it had fetched since its start. Ending only those values needs a second kind of reset. `aServerThatIsPausedInQuarantineAndReachesNoPeerServesNoDroppedValue` is expected to fail.
 
 **On real processes,** one run each: a server of three was paused through a drop of 50 keys, and its peers were paused as it woke.
 
@@ -24,6 +30,6 @@ As first written, the rule had a server ask every peer that runs 0.9.0, at four 
 | 5 s | 47 | 0 | Kept |
 | 14 s | 46 | 0 | Ended, on that server alone |
 
-**Cost.** A server that wakes and reaches no peer keeps entries for under 2 s during up to 10 s, where it was 2 s, and then loses them all. So do all the servers of a fleet that stalls together and loses a server in that stall. A server with a disk that is paused for over 20 s loses its entries if its peers all run 0.9.0, as it does at a restart.
+**Cost.** A server that wakes and reaches no peer keeps entries for under 2 s during up to 10 s, where it was 2 s, and then loses them all. So do all the servers of a fleet that stalls together and loses a server in that stall.
 
 **Tests.** In `QuarantineTest`: `aServerThatWakesAndIsSlowToReachAPeerServesNoDroppedValueAndKeepsTheRest`, `aServerThatWakesAndReachesNoPeerEndsWhatItHeldAndCachesAgain` and `serversThatWakeOneAfterAnotherAndReachOnlyEachOtherServeNoDroppedValue` all failed before. `serversThatHadLostAPeerBeforeTheyAllStalledKeepTheirEntries` guards the cost.

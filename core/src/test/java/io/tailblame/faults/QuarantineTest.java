@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.disk.SimulatedDrive;
 import io.tailblame.disk.SimulatedDrive.Fault;
+import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Note.Topic;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -920,6 +922,65 @@ class QuarantineTest {
     time.pass(3 * SECOND);
 
     assertThat(rest).allMatch(box -> box.server.peek(origin, OTHERS).size() == OTHERS.length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 30"})
+  @SuppressWarnings("EnumOrdinal")
+  void aServerThatWakesAmongPeersOfTheLastReleaseGivesTheirDropsTimeAndKeepsTheRest(
+      boolean hasDisks, int moreSeconds) {
+    withDisks = hasDisks;
+    fill(a, b, c);
+    pause(c);
+    assertThat(drop(a)).isTrue();
+    time.pass(moreSeconds * SECOND);
+    c.server.host.resume(cell.random);
+    assertNoOldEntryFor(3, c);
+
+    for (Box peer : List.of(a, b)) {
+      ByteBuffer oldAnswer = ByteBuffer.allocate(27).put((byte) MessageKind.DROPS_HEARD.ordinal());
+      oldAnswer.putLong(0).put((byte) 4).putLong(c.server.host.nanos()).putInt(1).putInt(1);
+      c.server.pool.receive(peer.name, oldAnswer.clear());
+    }
+    assertNoOldEntryFor(1, c);
+    setWires(c, 0);
+    assertNoOldEntryFor(3, c);
+
+    assertThat(c.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
+  @Test
+  void aServerThatIsPausedInQuarantineAndLosesAPeerKeepsItsDisk() {
+    fill(a, b, c);
+    cutPower(a, b, c);
+    start(b, c);
+    pause(c);
+    time.pass(2 * SECOND);
+    c.server.host.resume(cell.random);
+    time.pass(12 * SECOND);
+    setWires(c, 0);
+    start(a);
+    time.pass(3 * SECOND);
+
+    long before = c.diskHits();
+    assertThat(fetchesToReadOthersAt(c)).isZero();
+    assertThat(c.diskHits()).isGreaterThan(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ending what it has fetched since its start would end what it kept too",
+      withExceptions = AssertionError.class)
+  void aServerThatIsPausedInQuarantineAndReachesNoPeerServesNoDroppedValue() {
+    fill(a, b, c);
+    cutPower(a, b, c);
+    start(b, c);
+    keepKeysOnDisksOf(c);
+    pause(c);
+    drop(b);
+    c.server.host.resume(cell.random);
+
+    assertNoOldEntryFor(15, c);
   }
 
   private void assertNoOldEntryFor(int seconds, Box... boxes) {

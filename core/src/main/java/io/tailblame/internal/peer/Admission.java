@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.disk.DiskTier;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.peer.Inquiry.Proof;
 import io.tailblame.internal.peer.Inquiry.Result;
 import io.tailblame.time.Clock;
@@ -46,6 +47,8 @@ final class Admission {
   /** Machines take longer to come back than processes do, and a disk has far more to lose. */
   private static final long DISK_PATIENCE_NANOS = MINUTES.toNanos(Roll.DISK_MINUTES);
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Members members;
   private final DiskTier disks;
   private final DropLog log;
@@ -64,6 +67,9 @@ final class Admission {
   private List<Peer> lastRunning = List.of();
 
   private long wokeNanos;
+
+  /** When the drops that peers of release 0.9.0 made before then will have come. */
+  private long oldPeersHeardNanos = NEVER;
 
   /** A server that woke and got no proof must be none for the peers that were paused with it. */
   private long vouchesAfterNanos = Long.MIN_VALUE;
@@ -170,6 +176,16 @@ final class Admission {
     }
   }
 
+  /**
+   * Release 0.9.0 can give a woken server no proof. But its answer shows that the links are back,
+   * and a drop then comes within the usual bound.
+   */
+  void takeOldAnswer(long askedNanos, long nowNanos) {
+    if (askedNanos >= wokeNanos && oldPeersHeardNanos == NEVER) {
+      oldPeersHeardNanos = nowNanos + Lease.USUAL_BOUND_NANOS;
+    }
+  }
+
   /** Acts on any pause, and on the answers so far. */
   void review(long nowNanos) {
     heedPauses(nowNanos);
@@ -194,7 +210,10 @@ final class Admission {
   /** What was heard before a pause does not count after it. */
   private void heedPauses(long nowNanos) {
     boolean woke = unread.tick(nowNanos, !members.peers().isEmpty());
-    wokeNanos = woke ? nowNanos : wokeNanos;
+    if (woke) {
+      wokeNanos = nowNanos;
+      oldPeersHeardNanos = NEVER;
+    }
     if (hasLapsed(nowNanos)) {
       becomeAway(nowNanos);
     } else if (woke && isAway()) {
@@ -212,16 +231,27 @@ final class Admission {
    * it is cut off from no more of the fleet than it was. Otherwise it may lack a drop.
    */
   private void goOnWithNoProof(long nowNanos) {
-    if (inquiry != null && inquiry.isDoneWith(lastRunning)) {
+    if (oldPeersHeardNanos != NEVER) {
+      if (nowNanos >= oldPeersHeardNanos) {
+        unread.caughtUp();
+      }
+    } else if (inquiry != null && lastRunning.stream().allMatch(inquiry::isDoneWith)) {
       unread.caughtUp();
     } else if (inquiry == null || nowNanos - wokeNanos > WAKING_PATIENCE_NANOS) {
-      LOG.warn(
-          "This server was paused, and no peer has shown that it missed no drop. Its entries will"
-              + " be fetched again as they are used");
-      endValues.accept(nowNanos);
-      vouchesAfterNanos = nowNanos + WAKING_PATIENCE_NANOS;
+      // That would end the values in quarantine too, which are safe and can wait far longer.
+      if (!disks.quarantine.isClosed()) {
+        endValuesAfterPause(nowNanos);
+      }
       unread.caughtUp();
     }
+  }
+
+  private void endValuesAfterPause(long nowNanos) {
+    LOG.warn(
+        "This server was paused, and no peer has shown that it missed no drop. Its entries will"
+            + " be fetched again as they are used");
+    endValues.accept(nowNanos);
+    vouchesAfterNanos = nowNanos + WAKING_PATIENCE_NANOS;
   }
 
   private void settle(long nowNanos) {

@@ -196,20 +196,11 @@ final class Inquiry {
     return !pending.isEmpty();
   }
 
-  /**
-   * Returns whether these peers have answered, and this server has all that it can learn from them.
-   * Release 0.9.0 proves nothing, and asking a large fleet takes long, so one such answer must do.
-   */
-  boolean isDoneWith(Collection<Peer> peers) {
-    return peers.stream().allMatch(this::isDoneWith)
-        || peers.stream().anyMatch(peer -> !peer.isCurrent() && isDoneWith(peer));
-  }
-
-  private boolean isDoneWith(Peer peer) {
+  /** Returns whether a peer is not awaited, or has answered with all that it can show. */
+  boolean isDoneWith(Peer peer) {
     long name = Roll.hashOf(peer.name);
-    return awaited.containsKey(name)
-        ? answered.contains(name) && !needsProof(name) && !pending.containsKey(name)
-        : answers.containsKey(name);
+    return !awaited.containsKey(name)
+        || (answered.contains(name) && !needsProof(name) && !pending.containsKey(name));
   }
 
   Result settle(DropLog log) {

@@ -354,6 +354,7 @@ final class RollCall {
     if (!waits && toldLineage == disks.lineage.name()) {
       known.answered(admission.standingFor(peer.name, nowNanos), sentNanos);
     }
+    admission.takeOldAnswer(sentNanos, nowNanos);
     if (!waits) {
       admission.giveUp();
     }
