@@ -26,8 +26,13 @@ A receipt stands for all the earlier drops too, so they must arrive in order. A 
 
 On real processes, in one run each, both cases now give 0 of 50 dropped values, where they gave 50. In the second, another backend and the server that had heard kept their entries.
 
+At first a standby passed no drop on, so that the leader could repeat the keys alone. A model-run test gave a returning server a route only to the standby, and got 50 of 50 dropped values. Every controller now passes drops on: `MissedDropsTest.aStandbyTellsAServerOfTheLeadersDropOnceALinkedServerHasShownItsReceipt`.
+
+A running server could then read another controller's word before the keys, as on waking from a pause, and lose the whole backend. The same test saw that with two observers. So a running server with several controllers makes a drop that is passed on 0.5 s later, if it still lacks the receipt: `HeardDropsTest`.
+
 ## Costs
 
+- With a standby, a server that was stopped during a drop loses that backend's entries if the standby reaches it before the leader does.
 - A server that missed a drop of a controller that has since restarted or been replaced loses that backend's entries. So does one that heard the drop while it ran 0.9.0, once.
 - A linked server makes each drop twice: once for its receipt, and once for its answer.
 - A server with kept entries opens its port only when a controller has answered, or after 2 s if none links.

@@ -1,5 +1,6 @@
 package io.tailblame.cluster;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -61,6 +62,9 @@ final class ControlLink implements AutoCloseable {
 
   /** A disk that hangs keeps it waiting no longer than this. */
   private static final long SAVE_NANOS = SECONDS.toNanos(1);
+
+  /** Time to read a drop's keys from one controller, when another has passed that drop on. */
+  private static final long KEYS_NANOS = MILLISECONDS.toNanos(500);
 
   /** A controller sends a map of the fleet every 5 s. */
   private static final long MAPPER_SILENT_NANOS = SECONDS.toNanos(12);
@@ -263,7 +267,9 @@ final class ControlLink implements AutoCloseable {
     @Override
     public void received(Link link, ByteBuf frame) {
       if (QuestionFrames.isUnasked(frame)) {
-        heardDrops.received(frame, thread);
+        // A server that is starting must have made every drop before it has caught up.
+        boolean mayWait = caughtUp.isDone() && links.size() > 1;
+        heardDrops.received(frame, thread, mayWait ? task -> after(KEYS_NANOS, task) : thread);
         return;
       }
       if (QuestionFrames.isOne(frame)) {

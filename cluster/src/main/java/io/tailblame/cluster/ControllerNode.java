@@ -19,7 +19,6 @@ import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.Report;
-import io.tailblame.cluster.control.Role;
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
@@ -82,7 +81,7 @@ public final class ControllerNode implements AutoCloseable {
     status = controller.status();
     // The time only decides which receipts a server forgets first.
     long issuer = System.currentTimeMillis() << 20 | id.incarnation() >>> 44;
-    missed = new MissedDrops(issuer, () -> status.role() == Role.STANDBY);
+    missed = new MissedDrops(issuer);
     listener = network.listen(address, ControlCodec.PROTOCOL, name, new Handler());
     Tasks.repeat(thread, 0, Controller.TICK_NANOS, NANOSECONDS, this::tick);
   }
@@ -205,7 +204,6 @@ public final class ControllerNode implements AutoCloseable {
       Report report = ControlCodec.readReport(frame);
       unlinked.reported(report.server(), Clock.SYSTEM.nanos());
       names.reported(report.server(), link, Clock.SYSTEM.nanos());
-      missed.passOn(link);
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),

@@ -43,11 +43,16 @@ public final class HeardDrops {
     }
   }
 
-  /** Reads a frame that is {@linkplain QuestionFrames#isUnasked unasked}, for a single thread. */
-  public void received(ByteBuf frame, Executor thread) {
+  /**
+   * Reads a frame that is {@linkplain QuestionFrames#isUnasked unasked}.
+   *
+   * @param later runs tasks on that same single thread, once the other controllers have had time to
+   *     tell the keys
+   */
+  public void received(ByteBuf frame, Executor thread, Executor later) {
     QuestionFrames.readNumber(frame);
     NumberedDrop told = NumberedDrop.read(frame);
-    thread.execute(() -> Tasks.runLogged(() -> make(told)));
+    (told.passedOn() ? later : thread).execute(() -> Tasks.runLogged(() -> make(told)));
   }
 
   /** It holds no lock meanwhile, since an event loop may need that. */

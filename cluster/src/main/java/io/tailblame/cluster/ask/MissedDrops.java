@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +26,6 @@ public final class MissedDrops {
   private static final int MOST_BYTES = 1 << 20;
 
   private final long issuer;
-  private final BooleanSupplier standsBy;
   private final Deque<NumberedDrop> recent = new ArrayDeque<>();
   private final Map<String, NumberedDrop> earlier = new HashMap<>();
   private final Receipts ofOtherIssuers = new Receipts();
@@ -38,13 +36,9 @@ public final class MissedDrops {
   private long drops;
   private long recentBytes;
 
-  /**
-   * @param issuer names this run of the controller, and should be higher than any earlier run's
-   * @param standsBy tells whether another controller leads, which may know its own drops' keys
-   */
-  public MissedDrops(long issuer, BooleanSupplier standsBy) {
+  /** Takes a name for this run of the controller, which should be higher than any earlier one. */
+  public MissedDrops(long issuer) {
     this.issuer = issuer;
-    this.standsBy = standsBy;
   }
 
   /**
@@ -52,13 +46,15 @@ public final class MissedDrops {
    * since its frames could overtake an earlier drop's.
    */
   public synchronized void add(DropQuestion drop) {
-    var made = new NumberedDrop(issuer, ++drops, drop);
+    var made = new NumberedDrop(issuer, ++drops, /* passedOn= */ false, drop);
     recent.add(made);
     recentBytes += made.bytes();
     while (recent.size() > MOST_REMEMBERED || recentBytes > MOST_BYTES) {
       NumberedDrop oldest = recent.remove();
       recentBytes -= oldest.bytes();
-      earlier.put(oldest.drop().backend(), NumberedDrop.ofEverything(oldest.receipt()));
+      earlier.put(
+          oldest.drop().backend(),
+          NumberedDrop.ofEverything(oldest.receipt(), /* passedOn= */ false));
     }
     List.copyOf(servers.keySet()).forEach(link -> tell(made, link));
   }
@@ -75,6 +71,7 @@ public final class MissedDrops {
       Stream.concat(earlier.values().stream(), recent.stream())
           .filter(made -> !its.has(made.receipt()))
           .forEach(made -> tell(made, link));
+      passOn(link);
     }
     List<Receipt> news =
         shown.stream().filter(it -> it.issuer() != issuer && ofOtherIssuers.wants(it)).toList();
@@ -84,16 +81,16 @@ public final class MissedDrops {
     }
   }
 
-  /** Tells a server of the other controllers' drops that it lacks. Call it at each report. */
-  public synchronized void passOn(Link link) {
+  /** Tells a server of the other controllers' drops that it lacks. */
+  private void passOn(Link link) {
     Receipts its = servers.get(link);
-    if (its == null || standsBy.getAsBoolean()) {
+    if (its == null) {
       return;
     }
     for (Receipt receipt : ofOtherIssuers.all()) {
       if (its.wants(receipt)) {
         its.add(receipt);
-        tell(NumberedDrop.ofEverything(receipt), link);
+        tell(NumberedDrop.ofEverything(receipt, /* passedOn= */ true), link);
       }
     }
   }

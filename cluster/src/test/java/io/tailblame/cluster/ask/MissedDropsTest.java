@@ -18,10 +18,9 @@ class MissedDropsTest {
   private static final DropQuestion ALL_OF_A = new DropQuestion("a", List.of(Wildcards.EVERYTHING));
 
   private long issuers;
-  private boolean standsBy;
   private MissedDrops missed = newController();
 
-  /** A process named {@code s}, which has just linked, shown its cache's receipts and reported. */
+  /** A process named {@code s}, which has just linked and shown its cache's receipts. */
   private final class Run {
     final List<DropQuestion> told = new ArrayList<>();
     final Link link;
@@ -36,9 +35,12 @@ class MissedDropsTest {
                 told.add(drop.drop());
                 cache.add(drop.receipt());
               });
+      show(cache);
+    }
+
+    void show(Receipts cache) {
       QuestionFrames.sendUnasked(
           StubLink.to("c", frame -> missed.received(link, frame)), cache::write);
-      missed.passOn(link);
     }
 
     void close() {
@@ -50,7 +52,7 @@ class MissedDropsTest {
   private final Receipts green = new Receipts();
 
   private MissedDrops newController() {
-    return new MissedDrops(++issuers, () -> standsBy);
+    return new MissedDrops(++issuers);
   }
 
   @Test
@@ -125,7 +127,6 @@ class MissedDropsTest {
     Run early = new Run(blue);
     Run witness = new Run(green);
     Run late = new Run(new Receipts());
-    missed.passOn(early.link);
 
     assertThat(early.told).containsExactly(ALL_OF_A);
     assertThat(late.told).containsExactly(ALL_OF_A);
@@ -143,17 +144,13 @@ class MissedDropsTest {
   }
 
   @Test
-  void aStandbyLeavesADropToTheLeaderUntilItTakesOver() {
-    dropOnlyAtGreenAndRestartTheController();
-    standsBy = true;
-    new Run(green).close();
-    Run behind = new Run(blue);
-    assertThat(behind.told).isEmpty();
+  void aStandbyTellsAServerOfTheLeadersDropOnceALinkedServerHasShownItsReceipt() {
+    Run witness = new Run(green);
+    green.add(new Receipt(issuers + 1, "a", 1));
+    witness.show(green);
 
-    standsBy = false;
-    missed.passOn(behind.link);
-
-    assertThat(behind.told).containsExactly(ALL_OF_A);
+    assertThat(new Run(blue).told).containsExactly(ALL_OF_A);
+    assertThat(witness.told).isEmpty();
   }
 
   @Test
@@ -176,7 +173,8 @@ class MissedDropsTest {
     blue.add(new Receipt(3, "b", 4));
 
     Fuzz.parser(List.of(Fuzz.bytes(blue::write)), Receipts::read);
-    Fuzz.parser(List.of(Fuzz.bytes(new NumberedDrop(1, 2, ALL_OF_A)::write)), NumberedDrop::read);
+    Fuzz.parser(
+        List.of(Fuzz.bytes(new NumberedDrop(1, 2, true, ALL_OF_A)::write)), NumberedDrop::read);
   }
 
   private void dropOnlyAtGreenAndRestartTheController() {
