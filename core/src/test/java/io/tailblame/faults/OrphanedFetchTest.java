@@ -71,6 +71,31 @@ class OrphanedFetchTest {
     assertThat(third.fetches).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the guard against a loop of crashes discards the note with the entries",
+      withExceptions = AssertionError.class)
+  void aServerThatCrashesThreeTimesMakesNoSecondFetch() {
+    Server fourth = restartOn(restartOn(restartOn(first.crash()).crash()).crash());
+
+    needTheKeyAgain(fourth);
+
+    assertThat(fourth.fetches).as("second fetches").isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removed backend's remains are only on the heap",
+      withExceptions = AssertionError.class)
+  void aCrashWhileABackendIsRemovedMakesNoSecondFetch() {
+    first.engine.removeBackend(origin.name);
+    Server second = restartOn(first.crash());
+
+    needTheKeyAgain(second);
+
+    assertThat(second.fetches).as("second fetches").isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2000, 2300})
   void theKeyIsServedOnceItsLifetimeHasEndedHoweverLongTheServerWasDown(int downMillis) {
