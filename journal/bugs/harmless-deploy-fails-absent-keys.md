@@ -6,7 +6,9 @@
 
 **Cause.** Any new member whose name speaks of health was taken for an alarm.
 
-**Fix.** A member that can only say that all is well becomes the usual one at once. So a later change from it is still an alarm.
+**Fix.** A member that can only say that all is well is never odd, and a later change to another word is still an alarm.
+
+The first fix made it the one usual content at once. A second model-run test then rolled back a release that had added `"success": true`, and 424 of 639 pages failed. So its absence stays usual too for ten minutes.
 
 **Open.** A lower count of shards, a new warning, or another word under such a name still fails absent keys for ten minutes. Each reads just like a fault. Declaring `success`, or `absent: omitted`, avoids it.
 

@@ -79,6 +79,13 @@ record Eviction(TailblameCache cache, String change) {
     return change.startsWith(Holds.HOLD);
   }
 
+  /** Keeps a later put of its key from lasting, though the entry stays until the commit. */
+  void noteForPuts() {
+    if (!Holds.isOwn(change)) {
+      cache.puts.noteDrop(change);
+    }
+  }
+
   void dropHere() {
     if (!Holds.isOwn(change)) {
       cache.drop(change);

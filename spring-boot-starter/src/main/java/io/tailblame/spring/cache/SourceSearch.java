@@ -44,6 +44,10 @@ final class SourceSearch extends MethodVisitor {
   private final Set<String> seen = new HashSet<>();
   private final Set<Class<?>> made = new HashSet<>();
   private boolean mayHaveOne;
+  private boolean callsUnseenCode;
+
+  /** Whether it reads a field that may lead to another bean. */
+  private boolean holdsAnObject;
 
   private SourceSearch(Class<?> bean) {
     super(SpringAsmInfo.ASM_VERSION);
@@ -54,12 +58,11 @@ final class SourceSearch extends MethodVisitor {
   static boolean mayHaveOne(Class<?> bean, Method declared) {
     Method method =
         BridgeMethodResolver.findBridgedMethod(ClassUtils.getMostSpecificMethod(declared, bean));
-    if (EmptyResult.isCertain(method)) {
-      return false;
-    }
     SourceSearch search = new SourceSearch(bean);
     search.follow(method.getDeclaringClass(), method.getName(), Type.getMethodDescriptor(method));
-    return search.mayHaveOne;
+    // An argument's getter cannot give a value to a method that returns none. A bean may put one.
+    return search.mayHaveOne
+        || (search.callsUnseenCode && (search.holdsAnObject || !EmptyResult.isCertain(method)));
   }
 
   private void follow(Class<?> owner, String name, String type) {
@@ -86,8 +89,10 @@ final class SourceSearch extends MethodVisitor {
     }
     if (called != null && (isBound || called == bean || isSettled(called))) {
       follow(called, name, type);
-    } else {
+    } else if (isBound) {
       mayHaveOne = true;
+    } else {
+      callsUnseenCode = true;
     }
   }
 
@@ -106,10 +111,12 @@ final class SourceSearch extends MethodVisitor {
   /** A field may hold what another thread has read from a backend. */
   @Override
   public void visitFieldInsn(int opcode, String owner, String name, String type) {
-    boolean isRead = opcode == Opcodes.GETFIELD || opcode == Opcodes.GETSTATIC;
+    boolean isRead =
+        (opcode == Opcodes.GETFIELD || opcode == Opcodes.GETSTATIC)
+            && !type.matches(".*/Log(ger)?;");
+    holdsAnObject |= isRead && type.endsWith(";") && !type.equals("Ljava/lang/String;");
     mayHaveOne |=
         isRead
-            && !type.matches(".*/Log(ger)?;")
             && Bytecode.load(owner, bean)
                 .map(it -> ReflectionUtils.findField(it, name))
                 .noneMatch(field -> field != null && isSteady(field));

@@ -161,7 +161,9 @@ final class TransactionEvictions implements TransactionSynchronization {
   private void add(Eviction eviction, boolean onlyAtCommit) {
     caches.add(eviction.cache());
     all.add(eviction);
-    if (!onlyAtCommit) {
+    if (onlyAtCommit) {
+      eviction.noteForPuts();
+    } else {
       eviction.dropHere();
       evenAtRollback.add(eviction);
     }

@@ -10,6 +10,7 @@ import io.tailblame.Tailblame;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.spring.cache.BesideCaffeineTest.Hook;
 import io.tailblame.time.Clock;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,12 @@ class PutsTest {
       return text;
     }
 
+    @CacheEvict("sales")
+    @Transactional
+    public void writeAndThrow(long id) throws IOException {
+      throw new IOException("a checked exception rolls nothing back");
+    }
+
     @Cacheable(cacheNames = "settings", key = "#p0")
     public String setting(String name, Supplier<String> load) {
       return load.get();
@@ -159,6 +166,20 @@ class PutsTest {
     letTheBoundPass();
 
     assertThat(LongStream.of(31, 32, 33).mapToObj(id -> read(one, id))).containsOnly("loaded");
+  }
+
+  @Test
+  void norIfThatWritesMethodThrewAndItsTransactionWentOn() {
+    one.in(
+        Propagation.REQUIRED,
+        () -> {
+          assertThatThrownBy(() -> drafts(one).writeAndThrow(34)).isInstanceOf(IOException.class);
+          drafts(one).save(34, "read before the write", () -> {});
+        });
+
+    letTheBoundPass();
+
+    assertThat(read(one, 34)).isEqualTo("loaded");
   }
 
   @Test

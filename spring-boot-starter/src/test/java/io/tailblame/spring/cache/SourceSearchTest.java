@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.util.ReflectionUtils;
 
 class SourceSearchTest {
   record Cart(String user, List<String> items) {}
@@ -76,13 +77,22 @@ class SourceSearchTest {
       return cart;
     }
 
-    Object nullAfterAnyWork(String user) {
-      jdbc.update("INSERT INTO misses VALUES (?)", user);
+    Object nullAfterAGetter(CharSequence user) {
+      LOG.debug("No code for {}", user.length());
       return null;
     }
 
-    Object emptyAfterAnyWork(String user) {
-      if (rows.containsKey(user)) {
+    Object nullAfterABeansWork(String user) {
+      jdbc.update("INSERT INTO wanted VALUES (?)", user);
+      return null;
+    }
+
+    Object partOrNull(CharSequence user) {
+      return user.length() > 1 ? user.subSequence(0, 1) : null;
+    }
+
+    Object emptyAfterAGetter(CharSequence user) {
+      if (user.length() == 0) {
         throw new IllegalStateException("locked out");
       }
       return Optional.empty();
@@ -133,8 +143,10 @@ class SourceSearchTest {
     "setting, false",
     "built, false",
     "datedCart, false",
-    "nullAfterAnyWork, false",
-    "emptyAfterAnyWork, false",
+    "nullAfterAGetter, false",
+    "emptyAfterAGetter, false",
+    "nullAfterABeansWork, true",
+    "partOrNull, true",
     "rowOrNull, true",
     "nullOrRow, true",
     "exists, true",
@@ -144,9 +156,8 @@ class SourceSearchTest {
     "anyMap, true",
     "changingField, true"
   })
-  void aMethodHasNoSourceOnlyIfAllItsCodeIsSeenToReadNone(String name, boolean mayHaveOne)
-      throws NoSuchMethodException {
-    Method method = Lookups.class.getDeclaredMethod(name, String.class);
+  void aMethodHasNoSourceOnlyIfAllItsCodeIsSeenToReadNone(String name, boolean mayHaveOne) {
+    Method method = ReflectionUtils.findMethod(Lookups.class, name, (Class<?>[]) null);
 
     assertThat(SourceSearch.mayHaveOne(Lookups.class, method)).isEqualTo(mayHaveOne);
   }

@@ -64,12 +64,17 @@ final class MemberHistory {
       return;
     }
     boolean isOver = content.equals(UNSET) && !usual.equals("true");
-    boolean isGoodNews = GOOD_NEWS.matcher(name + " " + content).matches();
-    if (isOver || isGoodNews || nowNanos - lastSinceNanos >= ALARM_LASTS_NANOS) {
+    // Good news in a new member may be rolled back, so replies that lack it stay usual too.
+    boolean replacesWord = isGoodNews(content) && !usual.equals(UNSET);
+    if (isOver || replacesWord || nowNanos - lastSinceNanos >= ALARM_LASTS_NANOS) {
       usual = content;
-    } else {
+    } else if (!isGoodNews(content)) {
       varies |= !(speaksOfTrouble(name, content) && mayBeAlarm(content, sharesParts));
     }
+  }
+
+  private boolean isGoodNews(String content) {
+    return GOOD_NEWS.matcher(name + " " + content).matches();
   }
 
   static boolean speaksOfTrouble(String name, String content) {
@@ -89,6 +94,9 @@ final class MemberHistory {
   }
 
   boolean isOdd(String content) {
-    return !varies && !content.equals(usual) && Long.bitCount(changes) < NOISY_CHANGES;
+    return !varies
+        && !content.equals(usual)
+        && Long.bitCount(changes) < NOISY_CHANGES
+        && !isGoodNews(content);
   }
 }

@@ -4,6 +4,7 @@ import static io.tailblame.sources.templates.MemberHistory.ALARM_LASTS_NANOS;
 import static io.tailblame.sources.templates.MemberHistory.UNSET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,9 +51,10 @@ class MemberHistoryTest {
   void goodNewsIsUsualAtOnceAndItsEndIsStillAnAlarm(String name, String good, String bad) {
     MemberHistory added = new MemberHistory(name, UNSET);
     added.note(good, true, 0);
-    added.note(bad, true, 1);
+    assertThat(List.of(good, UNSET)).as("it may be rolled back").noneMatch(added::isOdd);
 
-    assertThat(added.isOdd(good)).isFalse();
+    added.note(good, true, ALARM_LASTS_NANOS);
+    added.note(bad, true, ALARM_LASTS_NANOS + 1);
     assertThat(added.isOdd(bad)).isTrue();
   }
 
