@@ -148,8 +148,9 @@ final class ServiceLog {
       return changes;
     }
     positions.revive(changes.to().epoch());
-    return Changes.startAt(
-        changes.from() == null && since != null ? since : changes.to(), RivalLogs.REASON);
+    // A reader that stayed at a handover would go on refusing the log that a rollback brings back.
+    boolean stays = changes.from() == null && !changes.to().equals(Positions.RIVALRY);
+    return Changes.startAt(stays && since != null ? since : changes.to(), RivalLogs.REASON);
   }
 
   /** Takes the epoch of a value that a peer has just sent as fresh. */
