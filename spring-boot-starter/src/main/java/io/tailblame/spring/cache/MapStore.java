@@ -148,6 +148,16 @@ final class MapStore extends ConcurrentHashMap<Object, Object> {
   }
 
   @Override
+  public Enumeration<Object> elements() {
+    return list().elements();
+  }
+
+  @Override
+  public void forEachValue(long parallelFrom, Consumer<? super Object> action) {
+    list().forEachValue(parallelFrom, action);
+  }
+
+  @Override
   public void forEach(BiConsumer<? super Object, ? super Object> action) {
     list().forEach(action);
   }

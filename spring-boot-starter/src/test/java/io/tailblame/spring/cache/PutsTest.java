@@ -12,6 +12,7 @@ import io.tailblame.spring.cache.BesideCaffeineTest.Hook;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -289,6 +290,7 @@ class PutsTest {
       List<Object> seen = new ArrayList<>();
 
       map.forEach((user, code) -> seen.add(code));
+      assertThat(Collections.list(map.elements())).containsExactlyInAnyOrder(ann, bob);
       map.keySet().removeIf("bob"::equals);
 
       assertThat(seen).containsExactlyInAnyOrder(ann, bob);

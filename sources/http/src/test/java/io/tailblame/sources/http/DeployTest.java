@@ -199,6 +199,36 @@ class DeployTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a poll that the new process holds looks like one that the network has lost",
+      withExceptions = AssertionError.class)
+  void aDeployThatOnlyAnUnansweredPollReachedIsNotVouchedFor() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    letTheBoundPass();
+    reader.catchUp();
+    var arrived = new CompletableFuture<Boolean>();
+    var released = new CompletableFuture<Boolean>();
+    try (Release successor = new Release(database)) {
+      successor.nextPoll.set(
+          () -> {
+            arrived.complete(true);
+            released.join();
+          });
+      balancer.moveTo(successor.service.port());
+      var unused = feed.changesSince(reader.position());
+      arrived.join();
+      successor.write("a", "new");
+      balancer.moveTo(draining.service.port());
+
+      Changes overtaking = feed.changesSince(reader.position()).join();
+      released.complete(true);
+
+      assertThat(overtaking)
+          .matches(it -> it.ageNanos() == Changes.NO_EVIDENCE || !it.keys().isEmpty());
+    }
+  }
+
   private static long epochOf(Release release) {
     String position = release.changes.headersFor("a").get(Protocol.POSITION_HEADER);
     return requireNonNull(Protocol.position(position)).epoch();
