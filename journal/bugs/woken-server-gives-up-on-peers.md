@@ -30,6 +30,6 @@ The same test stalled a server in quarantine for 1.5 s, beside a new server, and
 | 5 s | 47 | 0 | Kept |
 | 14 s | 46 | 0 | Ended, on that server alone |
 
-**Cost.** A server that wakes and reaches no peer keeps entries for under 2 s during up to 10 s, where it was 2 s, and then loses them all. So do all the servers of a fleet that stalls together and loses a server in that stall.
+**Cost.** A server that wakes and reaches no peer keeps entries for under 2 s during up to 10 s, where it was 2 s, and then loses them all. So do all the servers of a fleet that stalls together and loses a server in that stall: `serversThatLoseAPeerAsTheyAllStallKeepTheirEntries` is expected to fail. A model-run test saw that in two zones, with a stall within 0.5 s of a clean stop.
 
 **Tests.** In `QuarantineTest`: `aServerThatWakesAndIsSlowToReachAPeerServesNoDroppedValueAndKeepsTheRest`, `aServerThatWakesAndReachesNoPeerEndsWhatItHeldAndCachesAgain` and `serversThatWakeOneAfterAnotherAndReachOnlyEachOtherServeNoDroppedValue` all failed before. `serversThatHadLostAPeerBeforeTheyAllStalledKeepTheirEntries` guards the cost.

@@ -983,6 +983,22 @@ class QuarantineTest {
     assertNoOldEntryFor(15, c);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "none of them can tell that the lost peer took no drop while they were paused",
+      withExceptions = AssertionError.class)
+  void serversThatLoseAPeerAsTheyAllStallKeepTheirEntries() {
+    withDisks = false;
+    fill(a, b, c);
+    Stream.of(b, c).forEach(box -> box.server.host.pause());
+    kill(a);
+    time.pass(2 * SECOND);
+    Stream.of(b, c).forEach(box -> box.server.host.resume(cell.random));
+    time.pass(15 * SECOND);
+
+    assertThat(b.server.peek(origin, OTHERS)).hasSize(OTHERS.length);
+  }
+
   private void assertNoOldEntryFor(int seconds, Box... boxes) {
     for (int step = 0; step < 10 * seconds; step++) {
       time.pass(100 * MS);
