@@ -32,6 +32,7 @@
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [audit-commit-clears-cache](audit-commit-clears-cache.md) | An audit row's commit cleared a whole cache |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
+| [audit-judges-minor-page-by-lookup](audit-judges-minor-page-by-lookup.md) | The audit held a minor page's whole refusal against its healthy backends |
 | [audit-takes-stand-in-for-relay](audit-takes-stand-in-for-relay.md) | The audit took a stranger's own feed for a relay's |
 | [autosave-option-fails-every-write](autosave-option-fails-every-write.md) | The driver's savepoints failed every evicting write |
 | [backup-from-before-upgrade-fails-to-restore](backup-from-before-upgrade-fails-to-restore.md) | A dump from before the upgrade failed to restore, after it had dropped the app's tables |
@@ -88,7 +89,9 @@
 | [bulk-of-carried-values-wedges-feed](bulk-of-carried-values-wedges-feed.md) | Repeats of one huge poll kept each other from finishing |
 | [bulk-update-ends-relay](bulk-update-ends-relay.md) | One bulk update ended a relay that followed several backends |
 | [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
+| [burst-test-outlives-its-values](burst-test-outlives-its-values.md) | A test of HTTP/2 bursts failed when it ran slowly |
 | [busy-backend-hides-repeated-dates](busy-backend-hides-repeated-dates.md) | The check of dates never fired on a busy backend |
+| [busy-connections-bar-a-retry](busy-connections-bar-a-retry.md) | A retry was given up if every connection was busy at that instant |
 | [busy-groups-lose-cache-in-crash](busy-groups-lose-cache-in-crash.md) | Steady changes to groups lost a whole cache in a crash |
 | [busy-pool-holds-evictions](busy-pool-holds-evictions.md) | A queued eviction waited behind the app's busy pool |
 | [busy-timer-makes-callbacks-late](busy-timer-makes-callbacks-late.md) | An app's callbacks were late whenever the cache's timer was busy |
@@ -141,6 +144,7 @@
 | [corrected-source-keeps-wrong-entries](corrected-source-keeps-wrong-entries.md) | Correcting `max_keys` or `cache_buster` kept the wrong entries |
 | [crash-loses-acknowledged-drops](crash-loses-acknowledged-drops.md) | A crash lost drops that had been acknowledged |
 | [crashed-replica-times-lookups-out](crashed-replica-times-lookups-out.md) | A replica that crashed behind a proxy timed lookups out |
+| [crashes-lose-outstanding-fetches](crashes-lose-outstanding-fetches.md) | Two kinds of crash lose track of outstanding fetches |
 | [create-database-option-resets-feeds-for-ever](create-database-option-resets-feeds-for-ever.md) | An option of the URL reset the feeds for ever |
 | [cursor-fetch-hangs-the-start](cursor-fetch-hangs-the-start.md) | A cursor hung the app's start |
 | [customizer-loses-boots-caches](customizer-loses-boots-caches.md) | Customizers ran without Spring Boot's cache names |
@@ -315,6 +319,7 @@
 | [full-pool-stalls-for-minutes](full-pool-stalls-for-minutes.md) | Stages that waited for a full pool stalled it for minutes |
 | [full-redis-loses-open-connections](full-redis-loses-open-connections.md) | A user without INFO lost its connections when Redis was full |
 | [full-restart-resets-split](full-restart-resets-split.md) | After a restart of the whole fleet, one new server reset the split |
+| [full-store-declines-left-out-part](full-store-declines-left-out-part.md) | A full store declines a part that was left out |
 | [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
 | [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
 | [gate-refuses-a-few-minor-pages](gate-refuses-a-few-minor-pages.md) | A late loop refused even a single crawler |
@@ -354,6 +359,7 @@
 | [handlers-use-up-spare-threads](handlers-use-up-spare-threads.md) | Handlers that waited for each other still deadlocked |
 | [handover-evicts-pinned-backend](handover-evicts-pinned-backend.md) | A handover evicted another backend far below its pin |
 | [handover-skips-keys-in-use](handover-skips-keys-in-use.md) | A handover left behind the keys that were being read |
+| [harmless-deploy-fails-absent-keys](harmless-deploy-fails-absent-keys.md) | A deploy that added `"status": "ok"` failed absent keys for ten minutes |
 | [harmless-statements-empty-cache](harmless-statements-empty-cache.md) | Harmless statements emptied the cache |
 | [hashed-key-is-evicted-on-one-instance](hashed-key-is-evicted-on-one-instance.md) | A hashed key was evicted on one instance |
 | [hasty-restart-revives-dropped-values](hasty-restart-revives-dropped-values.md) | A restart that overlapped the old process revived dropped values |
@@ -477,6 +483,7 @@
 | [large-fleet-never-settles](large-fleet-never-settles.md) | A fleet of 500 servers or more never settled |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
 | [large-grpc-replies-kill-server](large-grpc-replies-kill-server.md) | Three large gRPC replies filled the heap |
+| [large-major-pages-are-refused](large-major-pages-are-refused.md) | Large checkouts were refused in a surge of small pages |
 | [large-pages-crowd-out-small-ones](large-pages-crowd-out-small-ones.md) | A discount for large pages let them crowd out small ones |
 | [large-records-kill-relays](large-records-kill-relays.md) | A burst of large records killed a relay, again at each restart |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
@@ -494,6 +501,8 @@
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
 | [late-newcomer-delays-its-zone](late-newcomer-delays-its-zone.md) | A late newcomer delayed the filling of its whole zone |
+| [late-poll-ends-new-log](late-poll-ends-new-log.md) | A late reply from a service's old process failed every fetch for 15 s |
+| [late-price-names-no-backend](late-price-names-no-backend.md) | A refused minor page did not always say which backend was busy |
 | [late-probe-stalls-roll-call](late-probe-stalls-roll-call.md) | A roll call waited until the next drop |
 | [late-record-revives-restored-value](late-record-revives-restored-value.md) | A Kafka record that arrives after a restore brings the undone value back |
 | [late-relay-ends-new-log](late-relay-ends-new-log.md) | A relay that saw a deploy late failed the new process's answers |
@@ -509,6 +518,7 @@
 | [let-go-servers-confirm-drop](let-go-servers-confirm-drop.md) | Servers that had been let go confirmed a drop that then came undone |
 | [library-tenant-manager-backs-off](library-tenant-manager-backs-off.md) | A library's manager for tenants backed off for tailblame's |
 | [listening-controller-sends-no-map](listening-controller-sends-no-map.md) | Zones that restart with their controller meet late |
+| [listing-deletes-puts](listing-deletes-puts.md) | Listing a native cache deleted the puts that existed nowhere else |
 | [listing-keys-clears-every-instance](listing-keys-clears-every-instance.md) | Counting a native cache's keys cleared every instance |
 | [loader-adds-age-to-cached-value](loader-adds-age-to-cached-value.md) | A loader that called a cached method passed the bound |
 | [loader-bean-slows-bulk-evictions](loader-bean-slows-bulk-evictions.md) | With a CacheLoader, a transaction's evictions took quadratic time |
@@ -562,6 +572,7 @@
 | [markers-stop-users-debezium](markers-stop-users-debezium.md) | A relay's markers stopped the user's own Debezium connector |
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
+| [minor-batches-slow-other-pages](minor-batches-slow-other-pages.md) | A crawl's large batches slowed and failed other pages |
 | [minor-pages-misjudged](minor-pages-misjudged.md) | Minor pages were refused at idle backends, and slowed other pages at busy ones |
 | [minor-window-floods-and-splits](minor-window-floods-and-splits.md) | The window for minor pages split their batches, and let a sudden crawl flood a backend |
 | [miss-fetches-what-has-just-arrived](miss-fetches-what-has-just-arrived.md) | A miss that had waited for a silent peer fetched a value that had just arrived |
@@ -662,6 +673,7 @@
 | [other-tables-partitions-stop-feed](other-tables-partitions-stop-feed.md) | Other tables' partitions stopped MySQL's feed |
 | [others-tracking-stops-redis-feed](others-tracking-stops-redis-feed.md) | Another app's client-side caching stopped a Redis feed |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
+| [outage-leaves-a-price](outage-leaves-a-price.md) | An outage left a price on a backend that had room |
 | [outage-spends-next-faults-retries](outage-spends-next-faults-retries.md) | An outage left no retries for the next fault |
 | [outage-warning-is-learned-as-success](outage-warning-is-learned-as-success.md) | An outage's warning was learned as a success |
 | [over-all-pages-fail](over-all-pages-fail.md) | `status` said that over 100% of pages fail |
@@ -711,6 +723,7 @@
 | [pg-snapshot-keeps-epoch](pg-snapshot-keeps-epoch.md) | A machine that went back to a snapshot kept its epoch |
 | [pg-stuck-logins-outlast-fault](pg-stuck-logins-outlast-fault.md) | A short hang at PostgreSQL's balancer failed misses for 15 s |
 | [plain-caches-had-three-gaps](plain-caches-had-three-gaps.md) | Three ways past the rule of plain caches |
+| [plain-default-loses-puts](plain-default-loses-puts.md) | A cached method that read nothing was taken to have a source, and its puts were lost |
 | [plan-overstates-most-served](plan-overstates-most-served.md) | `plan` said that a backend had borne a load that it cannot bear |
 | [plugin-pooled-without-dataset](plugin-pooled-without-dataset.md) | A plugged-in source was pooled with no dataset |
 | [pool-edit-needs-a-leader](pool-edit-needs-a-leader.md) | `pool: true` did nothing while no controller led |
@@ -737,6 +750,7 @@
 | [put-if-absent-deletes-redis-entry](put-if-absent-deletes-redis-entry.md) | putIfAbsent deleted the entry that Redis had |
 | [put-off-keys-keep-requests](put-off-keys-keep-requests.md) | Keys that `Retry-After` held back kept their whole requests alive |
 | [put-only-cache-loses-puts](put-only-cache-loses-puts.md) | A cache that only @CachePut named lost its puts |
+| [put-outlives-own-write](put-outlives-own-write.md) | A put outlived a write that its own request had made |
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quick-connector-hides-its-restarts](quick-connector-hides-its-restarts.md) | A connector that started quickly hid its later restarts |
 | [quick-not-founds-feed-wrong-backend](quick-not-founds-feed-wrong-backend.md) | After a flood of quick answers, a healthy backend looks overloaded and takes others' space |
@@ -805,6 +819,7 @@
 | [removed-default-kept-again](removed-default-kept-again.md) | A removed default was served again through a pooler |
 | [removed-header-blocks-token-rotation](removed-header-blocks-token-rotation.md) | After a header was taken away, a token's edit in place was ignored |
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
+| [renamed-twin-leaves-server-unasked](renamed-twin-leaves-server-unasked.md) | A controller never again asked a server whose namesake had gone |
 | [renamed-view-stays-stale](renamed-view-stays-stale.md) | A view that was swapped in by RENAME stayed stale |
 | [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
 | [replaced-function-stays-cached](replaced-function-stays-cached.md) | Values stayed cached after their function was replaced |
@@ -862,6 +877,7 @@
 | [role-finds-another-table](role-finds-another-table.md) | A change table's feed asked for SQL that had already been run |
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
 | [roll-call-forgets-whom-it-heard](roll-call-forgets-whom-it-heard.md) | The roll call forgot the peers that it had heard |
+| [rollback-fails-every-lookup](rollback-fails-every-lookup.md) | The rollback of an HTTP service failed every miss |
 | [rollback-leaves-head-unlogged](rollback-leaves-head-unlogged.md) | After a rollback to 0.7.0, a crash of PostgreSQL stopped the feed for good |
 | [rollback-leaves-trigger-that-empties-cache](rollback-leaves-trigger-that-empties-cache.md) | After a rollback, a leftover trigger emptied the cache |
 | [rollback-resets-debezium-feed](rollback-resets-debezium-feed.md) | A write that was rolled back reset a Debezium feed |
@@ -902,6 +918,7 @@
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
 | [shop-words-fail-absent-keys](shop-words-fail-absent-keys.md) | "Tablet" in a list of absent keys failed their lookups |
 | [short-batch-gives-not-found](short-batch-gives-not-found.md) | A batch that was cut short gave "not found" for keys that exist |
+| [short-deploy-leaves-stale-values](short-deploy-leaves-stale-values.md) | A deploy of under a second leaves stale values |
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
 | [shutdown-write-is-lost](shutdown-write-is-lost.md) | Writes failed while a Spring app stopped |
 | [sick-zone-fails-the-others](sick-zone-fails-the-others.md) | One zone's trouble with a backend failed the other zones' lookups |
@@ -1108,6 +1125,7 @@
 | [waiter-sits-through-useless-load](waiter-sits-through-useless-load.md) | A miss waited out a slow load that it could not use |
 | [waiting-log-reset-is-missed](waiting-log-reset-is-missed.md) | A reset of MySQL's log that had to wait hid the next write |
 | [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
+| [warning-of-no-disk-stays](warning-of-no-disk-stays.md) | The warning of no disk outlived the edit that mended it |
 | [watch-ignores-pools-schema](watch-ignores-pools-schema.md) | A watch put its trigger on another schema's table |
 | [watched-jcache-never-hits](watched-jcache-never-hits.md) | With watch, each @CacheResult read missed and wrote an eviction |
 | [watched-uuid-never-evicted](watched-uuid-never-evicted.md) | A watched binary UUID never evicted |
@@ -1119,6 +1137,7 @@
 | [witness-times-lookups-out](witness-times-lookups-out.md) | Waiting for a witness timed lookups out |
 | [woken-peer-revives-dropped-group](woken-peer-revives-dropped-group.md) | A peer that woke revived a dropped group |
 | [woken-peer-undoes-verdict](woken-peer-undoes-verdict.md) | A server that had caught a feed took old values from a peer that woke |
+| [woken-server-gives-up-on-peers](woken-server-gives-up-on-peers.md) | A woken server that was slow to reach a peer served a dropped value |
 | [woken-server-outruns-its-feed](woken-server-outruns-its-feed.md) | A woken server takes up a longer bound before its feed is back |
 | [woken-server-serves-dropped-keys](woken-server-serves-dropped-keys.md) | A server that woke renewed dropped entries before its links were back |
 | [woken-zone-undoes-verdict](woken-zone-undoes-verdict.md) | A returning zone handed old values to a server that had caught the feed |
