@@ -159,6 +159,19 @@ class AbsentKeysTest {
     }
   }
 
+  @Test
+  void aFlagThatADeployHasJustAddedIsAnAlarmOnceItIsFalse() {
+    for (String flag : List.of("", "'complete':true,")) {
+      replies = ids -> "{" + flag + rows(ids) + "}";
+      fetch("a");
+      assertThat(fetch("a", "b")).containsExactly("1", ABSENT);
+    }
+    replies = ids -> "{'complete':false," + rows(ids) + "}";
+    fetch("a");
+
+    assertThat(fetch("a", "c").get(1)).startsWith("failed: ");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "state,17,18",

@@ -2,7 +2,9 @@ package io.tailblame.sources.templates;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one member around the items has held in replies that lacked no key. For one thread at a
@@ -77,6 +79,11 @@ final class MemberHistory {
     return GOOD_NEWS.matcher(name + " " + content).matches();
   }
 
+  /** Such a {@code false} must differ from the member's absence, which may be usual. */
+  static boolean deniesGoodNews(List<String> path, @Nullable String text) {
+    return "false".equals(text) && GOOD_NEWS.matcher(String.join(".", path) + " true").matches();
+  }
+
   static boolean speaksOfTrouble(String name, String content) {
     return TROUBLE.matcher(name + " " + content).find();
   }
@@ -89,6 +96,7 @@ final class MemberHistory {
               && Integer.parseInt(content) < Integer.parseInt(usual));
     }
     return content.equals("true")
+        || content.equals("false")
         || content.equals(UNSET)
         || (sharesParts && (usual.equals(UNSET) || WORDS.matcher(content).matches()));
   }

@@ -93,7 +93,7 @@ final class UsualEnvelope {
     for (Map.Entry<List<String>, Member> each : envelope.byPath.entrySet()) {
       List<String> path = each.getKey();
       String text = each.getValue().text();
-      if (each.getValue().isSet()
+      if ((each.getValue().isSet() || MemberHistory.deniesGoodNews(path, text))
           && !parents.contains(path)
           && !missing.explain(envelope, path, text)) {
         String name = shortened(String.join(".", path));
