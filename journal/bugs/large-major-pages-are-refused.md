@@ -6,7 +6,7 @@
 
 **Cause.** A major page pays a price only if major pages have most of the fetches. That was judged by the fetches in flight at one instant, so one earlier checkout was enough.
 
-**Fix.** Major pages must also have had most of the last 128 fetches or so. In simulation, the refused checkouts fell from 11% to under 4%.
+**Fix.** Major pages must also have had most of the last 128 fetches or so. In simulation, the refused checkouts fell from 11% to under 4%. On real processes they were 5, 4 and 2%.
 
 **Wrong guess.** Giving major pages their full discount on many fetches left 9% refused. It was not kept.
 

@@ -21,6 +21,8 @@ Three simulated servers, on four seeds. Each cell has the percent of product pag
 
 **Cost.** The light crawl's pages of 100 misses are refused far more: 59%, as at a service that streams its answers. So are more of an overloading crawl's, where a batch really is one piece of work.
 
-**Open.** A heavy crawl of such pages still slows a tenth of the others.
+A second model-run test found a worse case on real processes. Where a batch takes one of four workers, and 5 ms more for each key, 97 to 100% of a light crawl was refused beside 70 product pages a second, and 43% beside 35. Before the fix none was, and products were slow in 2.5% and 0.1% of pages. The size is cut to about 5, and never grows, since even that is not prompt. We kept the fix, since a heavy crawl there had failed 4.6% of product pages, and now fails none.
+
+**Open.** That is not mended. A heavy crawl of such pages still slows a tenth of the others.
 
 **Tests.** In `KindsUnderLoadTest`: `pagesMeetTheirGoalBesideMinorBatchesThatTakeLongerForEachKey`. `pagesMeetTheirGoalBesideAHeavyCrawlOfVeryLargeBatches` is expected to fail.

@@ -19,9 +19,11 @@ As first written, the rule had a server ask every peer that runs 0.9.0, at four 
 
 A model-run test then found two faults beside such peers. The server went on at that answer, before the peer's drops had come: 2 dropped values, in 2 of 9 rounds. And after a pause of 23 s with a disk, one such peer made it end all its entries. It now goes on 2 s after the answer, in both cases: `aServerThatWakesAmongPeersOfTheLastReleaseGivesTheirDropsTimeAndKeepsTheRest`.
 
-The same test stalled a server in quarantine for 1.5 s, beside a new server, and it fetched 200 of 200 kept keys again. It waited for that peer, which is on no roll and so was not asked again, and then ended the values in quarantine too. Such a peer is no longer waited for, and a server in quarantine ends nothing: `aServerThatIsPausedInQuarantineAndLosesAPeerKeepsItsDisk`.
+The same test stalled a server in quarantine for 1.5 s, beside a new server, and it fetched 200 of 200 kept keys again. It waited for that peer, which is on no roll and so was not asked again, and then ended the values in quarantine too. A server in quarantine now ends nothing: `aServerThatIsPausedInQuarantineAndLosesAPeerKeepsItsDisk`.
 
-**Left.** So a server that is paused in quarantine, and then reaches no peer for 10 s, can serve a dropped value that it had fetched since its start. Ending only those values needs a second kind of reset. `aServerThatIsPausedInQuarantineAndReachesNoPeerServesNoDroppedValue` is expected to fail.
+That mend at first also stopped waiting for such a peer, and let a server in quarantine go on after 10 s. A third test then got 144 of 300 dropped values, from a drop at the new server. So it waits for that peer again, and stays closed for as long as its quarantine lasts: `aServerThatIsPausedInQuarantineAndReachesNoPeerServesNoDroppedValue`. That can cost it its lasting hits for up to 10 minutes.
+
+**Left.** A peer of 0.9.0 that was paused too is believed. With the third server out of reach for 7 s, 14 and 144 of 300 dropped values were served. No test shows that yet.
 
 **On real processes,** one run each: a server of three was paused through a drop of 50 keys, and its peers were paused as it woke.
 

@@ -950,6 +950,22 @@ class QuarantineTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "its own disk confirms the drop alone, and is then lost",
+      withExceptions = AssertionError.class)
+  void aDropThatACutOffServerConfirmsOutlivesThatServersDisk() {
+    fill(a, b, c);
+    setWires(c, 1);
+    boolean confirmed = drop(c);
+    cutPower(c);
+    c.replaceDrive(SMALL_DRIVE_BYTES);
+    setWires(c, 0);
+    start(c);
+
+    assertThat(confirmed ? a.server.peek(origin, KEYS) : List.<String>of()).doesNotContain("v0");
+  }
+
+  @Test
   void aServerThatIsPausedInQuarantineAndLosesAPeerKeepsItsDisk() {
     fill(a, b, c);
     cutPower(a, b, c);
@@ -968,9 +984,6 @@ class QuarantineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ending what it has fetched since its start would end what it kept too",
-      withExceptions = AssertionError.class)
   void aServerThatIsPausedInQuarantineAndReachesNoPeerServesNoDroppedValue() {
     fill(a, b, c);
     cutPower(a, b, c);

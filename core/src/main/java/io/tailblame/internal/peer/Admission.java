@@ -237,11 +237,10 @@ final class Admission {
       }
     } else if (inquiry != null && lastRunning.stream().allMatch(inquiry::isDoneWith)) {
       unread.caughtUp();
-    } else if (inquiry == null || nowNanos - wokeNanos > WAKING_PATIENCE_NANOS) {
-      // That would end the values in quarantine too, which are safe and can wait far longer.
-      if (!disks.quarantine.isClosed()) {
-        endValuesAfterPause(nowNanos);
-      }
+    } else if (!disks.quarantine.isClosed()
+        && (inquiry == null || nowNanos - wokeNanos > WAKING_PATIENCE_NANOS)) {
+      // In quarantine it waits on, since this would end the values there too.
+      endValuesAfterPause(nowNanos);
       unread.caughtUp();
     }
   }

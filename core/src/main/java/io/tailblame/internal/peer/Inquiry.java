@@ -199,8 +199,9 @@ final class Inquiry {
   /** Returns whether a peer is not awaited, or has answered with all that it can show. */
   boolean isDoneWith(Peer peer) {
     long name = Roll.hashOf(peer.name);
-    return !awaited.containsKey(name)
-        || (answered.contains(name) && !needsProof(name) && !pending.containsKey(name));
+    return awaited.containsKey(name)
+        ? answered.contains(name) && !needsProof(name) && !pending.containsKey(name)
+        : answers.containsKey(name);
   }
 
   Result settle(DropLog log) {
