@@ -2,6 +2,7 @@ package io.tailblame.audit.trial;
 
 import io.tailblame.audit.Backend;
 import io.tailblame.audit.FreePorts;
+import io.tailblame.audit.History;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.HttpService;
 import io.tailblame.audit.ServerJudge;
@@ -14,8 +15,14 @@ import java.util.stream.Stream;
 
 /** An HTTP service with a feed of its own, or with {@code feed: immutable} if no value changes. */
 final class OwnFeedService implements Piece {
+  /** After a new epoch, a server may doubt the feed for 20 s, and its peers for 5 s more. */
+  static final int NEW_EPOCH_MS = 25_000;
+
   final HttpService service;
   final Circuit circuit;
+
+  /** When the service last lost its log. */
+  volatile double newEpochAt;
 
   private final Stage stage;
 
@@ -60,7 +67,11 @@ final class OwnFeedService implements Piece {
   /** Nothing is renewed for 15 s after a new epoch, which would hide what other faults do. */
   @Override
   public List<Task> lastingFaults() {
-    return List.of(fault(ServiceFaults.NEW_EPOCH));
+    return List.of(
+        () -> {
+          fault(ServiceFaults.NEW_EPOCH).run();
+          newEpochAt = History.now();
+        });
   }
 
   private Task fault(int kind) {

@@ -40,12 +40,18 @@ final class ZoneFaults implements Piece {
   @Override
   public List<Task> loneFaults() {
     return List.of(
+        this::waitOutTheNewEpoch,
         () -> herd("no fault", fleet.servers, 1),
         () -> dropWhatTheFeedOmits(fleet.servers),
         () -> stop(anyZone(), "STOP", child -> child.signal("STOP"), child -> child.signal("CONT")),
         () -> split(anyZone()),
         () -> isolate(anyZone()),
         () -> stop(anyZone(), "KILL", child -> child.end("KILL"), Child::restart));
+  }
+
+  /** Until then an entry lasts under 2 s, so a herd that takes longer must fetch its keys again. */
+  private void waitOutTheNewEpoch() {
+    Threads.sleep(backend.newEpochAt + OwnFeedService.NEW_EPOCH_MS - History.now());
   }
 
   private void stop(List<Server> zone, String how, Step<Child> begin, Step<Child> undo)
