@@ -65,6 +65,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [drop travel](drop-travel.md) | When is a drop confirmed, and how does it pass large values? |
 | | [drop tree](drop-tree.md) | How does a drop cost a server no more in a large fleet? |
 | | [quarantine](quarantine.md) | When may a server serve what it kept? |
+| | [drop receipts](drop-receipts.md) | How does a server with no peers learn of the drops that it missed? |
 | | [letting go](letting-go.md) | When may a fleet stop waiting for a silent server? |
 | | [the roll call at scale](roll-call-at-scale.md) | What does the roll call cost in a large fleet? |
 | | [groups](groups.md) | How does one change reach many keys? |
@@ -124,6 +125,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [lean path](lean-path.md) | Where does a lookup's processor time go? This is still open. |
 | | [speed of 0.9.0](speed-of-0.9.0.md) | Is it faster than 0.8.0, and than Caffeine with memcached? |
+| | [speed of 0.10.0](speed-of-0.10.0.md) | What did its fixes cost, on one machine and on forty? |
 | | [sizing](sizing.md) | What would each backend fetch in a fleet of another size? |
 | | [tls cost](tls-cost.md) | Why were large pages over TLS twice as dear as memcached's? |
 | | [straight to the fleet home](straight-to-the-fleet-home.md) | Should every miss stop at its cell's home? |

@@ -4,3 +4,31 @@ One machine of 32 cores [cannot carry `worst-friday.yaml`](large-failures-at-sca
 
 1. Overload control, the search for cut servers and the links' flow have all changed since [the last runs on many machines](limits-on-many-machines.md#worst-friday). Did any of that break `worst-friday.yaml`, while there is still time to mend it?
 2. What does the release itself score there?
+
+## `worst-friday`
+
+The machines and the method were [as before](limits-on-many-machines.md#the-machines). Every run is here, in the order run. None had a wrong, stale or late read, and each checked about 205 million.
+
+| machines | build | seed | windows over, of 60 | slow pages | p50; p99, ms | fetches for 100 lookups | cores withheld in the sale: mean; worst machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| First set | `8ecfa064`, before the last fixes | 1 | 0 | 0.008% | 15; 53 | 3.87 | 0.75; 3.0 |
+| Second set | `1a07fbb9` | 1 | 17 | 1.07% | 23; 154 | 3.91 | 1.45; 5.4 |
+| | `1a07fbb9` | 2 | 16 | 1.24% | 26; 165 | 3.95 | 1.27; 5.3 |
+| | `5edec35a`, whose servers' code is that of the first row | 2 | 19 | 1.41% | 31; 166 | 4.13 | 1.50; 5.1 |
+
+The answer to the first question is no. **The release's own runs missed the goal by far.** Their hosts withheld twice as many cores, and one machine lost 5 of its 8 all the time. The load generator shares those machines, and could not keep up in any of the three runs.
+
+The last row was run to tell the hosts from the fixes: the code that had met the goal did no better there. A server's processor time in the sale was 1.03 cores in the second row, and 0.99 in the first. So these runs show no cost of the last fixes, but they could hide a small one. A third seed was not run, since it would have measured the same hosts.
+
+`1a07fbb9` lacks only two later fixes, which concern a pause in quarantine and the replies of batch services.
+
+## The first version
+
+`bench scenarios/peak.yaml --warmup 100s --duration 15s` ran in turn with [the first version](first-version.md), on an idle machine of 32 cores. It has one zone and random values. The first version's time is worked out from its cores. No page was slow, late or wrong.
+
+| | µs a lookup | p50, ms | p99, ms | misses, % | bytes a lookup between peers |
+| --- | --- | --- | --- | --- | --- |
+| The first version | 34.7, 35.9, 35.0 | 10.6, 11.3, 9.6 | 27, 28, 23 | 5.1, 5.2, 5.1 | 365 |
+| `5f90199c`, shortly before the release | 21.1, 18.3, 18.6 | 14.9, 12.7, 12.5 | 34, 29, 25 | 6.7, 6.6, 5.1 | 641, 655, 728 |
+
+So a lookup takes 0.53 of the time, but **the median page is a fifth slower,** and peers send nearly twice the bytes.
