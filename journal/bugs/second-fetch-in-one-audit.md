@@ -14,3 +14,5 @@ One of [the trials of 0.10.0](../trials-of-0.10.0.md), `immutable`, had four mor
 
 The service was closing each connection as soon as it had read the request. Even so, two servers' pages timed out with no error from it, in the 0.7 s before it dated the first batch. So it was then reading requests about 0.4 s late.
 One of those pages asked this server for keys next to those four, 510 ms before that date and 2.44 s before the second batch. That fits the same cause, and is again an inference. The trial kept the line when it had first call on the cores.
+
+[The audit of 0.10.0](../audit-of-0.10.0.md) saw none in 8.1 million fetches, and measured that its services can lag while its clients do not.
