@@ -69,4 +69,4 @@ No run had any violation but late pages. A page is late after 600 ms. The longes
 | f27e97bc | `scripts/chaos 1 4` | 6 | 54,886,815 | 943 | **Five runs of twelve failed.** In zones, seeds 1 to 4 had 1, 97, 18 and 3, the longest 698 ms. Seed 4 unpooled had 1, of 610 ms. |
 | f27e97bc | Seeds 2 and 3 in zones, and seed 4 unpooled | 8 | 14,352,753 | 216 | None in zones. Seed 4 unpooled had 1 again, of 622 ms. |
 
-The scenarios are made for eight cores, and the runs in zones kept 5.6 to 5.9 of their six busy. The last row is a control with the two missing cores, and does not replace the failures. It shows that the late pages in zones go with the cores. Seed 4's one late page came on eight cores too, and was not traced.
+The scenarios are made for eight cores, and the runs in zones kept 5.6 to 5.9 of their six busy. The last row is a control with the two missing cores, and does not replace the failures. It shows that the late pages in zones go with the cores. Seed 4's one late page came on eight cores too, from the same server and within 20 ms of the same point in the scenario. So it is probably no matter of cores. It was sent 1.1 s after a paused backend had resumed, during a brief black hole on that backend's links. It was not traced.
