@@ -126,6 +126,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [lean path](lean-path.md) | Where does a lookup's processor time go? This is still open. |
 | | [speed of 0.9.0](speed-of-0.9.0.md) | Is it faster than 0.8.0, and than Caffeine with memcached? |
 | | [speed of 0.10.0](speed-of-0.10.0.md) | What did its fixes cost, on one machine and on forty? |
+| | [results of 0.9.0](results-of-0.9.0.md) | What did that release measure? |
 | | [sizing](sizing.md) | What would each backend fetch in a fleet of another size? |
 | | [tls cost](tls-cost.md) | Why were large pages over TLS twice as dear as memcached's? |
 | | [straight to the fleet home](straight-to-the-fleet-home.md) | Should every miss stop at its cell's home? |

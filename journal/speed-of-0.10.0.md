@@ -22,6 +22,19 @@ The last row was run to tell the hosts from the fixes: the code that had met the
 
 `1a07fbb9` lacks only two later fixes, which concern a pause in quarantine and the replies of batch services.
 
+## Release 0.9.0
+
+`bench peak.yaml --warmup 100s --duration 15s`, with JSON values, ran in turn with 0.9.0 on an idle machine of 32 cores. No page was slow, late or wrong. The host withheld cores in 0.9.0's first round.
+
+| | µs a lookup | p50, ms | p99, ms | misses, % | bytes a lookup between peers; zones |
+| --- | --- | --- | --- | --- | --- |
+| Three zones: 0.9.0 | 20.6, 22.1, 20.8 | 11.1, 11.6, 11.2 | 23.8, 24.8, 23.8 | 5.0 | 434 to 439; 133 to 135 |
+| `1a07fbb9` | 23.1, 21.8, 21.2 | 11.5, 11.3, 10.9 | 24.6, 24.3, 23.5 | 5.0 | 441 to 444; 135 to 136 |
+| One zone: 0.9.0 | 18.6, 15.4, 16.6 | 13.4, 10.8, 14.3 | 29.6, 23.3, 28.4 | 6.2, 5.2, 5.2 | 609, 665, 670 |
+| `1a07fbb9` | 20.3, 19.0, 19.3 | 12.1, 13.4, 14.4 | 28.1, 28.6, 31.1 | 5.1, 5.2, 5.1 | 666, 658, 662 |
+
+**The fixes cost 16% of a lookup's time in one zone,** where the ranges do not overlap, and 5% in three, where they do. Latency is level. The cost was not traced to any one fix.
+
 ## The first version
 
 `bench scenarios/peak.yaml --warmup 100s --duration 15s` ran in turn with [the first version](first-version.md), on an idle machine of 32 cores. It has one zone and random values. The first version's time is worked out from its cores. No page was slow, late or wrong.
