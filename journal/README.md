@@ -149,6 +149,7 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [the allocator's fixes](allocator-fixes-measured.md) | What did mending the allocator's measurements cost? |
 | | [the checks of 0.8.0](checks-of-0.8.0.md) | What did the fault runs show after the fixes, and what did the fixes cost? |
 | | [regressions of 0.9.0](regressions-of-0.9.0.md) | Did any old bug come back, and what did chaos show? |
+| | [regressions of 0.10.0](regressions-of-0.10.0.md) | Did any old bug come back? |
 | | [baselines](baselines.md) | Are the rivals as strong as they should be? |
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
 | | [bench load](bench-load.md) | How is load made cheap, and spread over machines? |
@@ -163,5 +164,5 @@ time of each decision. Current ones are in [the manual](../README.md#the-manual)
 | | [limits on many machines](limits-on-many-machines.md) | Does the new peers' path hold at a thousand servers, and in `worst-friday`? |
 | | [where the time goes](where-the-time-goes.md) | Where does the time go in `worst-friday`? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
-| | [checker](checker.md), [audit](audit.md), [the audit of 0.9.0](audit-of-0.9.0.md), [a record of 0.9.0](record-of-0.9.0.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
+| | [checker](checker.md), [audit](audit.md), [the audit of 0.9.0](audit-of-0.9.0.md), [a record of 0.9.0](record-of-0.9.0.md), [the audit](audit-of-0.10.0.md), [trials](trials-of-0.10.0.md) and [record](record-of-0.10.0.md) of 0.10.0, [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
 | Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md), [0.5.0 to 0.8.0](earlier-results.md), [lean backends](lean-on-real-processes.md) | What did earlier releases measure? |
