@@ -32,6 +32,7 @@
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [audit-commit-clears-cache](audit-commit-clears-cache.md) | An audit row's commit cleared a whole cache |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
+| [audit-counts-herd-after-new-epoch](audit-counts-herd-after-new-epoch.md) | The audit counted a herd "with no fault" while the feed renewed nothing |
 | [audit-judges-minor-page-by-lookup](audit-judges-minor-page-by-lookup.md) | The audit held a minor page's whole refusal against its healthy backends |
 | [audit-takes-stand-in-for-relay](audit-takes-stand-in-for-relay.md) | The audit took a stranger's own feed for a relay's |
 | [autosave-option-fails-every-write](autosave-option-fails-every-write.md) | The driver's savepoints failed every evicting write |
@@ -151,6 +152,7 @@
 | [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
 | [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
 | [cut-home-multiplies-fetches](cut-home-multiplies-fetches.md) | When one server lost its route to a backend, every other fetched its keys |
+| [cut-off-disk-confirms-alone](cut-off-disk-confirms-alone.md) | A cut-off server's disk confirms a drop alone, and can then be lost |
 | [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
 | [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
 | [damaged-disk-stops-start](damaged-disk-stops-start.md) | A damaged inode stopped every start |

@@ -8,6 +8,6 @@ Whether the herd met that time depended on how long the last restart of a server
 
 **Fix.** The first herd waits until 25 s after the new epoch. Its limit, its keys, the load and the seeds are as they were. The report now gives each herd's times.
 
-**Test.** The trial itself. `zones` then fetched each new key 1.00 times.
+**Test.** The trial itself. `zones` then fetched each new key 1.00 times. A second model read the change: it only delays that herd, and keeps its limit, keys and seeds.
 
 **A wrong guess.** [The audit of 0.9.0](../audit-of-0.9.0.md) put a count of 1.37 down to homes that waited for a core. That run may have had this cause too.
